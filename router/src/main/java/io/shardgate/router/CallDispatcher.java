@@ -10,10 +10,6 @@ import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.router.CallResult.Status;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -22,13 +18,10 @@ import java.util.function.Consumer;
  * <p>A write ends in {@code TRYAGAIN} only if every send of it was refused. A send that is abandoned without a refusal
  * sets {@link Call#isOutcomeUnknown}, and from then on the write ends in a node's reply or in {@code TIMEOUT}.
  *
- * <p>No call has a timer of its own. One timer reviews all calls while there are any, and a faster one runs while some
- * are held.
+ * <p>No call has a timer of its own. One timer reviews all calls while there are any.
  */
 final class CallDispatcher {
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-    private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(1);
-    private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(32);
     private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
     private static final long SLOW_READ_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
     private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
@@ -38,30 +31,15 @@ final class CallDispatcher {
     /** With fewer unanswered reads on a group, waiting for a busy member adds no load that matters. */
     private static final int MIN_SHEDDING_CALL_COUNT = 128;
 
-    private static final byte[] EXPIRED_ID_PREFIX = "-REQIDEXPIRED".getBytes(StandardCharsets.US_ASCII);
-    private static final CallResult ROUTER_OVERLOADED =
-            CallResult.createError(Status.TRYAGAIN, "the router has too many requests in flight");
-    private static final CallResult GROUP_OVERLOADED =
-            CallResult.createError(Status.TRYAGAIN, "the shard's replicas are overloaded");
-    private static final CallResult THROTTLED =
-            CallResult.createError(Status.TRYAGAIN, "a move is throttling the shard's writes");
-    private static final CallResult BAD_TOKEN =
-            CallResult.createError(Status.BADTOKEN, "the token is ahead of the shard; use NEW");
-
     private final Environment environment;
     private final RouterSettings settings;
     private final RoutingTable routes;
     private final CallTable calls;
     private final ReadPlacement placement;
     private final RouterMetrics metrics;
-    private final RetryBudget retryBudget;
+    private final RetryScheduler retries;
     private final CoalescedTask timedReviewTask;
     private final CoalescedTask deferredReviewTask;
-    private final CoalescedTask timedRetryTask;
-    private final CoalescedTask deferredRetryTask;
-
-    /** The held calls, oldest first, and possibly calls that have completed since. */
-    private List<Call> heldCalls = new ArrayList<>();
 
     CallDispatcher(Environment environment, RouterSettings settings, RoutingTable routes) {
         this.environment = environment;
@@ -70,14 +48,12 @@ final class CallDispatcher {
         calls = new CallTable(environment.getRandom());
         placement = new ReadPlacement(settings, environment.getRandom());
         metrics = new RouterMetrics(environment.getMetrics(), calls);
-        retryBudget = new RetryBudget(environment.getNanoTime());
+        retries = new RetryScheduler(environment, this::routeCall);
         timedReviewTask = new CoalescedTask(environment, () -> {
             reviewCalls();
             setReviewTimer();
         });
         deferredReviewTask = new CoalescedTask(environment, this::reviewCalls);
-        timedRetryTask = new CoalescedTask(environment, () -> retryHeldCalls(false));
-        deferredRetryTask = new CoalescedTask(environment, () -> retryHeldCalls(true));
     }
 
     void submitRequest(ShardRequest request, Consumer<CallResult> callback) {
@@ -88,7 +64,7 @@ final class CallDispatcher {
         int groupCallCount = group == null ? 0 : isWrite ? group.callCount : group.readCount;
         if (calls.getSize() >= limit || groupCallCount >= limit / GROUP_LIMIT_DIVISOR) {
             metrics.recordResult(isWrite, Status.TRYAGAIN, 0);
-            callback.accept(ROUTER_OVERLOADED);
+            callback.accept(CallErrors.ROUTER_OVERLOADED);
             return;
         }
         byte[] requestId = isWrite ? request.requestId() : null;
@@ -115,9 +91,9 @@ final class CallDispatcher {
         }
         placement.recordHints(node, getShard(call), reply.hints());
         boolean hasOwnRequestId = call.request.requestId() == null;
-        if (call.isWrite && hasOwnRequestId && call.sendCount > 1 && isExpiredIdError(reply.reply())) {
+        if (call.isWrite && hasOwnRequestId && call.sendCount > 1 && CallErrors.isExpiredIdError(reply.reply())) {
             // The client never saw this ID, and an earlier send of it may have been applied.
-            completeCall(call, CallResult.createError(Status.TIMEOUT, "the router's request ID expired"), nowNanos);
+            completeCall(call, CallErrors.EXPIRED_ID, nowNanos);
             return;
         }
         long sequence = reply.sequence();
@@ -157,10 +133,11 @@ final class CallDispatcher {
         metrics.recordRefusal(reason);
         node.recordLatency(call.isWrite, nowNanos - call.sendNanos, false, nowNanos);
         detachCall(call);
-        call.delayReason = describeRefusal(reason);
+        call.delayReason = CallErrors.describeRefusal(reason);
         call.isOutcomeUnknown |= call.isWrite && reason == RefusalReason.OUTCOME_UNKNOWN;
         if (!call.isOutcomeUnknown && (reason == RefusalReason.BAD_TOKEN || reason == RefusalReason.THROTTLED)) {
-            completeCall(call, reason == RefusalReason.BAD_TOKEN ? BAD_TOKEN : THROTTLED, nowNanos);
+            completeCall(
+                    call, reason == RefusalReason.BAD_TOKEN ? CallErrors.BAD_TOKEN : CallErrors.THROTTLED, nowNanos);
         } else if (!call.isWrite) {
             if (reason == RefusalReason.BEHIND) {
                 placement.recordHints(node, getShard(call), refusal.hints());
@@ -177,7 +154,7 @@ final class CallDispatcher {
             if (reason != RefusalReason.OVERLOADED) {
                 probeGroup(call, nowNanos);
             }
-            holdCall(call, nowNanos);
+            retries.holdCall(call, nowNanos);
         }
     }
 
@@ -206,9 +183,7 @@ final class CallDispatcher {
 
     /** Retries the held calls at the end of this event batch, whatever their backoff. */
     void scheduleHeldCallRetry() {
-        if (!heldCalls.isEmpty()) {
-            deferredRetryTask.deferRun();
-        }
+        retries.scheduleImmediateRetry();
     }
 
     /** After a change of roles: also resends the writes that are in flight to a former primary. */
@@ -228,7 +203,7 @@ final class CallDispatcher {
         Group group = routes.findGroup(shard.groupId);
         if (group == null) {
             call.delayReason = "the shard's group has no known primary";
-            holdCall(call, nowNanos);
+            retries.holdCall(call, nowNanos);
             return;
         }
         if (call.generation != shard.generation
@@ -243,7 +218,7 @@ final class CallDispatcher {
         Node node = call.isWrite ? group.getNode(Role.PRIMARY) : placement.selectNode(call, shard, group, nowNanos);
         if (node != null && !node.peer.isWritable() && call.isLarge()) {
             call.delayReason = "the connection to the storage node is congested";
-            holdCall(call, nowNanos);
+            retries.holdCall(call, nowNanos);
         } else if (node != null && call.isWrite && node.isAtWriteLimit()) {
             node.excessWrites.addCall(call);
             holdExcessWrite(call, nowNanos);
@@ -252,13 +227,13 @@ final class CallDispatcher {
         } else if (!call.isWrite
                 && group.readCount >= Math.min(MIN_SHEDDING_CALL_COUNT, settings.maxReadsPerNode())
                 && placement.isOverloaded(group, nowNanos)) {
-            completeCall(call, GROUP_OVERLOADED, nowNanos);
+            completeCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
         } else {
             if (call.sendCount == 0) {
                 call.delayReason = call.isWrite ? "the primary is unreachable" : "no replica is available";
             }
             probeGroup(call, nowNanos);
-            holdCall(call, nowNanos);
+            retries.holdCall(call, nowNanos);
         }
     }
 
@@ -266,9 +241,9 @@ final class CallDispatcher {
     private void holdExcessWrite(Call call, long nowNanos) {
         call.delayReason = "the primary is overloaded";
         if (!call.isOutcomeUnknown && nowNanos - call.startNanos > call.request.deadlineNanos() - nowNanos) {
-            completeCall(call, GROUP_OVERLOADED, nowNanos);
+            completeCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
         } else {
-            holdCall(call, nowNanos);
+            retries.holdCall(call, nowNanos);
         }
     }
 
@@ -296,45 +271,7 @@ final class CallDispatcher {
         detachCall(call);
         call.isOutcomeUnknown |= call.isWrite;
         call.failedRoles |= node.role.getBit();
-        retryCall(call, nowNanos);
-    }
-
-    private void retryCall(Call call, long nowNanos) {
-        if (retryBudget.isExhausted(nowNanos)) {
-            holdCallUntil(call, nowNanos);
-        } else {
-            int formerSendCount = call.sendCount;
-            routeCall(call, nowNanos);
-            retryBudget.recordSends(call.sendCount - formerSendCount);
-        }
-    }
-
-    private void holdCall(Call call, long nowNanos) {
-        call.failedRoles = 0;
-        call.backoffNanos = Math.clamp(call.backoffNanos * 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-        holdCallUntil(call, nowNanos + call.backoffNanos);
-    }
-
-    private void holdCallUntil(Call call, long retryNanos) {
-        call.isHeld = true;
-        call.retryNanos = retryNanos;
-        heldCalls.add(call);
-        setBackoffTimer();
-    }
-
-    private void retryHeldCalls(boolean isBackoffIgnored) {
-        long nowNanos = environment.getNanoTime();
-        List<Call> candidates = heldCalls;
-        heldCalls = new ArrayList<>();
-        for (Call call : candidates) {
-            if (call.isHeld && (isBackoffIgnored || nowNanos - call.retryNanos >= 0)) {
-                call.isHeld = false;
-                retryCall(call, nowNanos);
-            } else if (call.isHeld) {
-                heldCalls.add(call);
-            }
-        }
-        setBackoffTimer();
+        retries.retryCall(call, nowNanos);
     }
 
     private void reviewCalls() {
@@ -388,14 +325,7 @@ final class CallDispatcher {
         if (call.node != null) {
             call.node.recordLatency(call.isWrite, nowNanos - call.sendNanos, false, nowNanos);
         }
-        boolean isOutcomeUnknown = call.isOutcomeUnknown || (call.isWrite && call.node != null);
-        String description = (isOutcomeUnknown ? "the outcome of the write is unknown" : "the request was not executed")
-                + " on shardId=" + call.request.shardId() + " after requestTimeoutMillis="
-                + settings.requestTimeoutMillis() + ": " + call.delayReason;
-        completeCall(
-                call,
-                CallResult.createError(isOutcomeUnknown ? Status.TIMEOUT : Status.TRYAGAIN, description),
-                nowNanos);
+        completeCall(call, CallErrors.createDeadlineError(call, settings.requestTimeoutMillis()), nowNanos);
     }
 
     private void completeCall(Call call, CallResult result, long nowNanos) {
@@ -426,12 +356,6 @@ final class CallDispatcher {
         }
     }
 
-    private void setBackoffTimer() {
-        if (!heldCalls.isEmpty()) {
-            timedRetryTask.scheduleRun(MIN_BACKOFF_NANOS);
-        }
-    }
-
     /** Returns whether the next review would come after the deadline. */
     private boolean isDeadlineNear(Call call, long nowNanos) {
         long marginNanos = Math.min(REVIEW_INTERVAL_NANOS, MILLISECONDS.toNanos(settings.requestTimeoutMillis()) / 4);
@@ -446,21 +370,5 @@ final class CallDispatcher {
 
     private Shard getShard(Call call) {
         return routes.getShard(call.request.shardId());
-    }
-
-    private static boolean isExpiredIdError(byte[] reply) {
-        return Arrays.mismatch(reply, EXPIRED_ID_PREFIX) == EXPIRED_ID_PREFIX.length;
-    }
-
-    private static String describeRefusal(RefusalReason reason) {
-        return switch (reason) {
-            case STALE_ROUTE -> "the route is stale";
-            case BEHIND -> "the replicas are behind the token";
-            case UNAVAILABLE -> "the storage node is unavailable";
-            case OVERLOADED -> "the storage node is overloaded";
-            case THROTTLED -> "a move is throttling the shard's writes";
-            case BAD_TOKEN -> "the token is ahead of the shard";
-            case OUTCOME_UNKNOWN -> "the primary lost its term";
-        };
     }
 }

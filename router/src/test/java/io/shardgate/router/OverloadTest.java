@@ -85,7 +85,7 @@ class OverloadTest {
         fixture.deliverMessage(
                 "a1", new RouteReply(RouterFixture.CLUSTER_ID, RouterFixture.createRoute(0, 2, "a1", "a2", "a0")));
         var resends = new ArrayList<>(fixture.takeRequests());
-        assertThat(resends).hasSize(RetryBudget.SENDS_PER_INTERVAL);
+        assertThat(resends).hasSize(ResendPacer.SENDS_PER_INTERVAL);
 
         fixture.submitCommand("INCR a");
         assertThat(fixture.takeOnlyRequest().address()).isEqualTo("b0");

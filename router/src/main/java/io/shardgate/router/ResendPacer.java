@@ -6,14 +6,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * Limits the rate at which waiting calls are sent again. A failover makes thousands of them due at once, and sending them
  * in one event would delay the requests of other groups; see journal/failure-detection.md.
  */
-final class RetryBudget {
+final class ResendPacer {
     static final int SENDS_PER_INTERVAL = 64;
     private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
     private long intervalStartNanos;
     private int sendCount;
 
-    RetryBudget(long nowNanos) {
+    ResendPacer(long nowNanos) {
         intervalStartNanos = nowNanos;
     }
 

@@ -1,0 +1,47 @@
+package io.shardgate.router;
+
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.router.CallResult.Status;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** The errors with which a router ends a call. */
+final class CallErrors {
+    private static final byte[] EXPIRED_ID_PREFIX = "-REQIDEXPIRED".getBytes(StandardCharsets.US_ASCII);
+    static final CallResult ROUTER_OVERLOADED =
+            CallResult.createError(Status.TRYAGAIN, "the router has too many requests in flight");
+    static final CallResult GROUP_OVERLOADED =
+            CallResult.createError(Status.TRYAGAIN, "the shard's replicas are overloaded");
+    static final CallResult THROTTLED =
+            CallResult.createError(Status.TRYAGAIN, "a move is throttling the shard's writes");
+    static final CallResult BAD_TOKEN =
+            CallResult.createError(Status.BADTOKEN, "the token is ahead of the shard; use NEW");
+    static final CallResult EXPIRED_ID = CallResult.createError(Status.TIMEOUT, "the router's request ID expired");
+
+    private CallErrors() {}
+
+    /** Returns the error of a call that has reached its deadline. */
+    static CallResult createDeadlineError(Call call, long requestTimeoutMillis) {
+        boolean isOutcomeUnknown = call.isOutcomeUnknown || (call.isWrite && call.node != null);
+        String description = (isOutcomeUnknown ? "the outcome of the write is unknown" : "the request was not executed")
+                + " on shardId=" + call.request.shardId() + " after requestTimeoutMillis="
+                + requestTimeoutMillis + ": " + call.delayReason;
+        return CallResult.createError(isOutcomeUnknown ? Status.TIMEOUT : Status.TRYAGAIN, description);
+    }
+
+    static boolean isExpiredIdError(byte[] reply) {
+        return Arrays.mismatch(reply, EXPIRED_ID_PREFIX) == EXPIRED_ID_PREFIX.length;
+    }
+
+    static String describeRefusal(RefusalReason reason) {
+        return switch (reason) {
+            case STALE_ROUTE -> "the route is stale";
+            case BEHIND -> "the replicas are behind the token";
+            case UNAVAILABLE -> "the storage node is unavailable";
+            case OVERLOADED -> "the storage node is overloaded";
+            case THROTTLED -> "a move is throttling the shard's writes";
+            case BAD_TOKEN -> "the token is ahead of the shard";
+            case OUTCOME_UNKNOWN -> "the primary lost its term";
+        };
+    }
+}
