@@ -16,7 +16,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
-SCRIPTED_TESTS = ["FailoverRuleTest", "MoveRuleTest", "RaceTest", "ForcedRecoveryTest", "MoveFaultMatrixTest"]
+SCRIPTED_TESTS = [
+    "FailoverRuleTest",
+    "MoveRuleTest",
+    "HandoffTest",
+    "RaceTest",
+    "ForcedRecoveryTest",
+    "MoveFaultMatrixTest",
+]
 
 
 class ToolError(Exception):

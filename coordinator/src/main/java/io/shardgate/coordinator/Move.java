@@ -111,7 +111,7 @@ final class Move {
                 long netBytesPerSecond = progress.drainBytesPerSecond() - progress.writeBytesPerSecond();
                 yield netBytesPerSecond <= 0 ? -1 : progress.backlogBytes() * 1000 / netBytesPerSecond;
             }
-            case FROZEN, SWITCHED, COMPLETED, ABORTED -> 0;
+            case SWITCHING, SWITCHED, COMPLETED, ABORTED -> 0;
         };
     }
 }

@@ -40,7 +40,7 @@ class MoveTrackingTest {
     @Test
     void outcomeIsRelayedInBothDirectionsAcrossCoordinatorFailover() {
         MovePlan plan = startMove(0, 1);
-        cluster.reportPhase(plan, Phase.FROZEN);
+        cluster.reportPhase(plan, Phase.SWITCHING);
         cluster.advanceTime(300);
         assertThat(cluster.listMessages(HandoffNotice.class)).isEmpty();
 

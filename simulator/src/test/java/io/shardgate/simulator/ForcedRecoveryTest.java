@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.CopyReply;
+import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
@@ -15,6 +17,7 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,36 @@ class ForcedRecoveryTest {
                         refusal -> assertThat(refusal.shardRoute()).isEqualTo(new ShardRoute(0, 2, 1)));
         assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
         scenario.checkRecovery();
+    }
+
+    @Test
+    void targetSkipsTheLostWritesThatFollowedTheHandoff() {
+        String keptToken = incrementCounter();
+        StorageHost source = scenario.getPrimary(0);
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault commitDelay = scenario.appendUncommittedHandoff();
+        long handoffIndex = source.getStatus().lastIndex();
+        Fault targetLag = scenario.network.dropMessages(
+                Scenario.hasSender(source).and(envelope -> envelope.message() instanceof MoveMessage));
+        Fault lag =
+                scenario.network.dropMessages(Scenario.hasReceiver(survivor).and(Scenario.hasEntryAfter(handoffIndex)));
+        scenario.context.scheduler().scheduleAction(10 * Durations.MILLISECOND, commitDelay::endFault);
+        String lostToken = incrementCounter();
+        scenario.runForMillis(100);
+
+        recoverFrom(survivor, () -> {
+            lag.endFault();
+            targetLag.endFault();
+        });
+
+        assertThat(scenario.awaitMove(1).phase()).isEqualTo(MoveProgress.Phase.COMPLETED);
+        assertThat(readCounter(keptToken).getElement(1).getText()).isEqualTo("1");
+        assertThat(getSequence(incrementCounter())).isGreaterThan(getSequence(lostToken));
+        assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
+        scenario.cluster.getGroupHosts(1).forEach(Host::cutPower);
+        scenario.checkRecovery();
+        assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
+        assertThat(readCounter(SessionToken.NEW).getElement(1).getText()).isEqualTo("2");
     }
 
     @Test

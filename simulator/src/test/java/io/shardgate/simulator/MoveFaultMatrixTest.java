@@ -160,10 +160,10 @@ class MoveFaultMatrixTest {
         }
     }
 
-    /** Returns whether the source is frozen and has not appended the handoff. */
+    /** Returns whether the source has appended the handoff, with writes that the target lacks. */
     private static boolean isDraining(StorageHost source) {
         MoveProgress move = source.getStatus().shards().getFirst().move();
-        return move != null && move.phase() == Phase.FROZEN && move.backlogBytes() > 0;
+        return move != null && move.phase() == Phase.SWITCHING && move.backlogBytes() > 0;
     }
 
     private Host findFaultyHost(FaultyRole faultyRole) {

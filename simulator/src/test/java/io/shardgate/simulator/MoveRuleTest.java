@@ -14,11 +14,8 @@ import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
-import io.shardgate.core.message.ReplicationMessage.Ack;
-import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
 import io.shardgate.core.topology.MoveProgress.Phase;
-import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.storage.disk.StoreId;
@@ -78,24 +75,6 @@ class MoveRuleTest {
     }
 
     @Test
-    void uncommittedHandoffAdmitsNeitherWriteNorAbort() {
-        long moveId = scenario.startMove(0, 1);
-        scenario.runUntilSent(hasType(ControlEntry.Handoff.class));
-        Fault delay = scenario.network.holdMessages(hasType(Ack.class).and(hasReceiver(source)));
-        long handoffIndex = source.getStatus().lastIndex();
-
-        List<Reply> replies = scenario.startWrite(scenario.createDeposit(scenario.player));
-        scenario.cluster.getAdmin().sendCommand(new AdminCommand.CancelMove(moveId), SECOND, _ -> {});
-        scenario.runForMillis(300);
-
-        assertThat(source.getStatus().lastIndex()).isEqualTo(handoffIndex);
-        delay.endFault();
-        assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.COMPLETED);
-        assertThat(scenario.awaitFirst(replies).isError()).isFalse();
-        scenario.checkRecovery();
-    }
-
-    @Test
     void targetLearnsOfAbortAfterTheShardHasMovedElsewhere() {
         Fault delay = holdImportProgress();
         Fault loss = scenario.network.dropMessages(hasType(AbortNotice.class));
@@ -140,9 +119,7 @@ class MoveRuleTest {
         scenario.completeMove(0, 1);
         scenario.runForMillis(50);
         long cleanupIndex = source.getStatus().lastIndex();
-        Fault delay = scenario.network.holdMessages(hasReceiver(follower)
-                .and(envelope -> envelope.message() instanceof Append append
-                        && append.firstIndex() + append.entries().size() - 1 > cleanupIndex));
+        Fault delay = scenario.network.holdMessages(hasReceiver(follower).and(Scenario.hasEntryAfter(cleanupIndex)));
         long moveId = scenario.startMove(0, 0);
         assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.COMPLETED);
         scenario.runForMillis(300);

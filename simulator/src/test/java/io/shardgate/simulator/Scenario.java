@@ -12,6 +12,8 @@ import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.protocol.SessionToken;
@@ -24,6 +26,7 @@ import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulationContext;
@@ -33,6 +36,7 @@ import io.shardgate.simulator.workload.Session;
 import io.shardgate.simulator.workload.SessionWrite;
 import io.shardgate.simulator.workload.Workload;
 import io.shardgate.simulator.workload.Write;
+import io.shardgate.storage.log.ControlEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -250,6 +254,21 @@ final class Scenario {
     long startMove(int shardId, int targetGroupId) {
         return runMoveCommand(new AdminCommand.MoveShard(shardId, targetGroupId))
                 .moveId();
+    }
+
+    /** Starts move 1, of shard 0 to group 1, and runs until its Handoff is appended. The fault keeps that uncommitted. */
+    Fault appendUncommittedHandoff() {
+        List<Envelope> handoffs = recordMessages(hasType(ControlEntry.Handoff.class));
+        Fault commitDelay = network.holdMessages(
+                hasType(Ack.class).and(hasReceiver(getPrimary(0))).and(_ -> !handoffs.isEmpty()));
+        startMove(0, 1);
+        awaitFirst(handoffs);
+        return commitDelay;
+    }
+
+    static Predicate<Envelope> hasEntryAfter(long index) {
+        return envelope -> envelope.message() instanceof Append append
+                && append.firstIndex() + append.entries().size() - 1 > index;
     }
 
     MoveStatus awaitMove(long moveId) {

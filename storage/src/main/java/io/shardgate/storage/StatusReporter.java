@@ -102,7 +102,7 @@ final class StatusReporter {
                     shard.getPhase().isOwner(),
                     shard.getPhase().isMoveTarget(),
                     shard.getHighestMoveId(),
-                    shard.getSequence(),
+                    shard.getFinalSequence(),
                     shard.getPhase().hasStore() ? shard.getReplica().getSizeBytes() : 0,
                     shard.getReadCount(),
                     shard.getWriteCount(),

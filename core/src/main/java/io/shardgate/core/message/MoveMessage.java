@@ -6,7 +6,7 @@ import io.shardgate.core.topology.MovePlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Messages of a move. Each comes from its sender's committed state and names the move. */
+/** Messages of a move. Each follows from its sender's committed state and names the move. */
 public sealed interface MoveMessage extends Message {
     int shardId();
 
@@ -59,7 +59,7 @@ public sealed interface MoveMessage extends Message {
     /**
      * Source primary or coordinator to the target: the handoff has committed.
      *
-     * @param finalWrites end at {@code sequence}; the coordinator's notice has none
+     * @param finalWrites end at {@code sequence}, and may be uncommitted on the source; the coordinator's notice has none
      */
     record HandoffNotice(int shardId, long moveId, long sequence, List<byte[]> finalWrites) implements MoveMessage {}
 

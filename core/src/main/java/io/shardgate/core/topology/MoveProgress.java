@@ -6,7 +6,7 @@ import java.util.List;
  * The source primary's view of a move. Measurements cover the current term only.
  *
  * @param throttleBytesPerSecond the admitted write rate; 0 if the shard is not throttled
- * @param freezeNanos the time from the handoff's append to the target's first commit; empty until then
+ * @param freezeNanos the time from the source's last admission of writes until it hears of the target's first commit
  * @param reason why the move is blocked or was aborted; otherwise empty
  */
 public record MoveProgress(
@@ -30,13 +30,13 @@ public record MoveProgress(
     }
 
     /**
-     * {@code FROZEN}: the handoff is appended. {@code SWITCHED}: it has committed. {@code COMPLETED}: so has the target's
+     * {@code SWITCHING}: the handoff is appended. {@code SWITCHED}: it has committed. {@code COMPLETED}: so has the target's
      * activation.
      */
     public enum Phase {
         COPYING,
         CATCHING_UP,
-        FROZEN,
+        SWITCHING,
         SWITCHED,
         COMPLETED,
         ABORTED

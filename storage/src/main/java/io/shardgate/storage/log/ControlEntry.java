@@ -38,7 +38,7 @@ public sealed interface ControlEntry {
     /** The first entry of a term that began with a forced recovery. */
     record RecoveryBegin(List<RecoveredShard> keptShards, List<DroppedShard> droppedShards) implements ControlEntry {}
 
-    /** A shard that continues in the store of {@code storeMoveId}, after skipping the sequences that may be lost. */
+    /** A shard that continues in the store of {@code storeMoveId}, or its handoff, after the sequences that may be lost. */
     record RecoveredShard(int shardId, long generation, long storeMoveId, SequenceRange lostRange) {}
 
     record DroppedShard(ShardRoute route, @Nullable GroupRoute owner) {}
@@ -56,9 +56,10 @@ public sealed interface ControlEntry {
     }
 
     /**
-     * Its commit is the atomic owner switch.
+     * Its commit is the atomic owner switch. Until then the primary that appended it takes writes, which follow it in the
+     * log and are handed off too.
      *
-     * @param sequence the last one of the source's generation
+     * @param sequence that of the last write before this entry
      * @param finalWrites the writes that the target had not committed, so that any source member can complete the move
      */
     record Handoff(MoveProgress progress, long sequence, List<byte[]> finalWrites, GroupRoute target)

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.shardgate.commands.RowChange;
 import io.shardgate.core.codec.Varints;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,19 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
 
     public static long readSequence(byte[] payload) {
         return ByteBuffer.wrap(payload).getLong(SEQUENCE_OFFSET);
+    }
+
+    /** Returns the write that follows the sequences which a forced recovery lost. No other write is without changes. */
+    public static ShardWrite createGapEnd(int shardId, SequenceRange lostRange) {
+        return new ShardWrite(shardId, lostRange.last() + 1, List.of());
+    }
+
+    public static boolean isGapEnd(byte[] payload) {
+        return payload.length == HEADER_BYTES;
+    }
+
+    public static boolean isWriteOf(int shardId, byte[] payload) {
+        return isWrite(payload) && readShardId(payload) == shardId;
     }
 
     public static ShardWrite decodePayload(byte[] payload) {

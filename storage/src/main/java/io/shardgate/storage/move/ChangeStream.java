@@ -115,7 +115,8 @@ final class ChangeStream {
         }
         writes.addAll(readyWrites);
         for (LogEntry entry : log.listEntries(nextIndex, log.getLastIndex(), Long.MAX_VALUE)) {
-            if (isShardWrite(entry.payload()) && ShardWrite.readSequence(entry.payload()) > readSequence) {
+            if (ShardWrite.isWriteOf(plan.shardId(), entry.payload())
+                    && ShardWrite.readSequence(entry.payload()) > readSequence) {
                 writes.add(entry.payload());
             }
         }
@@ -202,15 +203,11 @@ final class ChangeStream {
         return !readyWrites.isEmpty();
     }
 
-    private boolean isShardWrite(byte[] payload) {
-        return ShardWrite.isWrite(payload) && ShardWrite.readShardId(payload) == plan.shardId();
-    }
-
     private void selectWrites(List<LogEntry> entries) {
         nextIndex += entries.size();
         for (LogEntry entry : entries) {
             byte[] payload = entry.payload();
-            if (isShardWrite(payload)) {
+            if (ShardWrite.isWriteOf(plan.shardId(), payload)) {
                 long sequence = ShardWrite.readSequence(payload);
                 isLogMissing |= sequence > readSequence + 1;
                 if (sequence == readSequence + 1) {

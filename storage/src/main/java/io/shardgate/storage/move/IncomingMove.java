@@ -115,7 +115,9 @@ final class IncomingMove {
     void handleChanges(Peer sender, ChangeBatch batch) {
         source.recordContact(sender);
         if (isTakingWrites()
-                && !importWrites(batch.previousSequence(), batch.writes())
+                && !importWrites(
+                        batch.writes(),
+                        batch.previousSequence() + batch.writes().size())
                 && batch.streamId() == streamId) {
             streamId++;
             sendStatus();
@@ -123,8 +125,7 @@ final class IncomingMove {
     }
 
     void handleHandoff(HandoffNotice notice) {
-        if (isTakingWrites()
-                && importWrites(notice.sequence() - notice.finalWrites().size(), notice.finalWrites())) {
+        if (isTakingWrites() && importWrites(notice.finalWrites(), notice.sequence())) {
             isActivationAppended = true;
             context.requests().retryHeldCalls();
             context.primary().appendControlEntry(new Activate(plan.shardId(), plan.moveId()));
@@ -140,21 +141,23 @@ final class IncomingMove {
         return isImporting() && !isActivationAppended && !isAbortAppended;
     }
 
-    /** Logs those of the writes after {@code previousSequence} that are new. Returns false if earlier ones are missing. */
-    private boolean importWrites(long previousSequence, List<byte[]> writes) {
+    /** Logs those of {@code writes} that continue the import, and returns whether it has reached {@code lastSequence}. */
+    private boolean importWrites(List<byte[]> writes, long lastSequence) {
         appendedSequence = Math.max(appendedSequence, shard.getSequence());
-        if (previousSequence > appendedSequence) {
-            return false;
-        }
         ShardReplica replica = shard.getReplica();
-        for (long i = appendedSequence - previousSequence; i < writes.size(); i++) {
-            byte[] payload = writes.get((int) i);
-            long index = context.primary().appendEntry(payload);
-            if (++appendedSequence > replica.getAppendedSequence()) {
-                replica.appendWrite(ShardWrite.decodePayload(payload), index);
+        for (byte[] payload : writes) {
+            long sequence = ShardWrite.readSequence(payload);
+            if (sequence > appendedSequence + 1 && !ShardWrite.isGapEnd(payload)) {
+                return false;
+            } else if (sequence > appendedSequence) {
+                appendedSequence = sequence;
+                long index = context.primary().appendEntry(payload);
+                if (sequence > replica.getAppendedSequence()) {
+                    replica.appendWrite(ShardWrite.decodePayload(payload), index);
+                }
             }
         }
-        return true;
+        return appendedSequence >= lastSequence;
     }
 
     void handleAbort() {

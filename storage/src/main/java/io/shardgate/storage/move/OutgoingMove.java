@@ -17,6 +17,8 @@ import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
+import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.request.WriteGate;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
@@ -113,8 +115,9 @@ final class OutgoingMove {
         }
     }
 
-    /** Runs when the handoff has committed. The target hears of it before the queued writes reach it. */
+    /** Runs when the handoff has committed, which ends the source's writes. The target hears of it before any router. */
     void handleHandoffCommit() {
+        freezeStartNanos = gate.getFreezeStartNanos();
         announceHandoff();
         gate.openGate();
     }
@@ -200,18 +203,16 @@ final class OutgoingMove {
     MoveProgress getProgress() {
         if (isHandedOff()) {
             return createProgress(MoveProgress.Phase.SWITCHED, "");
-        } else if (gate.isFrozen()) {
-            return createProgress(MoveProgress.Phase.FROZEN, "");
+        } else if (gate.isSwitching()) {
+            return createProgress(MoveProgress.Phase.SWITCHING, "");
         }
         return createProgress(
                 importedSequence < 0 ? MoveProgress.Phase.COPYING : MoveProgress.Phase.CATCHING_UP, describeBlocker());
     }
 
-    /** Freezes the shard and appends the handoff in one step, so the last writes and the switch share one commit. */
     private void appendHandoff(List<byte[]> finalWrites) {
-        freezeStartNanos = context.getNanoTime();
         isDecided = true;
-        gate.setFrozen(true);
+        gate.beginSwitch();
         MoveProgress progress = createProgress(MoveProgress.Phase.SWITCHED, "");
         context.primary()
                 .appendControlEntry(new Handoff(progress, getAppendedSequence(), finalWrites, target.getRoute()));
@@ -225,9 +226,20 @@ final class OutgoingMove {
                 plan.shardId(), plan.moveId(), plan, shard.getLostRanges(), checkpointSelector.getCheckpoint()));
     }
 
+    /**
+     * The notice includes the uncommitted writes, which this group may still acknowledge. A later primary's notice has a
+     * prefix of them, with every one that committed, so the target may activate on either.
+     */
     private void announceHandoff() {
-        target.sendMessage(
-                new HandoffNotice(plan.shardId(), plan.moveId(), shard.getSequence(), shard.getFinalWrites()));
+        List<byte[]> finalWrites = new ArrayList<>(shard.getFinalWrites());
+        ReplicatedLog log = context.data().log();
+        for (long index = context.data().state().getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
+            byte[] payload = log.getEntry(index).payload();
+            if (ShardWrite.isWriteOf(plan.shardId(), payload)) {
+                finalWrites.add(payload);
+            }
+        }
+        target.sendMessage(new HandoffNotice(plan.shardId(), plan.moveId(), shard.getFinalSequence(), finalWrites));
     }
 
     /** Progress is a new maximum of copied bytes, a new minimum of the backlog, or a drain faster than the writes. */
@@ -298,7 +310,7 @@ final class OutgoingMove {
                 phase,
                 importedSequence < 0 ? Math.min(maxCopiedBytes, totalBytes) : totalBytes,
                 totalBytes,
-                phase == MoveProgress.Phase.CATCHING_UP || phase == MoveProgress.Phase.FROZEN
+                phase == MoveProgress.Phase.CATCHING_UP || phase == MoveProgress.Phase.SWITCHING
                         ? (long) (backlog * writeBytes)
                         : 0,
                 (long) (convergence.getWritesPerSecond() * writeBytes),

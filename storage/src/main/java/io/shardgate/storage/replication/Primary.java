@@ -114,6 +114,10 @@ public final class Primary implements Role {
         return syncLink.isLost() && asyncLink.isLost();
     }
 
+    public long getUncommittedBytes() {
+        return uncommittedBytes;
+    }
+
     /** Returns whether the uncommitted entries have reached their limit. */
     public boolean isLogFull() {
         return uncommittedBytes >= context.settings().logCacheBytes();

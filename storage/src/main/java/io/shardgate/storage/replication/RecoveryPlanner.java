@@ -10,6 +10,7 @@ import io.shardgate.storage.log.ControlEntry.RecoveredShard;
 import io.shardgate.storage.log.ControlEntry.RecoveryBegin;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,9 @@ final class RecoveryPlanner {
         List<DroppedShard> droppedShards = new ArrayList<>();
         for (ShardRoute route : routes.values()) {
             ShardState shard = data.state().findShard(route.shardId());
-            if (route.groupId() == data.member().getGroupId()) {
+            boolean isHandingOff =
+                    shard != null && shard.getPhase() == ShardPhase.HANDED_OFF && route.equals(shard.getRoute());
+            if (route.groupId() == data.member().getGroupId() || isHandingOff) {
                 ShardReplica replica = shard != null && shard.getPhase().hasStore() ? shard.getReplica() : null;
                 long lastSequence = replica == null ? 0 : replica.getCommittedSequence();
                 // The term separates recoveries of one group. The clock covers a shard whose sequence is unknown.

@@ -233,7 +233,9 @@ public final class RequestHandler {
             confirmations.addCall(call);
         } else if (serving.primary().isLogFull() || data.replicas().isTailAbove(1)) {
             heldCalls.holdCall(call, RefusalReason.OVERLOADED);
-        } else if (gate == null || gate.admitCall(call)) {
+        } else if (gate == null
+                || gate.admitCall(
+                        call, largeWrites.isLarge(call, rows), serving.primary().getUncommittedBytes())) {
             PrefetchedRows usableRows = rows != null && rows.belongsTo(shard.getReplica()) ? rows : null;
             serving.writes().executeWrite(call, shard, usableRows, writeRetry);
             if (isActivating) {

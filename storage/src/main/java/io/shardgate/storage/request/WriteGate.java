@@ -6,9 +6,13 @@ import io.shardgate.storage.NodeContext;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
-/** Queues the writes of a shard that is moving away, while it is frozen or throttled. */
+/**
+ * Queues the writes of a shard that is moving away, while it is frozen or throttled. Writes pass while the handoff commits,
+ * and the target has to log them before its first own one; so the gate freezes early instead of passing many bytes.
+ */
 public final class WriteGate {
     private static final int MAX_QUEUED_CALLS = 16_384;
+    private static final long MAX_SWITCH_UNCOMMITTED_BYTES = 1 << 20;
 
     private final NodeContext context;
     private final Responder responder;
@@ -16,7 +20,9 @@ public final class WriteGate {
     private final long maxThrottleWaitNanos;
     private final CoalescedTask releaseTask;
     private final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
+    private boolean isSwitching;
     private boolean isFrozen;
+    private long freezeStartNanos;
     /** The time between admitted writes; 0 without a throttle. */
     private long intervalNanos;
 
@@ -31,13 +37,18 @@ public final class WriteGate {
         this.nextAdmissionNanos = context.getNanoTime();
     }
 
-    public boolean isFrozen() {
-        return isFrozen;
+    /** Returns whether the handoff is appended and has not committed. */
+    public boolean isSwitching() {
+        return isSwitching;
     }
 
-    public void setFrozen(boolean isFrozen) {
-        this.isFrozen = isFrozen;
-        releaseCalls();
+    public void beginSwitch() {
+        isSwitching = true;
+    }
+
+    /** Returns when the gate froze, or the current time if it has not. */
+    public long getFreezeStartNanos() {
+        return isFrozen ? freezeStartNanos : context.getNanoTime();
     }
 
     /** Limits the admitted writes; 0 removes the limit. */
@@ -49,12 +60,18 @@ public final class WriteGate {
     /** Dispatches the queued writes again, and admits all later ones. */
     public void openGate() {
         intervalNanos = 0;
-        setFrozen(false);
+        isSwitching = false;
+        isFrozen = false;
+        releaseCalls();
     }
 
     /** Returns true if the write may execute now. Otherwise it has been queued or refused. */
-    boolean admitCall(Call call) {
+    boolean admitCall(Call call, boolean isLarge, long uncommittedBytes) {
         long nowNanos = context.getNanoTime();
+        if (isSwitching && !isFrozen && (isLarge || uncommittedBytes > MAX_SWITCH_UNCOMMITTED_BYTES)) {
+            isFrozen = true;
+            freezeStartNanos = nowNanos;
+        }
         if (!isFrozen && (call.isAdmitted || (queuedCalls.isEmpty() && takeAdmission(nowNanos)))) {
             call.isAdmitted = true;
             return true;

@@ -118,7 +118,7 @@ public final class ShardReplica {
     /** Commits the write in {@code payload}, unless the replica is past it. */
     public void commitWrite(byte[] payload, long logIndex) {
         long sequence = ShardWrite.readSequence(payload);
-        if (sequence > appendedSequence + 1) {
+        if (sequence > appendedSequence + 1 && !ShardWrite.isGapEnd(payload)) {
             throw new CorruptionException(
                     storeId + " ends at sequence=" + appendedSequence + " and the log continues at " + sequence);
         } else if (sequence > appendedSequence) {
@@ -134,7 +134,7 @@ public final class ShardReplica {
     /** Continues after the sequences that a forced recovery lost, if they directly follow the replica's. */
     public void skipLostRange(SequenceRange lostRange, long logIndex) {
         if (lostRange.first() == appendedSequence + 1) {
-            appendWrite(new ShardWrite(storeId.shardId(), lostRange.last() + 1, List.of()), logIndex);
+            appendWrite(ShardWrite.createGapEnd(storeId.shardId(), lostRange), logIndex);
             committedSequence = appendedSequence;
         }
     }

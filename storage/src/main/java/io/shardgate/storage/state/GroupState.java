@@ -157,12 +157,7 @@ public final class GroupState {
 
     private void commitWrite(byte[] payload, long index) {
         ShardState shard = getShard(ShardWrite.readShardId(payload));
-        long sequence = ShardWrite.readSequence(payload);
-        if (sequence != shard.sequence + 1 || !(shard.phase.isOwner() || shard.phase == ShardPhase.IMPORTING)) {
-            throw new IllegalStateException("write at index=" + index + " sequence=" + sequence + " found shardId="
-                    + shard.getShardId() + " in phase=" + shard.phase + " at sequence=" + shard.sequence);
-        }
-        shard.sequence = sequence;
+        ShardTransitions.applyWrite(shard, payload, index);
         shard.getReplica().commitWrite(payload, index);
     }
 

@@ -9,6 +9,8 @@ import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.shard.ShardReplica;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,8 @@ public final class ShardState {
     MovePlan plan;
     /** The index of the unfinished move's MoveOutBegin. */
     long pinIndex;
-    /** The writes in the unfinished move's Handoff. */
-    List<byte[]> finalWrites = List.of();
+    /** The writes in the unfinished move's Handoff, and those that follow it in the log. */
+    final List<byte[]> finalWrites = new ArrayList<>();
 
     @Nullable
     MoveProgress lastMove;
@@ -55,7 +57,7 @@ public final class ShardState {
         lostRanges = saved.lostRanges();
         plan = saved.plan();
         pinIndex = saved.pinIndex();
-        finalWrites = saved.finalWrites();
+        finalWrites.addAll(saved.finalWrites());
         lastMove = saved.lastMove();
     }
 
@@ -70,7 +72,7 @@ public final class ShardState {
                 lostRanges,
                 plan,
                 pinIndex,
-                finalWrites,
+                List.copyOf(finalWrites),
                 lastMove);
     }
 
@@ -97,6 +99,11 @@ public final class ShardState {
 
     public StoreId getStoreId() {
         return new StoreId(getShardId(), storeMoveId);
+    }
+
+    /** Returns {@link #getSequence}, except on the primary of a handoff, whose last writes may not have committed. */
+    public long getFinalSequence() {
+        return phase == ShardPhase.HANDED_OFF ? getReplica().getAppendedSequence() : sequence;
     }
 
     /** Returns the last sequence in the group's committed log. The replica may be ahead of it. */
@@ -132,7 +139,7 @@ public final class ShardState {
     }
 
     public List<byte[]> getFinalWrites() {
-        return finalWrites;
+        return Collections.unmodifiableList(finalWrites);
     }
 
     public @Nullable MoveProgress getLastMove() {

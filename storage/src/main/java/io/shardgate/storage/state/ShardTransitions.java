@@ -17,12 +17,26 @@ import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutBegin;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import io.shardgate.storage.log.ControlEntry.RecoveredShard;
+import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The effect of each committed move entry on the state of its shard. */
+/** The effect of each committed entry on the state of its shard. */
 final class ShardTransitions {
     private ShardTransitions() {}
+
+    static void applyWrite(ShardState shard, byte[] payload, long index) {
+        long sequence = ShardWrite.readSequence(payload);
+        if (shard.phase == ShardPhase.IMPORTING && sequence > shard.sequence + 1 && ShardWrite.isGapEnd(payload)) {
+            addLostRange(shard, new SequenceRange(shard.sequence + 1, sequence - 1));
+        } else if (sequence != shard.sequence + 1 || !shard.phase.hasStore()) {
+            throw new IllegalStateException("write at index=" + index + " sequence=" + sequence + " found shardId="
+                    + shard.getShardId() + " in phase=" + shard.phase + " at sequence=" + shard.sequence);
+        } else if (shard.phase == ShardPhase.HANDED_OFF) {
+            shard.finalWrites.add(payload);
+        }
+        shard.sequence = sequence;
+    }
 
     static void applyEntry(ShardState shard, MoveEntry moveEntry, long index) {
         switch (moveEntry) {
@@ -57,7 +71,7 @@ final class ShardTransitions {
         shard.route = new ShardRoute(
                 plan.shardId(), plan.generation() + 1, plan.target().groupId());
         shard.owner = entry.target();
-        shard.finalWrites = entry.finalWrites();
+        shard.finalWrites.addAll(entry.finalWrites());
         shard.lastMove = entry.progress();
     }
 
@@ -121,16 +135,26 @@ final class ShardTransitions {
     }
 
     static void keepRecoveredShard(ShardState shard, RecoveredShard entry, int groupId) {
-        if (shard.phase == ShardPhase.EXPORTING) {
+        addLostRange(shard, entry.lostRange());
+        if (shard.phase == ShardPhase.HANDED_OFF && shard.route.generation() == entry.generation()) {
+            // The handoff stands, but writes that followed it may be lost. A target that has not activated skips them
+            // too.
+            shard.finalWrites.add(
+                    ShardWrite.createGapEnd(entry.shardId(), entry.lostRange()).encodePayload());
+            return;
+        } else if (shard.phase == ShardPhase.EXPORTING) {
             shard.lastMove = MoveProgress.createAborted(requireNonNull(shard.plan), "the source group was recovered");
         }
         endMove(shard, ShardPhase.OWNED);
         shard.route = new ShardRoute(entry.shardId(), entry.generation(), groupId);
         shard.owner = null;
         shard.storeMoveId = entry.storeMoveId();
-        shard.sequence = entry.lostRange().last() + 1;
+    }
+
+    private static void addLostRange(ShardState shard, SequenceRange lostRange) {
+        shard.sequence = lostRange.last() + 1;
         List<SequenceRange> lostRanges = new ArrayList<>(shard.lostRanges);
-        lostRanges.add(entry.lostRange());
+        lostRanges.add(lostRange);
         shard.lostRanges = lostRanges;
     }
 
@@ -143,6 +167,6 @@ final class ShardTransitions {
     private static void endMove(ShardState shard, ShardPhase nextPhase) {
         shard.phase = nextPhase;
         shard.plan = null;
-        shard.finalWrites = List.of();
+        shard.finalWrites.clear();
     }
 }
