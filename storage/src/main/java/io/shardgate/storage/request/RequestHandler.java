@@ -48,6 +48,7 @@ public final class RequestHandler {
     private final ReadConfirmations confirmations;
     private final WorkerQueues workers;
     private final LargeWrites largeWrites;
+    private final PendingReplies pendingReplies;
     private final ReadExecutor reads;
     private final CachePrefetcher prefetcher;
     private final WriteMetrics writeMetrics;
@@ -72,6 +73,7 @@ public final class RequestHandler {
         this.confirmations = new ReadConfirmations(context, data.state(), roles, responder, this::continueConfirmed);
         this.workers = new WorkerQueues(context);
         this.largeWrites = new LargeWrites(responder, context.settings().getLargeWriteBytes());
+        this.pendingReplies = new PendingReplies(responder, context.settings().tailBytes());
         this.prefetcher = new CachePrefetcher(data.replicas());
         this.reads = new ReadExecutor(context, engine, responder, roles, workers);
         this.writeMetrics = new WriteMetrics(context.getMetrics());
@@ -91,15 +93,13 @@ public final class RequestHandler {
     public void startServing(Primary primary, ShardAccess access) {
         serving = new Serving(
                 primary,
-                new WriteExecutor(data, primary, engine, responder, writeMetrics, workers, largeWrites),
+                new WriteExecutor(data, primary, engine, responder, writeMetrics, workers, largeWrites, pendingReplies),
                 access);
         heldCalls.requestRetry();
     }
 
     public void stopServing() {
-        if (serving != null) {
-            serving.writes().closeExecutor();
-        }
+        pendingReplies.refuseReplies();
         serving = null;
         isHoldingWrites = false;
     }
@@ -151,9 +151,7 @@ public final class RequestHandler {
     }
 
     public void handleCommit() {
-        if (serving != null) {
-            serving.writes().sendCommittedReplies();
-        }
+        pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
         confirmations.handleCommit();
     }
 
@@ -231,7 +229,7 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
         } else if (request.tokenSequence() > shard.getReplica().getAppendedSequence()) {
             confirmations.addCall(call);
-        } else if (serving.primary().isLogFull() || data.replicas().isTailAbove(1)) {
+        } else if (serving.primary().isLogFull() || data.replicas().isTailAbove(1) || pendingReplies.isFull()) {
             heldCalls.holdCall(call, RefusalReason.OVERLOADED);
         } else if (gate == null
                 || gate.admitCall(

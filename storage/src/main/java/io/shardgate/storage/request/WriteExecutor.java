@@ -15,7 +15,6 @@ import io.shardgate.storage.shard.RowsNotCached;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes and logs the writes of one primary's term, and replies when they have committed. */
 final class WriteExecutor {
-    private record PendingReply(long index, Call call, WriteResult result) {}
-
     private final MemberData data;
     private final Primary primary;
     private final CommandEngine engine;
@@ -33,7 +30,7 @@ final class WriteExecutor {
     private final WriteMetrics metrics;
     private final WorkerQueues workers;
     private final LargeWrites largeWrites;
-    private final ArrayDeque<PendingReply> pendingReplies = new ArrayDeque<>();
+    private final PendingReplies pendingReplies;
 
     WriteExecutor(
             MemberData data,
@@ -42,7 +39,9 @@ final class WriteExecutor {
             Responder responder,
             WriteMetrics metrics,
             WorkerQueues workers,
-            LargeWrites largeWrites) {
+            LargeWrites largeWrites,
+            PendingReplies pendingReplies) {
+        this.pendingReplies = pendingReplies;
         this.largeWrites = largeWrites;
         this.workers = workers;
         this.data = data;
@@ -133,8 +132,8 @@ final class WriteExecutor {
             metrics.writeCounter().accept(1);
         }
         // A reply without an entry of its own may depend on any uncommitted one.
-        pendingReplies.add(new PendingReply(data.log().getLastIndex(), call, result));
-        sendCommittedReplies();
+        pendingReplies.addReply(data.log().getLastIndex(), call, result);
+        pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
     }
 
     /** Advances the shard's request-ID watermark if it is due, as long as {@code isWritable} holds. */
@@ -156,21 +155,6 @@ final class WriteExecutor {
                     reader -> engine.expireRequestIds(reader, timeMillis),
                     fetched -> expireRequestIds(shard, fetched, isWritable));
         }
-    }
-
-    void sendCommittedReplies() {
-        long commitIndex = data.state().getCommitIndex();
-        while (!pendingReplies.isEmpty() && pendingReplies.element().index() <= commitIndex) {
-            PendingReply pending = pendingReplies.remove();
-            WriteResult result = pending.result();
-            responder.sendReply(pending.call(), result.reply(), result.sequence(), result.isDuplicate());
-        }
-    }
-
-    /** Ends the term; a later one commits or discards the uncommitted writes. */
-    void closeExecutor() {
-        pendingReplies.forEach(pending -> responder.sendRefusal(pending.call(), RefusalReason.OUTCOME_UNKNOWN));
-        pendingReplies.clear();
     }
 
     /** Fetches the rows of a write for the first time, in the {@link SizeClass} that they need. */

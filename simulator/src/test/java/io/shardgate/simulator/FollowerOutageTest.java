@@ -1,0 +1,48 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.cluster.StorageLimits;
+import io.shardgate.simulator.disk.DiskSettings;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.TimingSettings;
+import io.shardgate.simulator.workload.SessionWrite;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A primary without followers commits nothing, and its memory must stay bounded. */
+class FollowerOutageTest {
+    private static final int TAIL_BYTES = 16 << 10;
+    private static final int RETRY_COUNT = 64;
+
+    @Test
+    void primaryRefusesRetriesOnceTheirRepliesReachTheLimit() {
+        StorageLimits limits = new StorageLimits(3_600_000, TAIL_BYTES, 1 << 20, 1 << 20, 1 << 24, 1 << 26);
+        Scenario scenario = new Scenario(
+                1,
+                ClusterSettings.createDefault(1, 2, 1)
+                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits));
+        List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
+        followers.forEach(Host::killProcess);
+        List<Envelope> refusals = scenario.recordMessages(envelope ->
+                envelope.message() instanceof DataRefusal refusal && refusal.reason() == RefusalReason.OVERLOADED);
+        SessionWrite write = scenario.createDeposit(scenario.player);
+
+        scenario.awaitFirst(scenario.startWrite(write));
+        assertThat(refusals).isEmpty();
+        for (int retry = 0; retry < RETRY_COUNT; retry++) {
+            scenario.awaitFirst(scenario.startWrite(write));
+        }
+
+        assertThat(refusals).isNotEmpty();
+        followers.forEach(Host::startProcess);
+        scenario.completeWrite(write);
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+        scenario.checkRecovery();
+    }
+}

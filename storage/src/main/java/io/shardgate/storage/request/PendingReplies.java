@@ -1,0 +1,53 @@
+package io.shardgate.storage.request;
+
+import io.shardgate.commands.WriteResult;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import java.util.ArrayDeque;
+
+/**
+ * The replies of a primary that wait for a commit. They have a size limit of their own, because a retry adds a reply but no
+ * log entry, and a primary without followers commits nothing.
+ */
+final class PendingReplies {
+    private static final int REPLY_OVERHEAD_BYTES = 256;
+
+    private record PendingReply(long index, Call call, WriteResult result, long sizeBytes) {}
+
+    private final Responder responder;
+    private final long maxBytes;
+    private final ArrayDeque<PendingReply> replies = new ArrayDeque<>();
+    private long usedBytes;
+
+    PendingReplies(Responder responder, long maxBytes) {
+        this.responder = responder;
+        this.maxBytes = maxBytes;
+    }
+
+    boolean isFull() {
+        return usedBytes >= maxBytes;
+    }
+
+    /** Holds the reply until the log entry at {@code index} has committed. */
+    void addReply(long index, Call call, WriteResult result) {
+        // The responder already limits the reserved bytes of large requests.
+        long sizeBytes = REPLY_OVERHEAD_BYTES + call.requestBytes - call.reservedBytes + result.reply().length;
+        usedBytes += sizeBytes;
+        replies.add(new PendingReply(index, call, result, sizeBytes));
+    }
+
+    void sendCommittedReplies(long commitIndex) {
+        while (!replies.isEmpty() && replies.element().index() <= commitIndex) {
+            PendingReply pending = replies.remove();
+            usedBytes -= pending.sizeBytes();
+            WriteResult result = pending.result();
+            responder.sendReply(pending.call(), result.reply(), result.sequence(), result.isDuplicate());
+        }
+    }
+
+    /** Ends the term; a later one commits or discards the uncommitted writes. */
+    void refuseReplies() {
+        replies.forEach(pending -> responder.sendRefusal(pending.call(), RefusalReason.OUTCOME_UNKNOWN));
+        replies.clear();
+        usedBytes = 0;
+    }
+}
