@@ -39,8 +39,8 @@ final class LatencyHistogram implements Series.Value {
         while (bucketIndex < UPPER_BOUND_NANOS.length && nanos > UPPER_BOUND_NANOS[bucketIndex]) {
             bucketIndex++;
         }
-        counts.incrementAndGet(bucketIndex);
-        sumNanos.addAndGet(nanos);
+        counts.setOpaque(bucketIndex, counts.getPlain(bucketIndex) + 1);
+sumNanos.setOpaque(sumNanos.getPlain() + nanos);
     }
 
     static double[] getUpperBoundSeconds() {

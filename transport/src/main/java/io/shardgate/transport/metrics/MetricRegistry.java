@@ -9,8 +9,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The metrics of one process. Recording is an uncontended atomic addition, and the exporter's classes load on the first
- * scrape, so it slows neither requests nor start-up. Thread-safe.
+ * The metrics of one process. Each series has one writer, so recording needs no atomic instruction, and the exporter's
+ * classes load on the first scrape. So it slows neither requests nor start-up. Any thread may register and read series.
  */
 public final class MetricRegistry {
     private static final long GAUGE_TIMEOUT_MILLIS = 1000;

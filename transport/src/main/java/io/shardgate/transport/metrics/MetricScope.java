@@ -29,7 +29,7 @@ final class MetricScope implements Metrics {
     public LongConsumer createCounter(String name, String help, String... labels) {
         AtomicLong total =
                 ((Series.Counter) addSeries(name, help, labels, new Series.Counter(new AtomicLong()))).total();
-        return total::addAndGet;
+        return increment -> total.setOpaque(total.getPlain() + increment);
     }
 
     @Override
