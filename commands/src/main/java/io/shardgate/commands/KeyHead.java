@@ -1,7 +1,6 @@
 package io.shardgate.commands;
 
 import io.shardgate.commands.RowKeys.ObjectId;
-import java.nio.ByteBuffer;
 
 /**
  * The row that every existing key has, and that every write to the key logs.
@@ -40,24 +39,24 @@ record KeyHead(Encoding encoding, long version, ObjectId objectId, long fieldCou
     }
 
     static KeyHead decodeRow(byte[] row) {
-        ByteBuffer input = ByteBuffer.wrap(row);
-        Encoding encoding = ENCODINGS[input.get()];
-        long version = RowNumbers.readNumber(input);
-        ObjectId objectId = new ObjectId(RowNumbers.readNumber(input), RowNumbers.readInt(input));
-        long fieldCount = RowNumbers.readNumber(input);
-        byte[] payload = new byte[input.remaining()];
-        input.get(payload);
-        return new KeyHead(encoding, version, objectId, fieldCount, payload);
+        RowCursor input = new RowCursor(row).skipBytes(1);
+        long version = input.readNumber();
+        ObjectId objectId = new ObjectId(input.readNumber(), input.readIntNumber());
+        return new KeyHead(ENCODINGS[row[0]], version, objectId, input.readNumber(), input.copyRemainingBytes());
     }
 
     byte[] encodeRow() {
-        ByteBuffer output = ByteBuffer.allocate(1 + 4 * RowNumbers.MAX_BYTES + payload.length);
-        output.put((byte) encoding.ordinal());
-        RowNumbers.writeNumber(output, version);
-        RowNumbers.writeNumber(output, objectId.sequence());
-        RowNumbers.writeNumber(output, objectId.index());
-        RowNumbers.writeNumber(output, fieldCount);
-        return RowNumbers.copyWrittenBytes(output.put(payload));
+        int numberBytes = RowCursor.getNumberLength(version)
+                + objectId.getEncodedLength()
+                + RowCursor.getNumberLength(fieldCount);
+        return new RowCursor(1 + numberBytes + payload.length)
+                .writeByte(encoding.ordinal())
+                .writeNumber(version)
+                .writeNumber(objectId.sequence())
+                .writeNumber(objectId.index())
+                .writeNumber(fieldCount)
+                .writeBytes(payload)
+                .getWrittenBytes();
     }
 
     /** Returns the reply of {@code TYPE}. */

@@ -1,7 +1,6 @@
 package io.shardgate.commands;
 
 import io.shardgate.protocol.command.DataCommand;
-import java.nio.ByteBuffer;
 
 /**
  * The stored outcome of a write.
@@ -15,25 +14,23 @@ record RequestRecord(long digest, long sequence, byte[] reply) {
     }
 
     static RequestRecord decodeRow(byte[] row) {
-        ByteBuffer input = ByteBuffer.wrap(row);
-        long digest = input.getLong();
-        long sequence = RowNumbers.readNumber(input);
-        byte[] reply = new byte[input.remaining()];
-        input.get(reply);
-        return new RequestRecord(digest, sequence, reply);
+        RowCursor input = new RowCursor(row);
+        return new RequestRecord(input.readLong(), input.readNumber(), input.copyRemainingBytes());
     }
 
     byte[] encodeRow() {
-        ByteBuffer output = ByteBuffer.allocate(Long.BYTES + RowNumbers.getEncodedLength(sequence) + reply.length);
-        RowNumbers.writeNumber(output.putLong(digest), sequence);
-        return output.put(reply).array();
+        return new RowCursor(Long.BYTES + RowCursor.getNumberLength(sequence) + reply.length)
+                .writeLong(digest)
+                .writeNumber(sequence)
+                .writeBytes(reply)
+                .getWrittenBytes();
     }
 
     private static long extendDigest(long seed, DataCommand command) {
         // String.hashCode is specified, so it is stable across versions, unlike an ordinal.
         long digest = seed * 31 + command.type().name().hashCode();
-        for (DataCommand step : command.steps()) {
-            digest = extendDigest(digest, step);
+        for (int i = 0; i < command.steps().size(); i++) {
+            digest = extendDigest(digest, command.steps().get(i));
         }
         byte[][] arguments = command.arguments();
         for (int i = 1; command.steps().isEmpty() && i < arguments.length; i++) {

@@ -2,7 +2,6 @@ package io.shardgate.commands;
 
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.ScanCursors;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -37,7 +36,11 @@ final class RowKeys {
      * @param sequence the write that allocated the ID
      * @param index distinguishes the IDs of one write
      */
-    record ObjectId(long sequence, int index) {}
+    record ObjectId(long sequence, int index) {
+        int getEncodedLength() {
+            return RowCursor.getNumberLength(sequence) + RowCursor.getNumberLength(index);
+        }
+    }
 
     private RowKeys() {}
 
@@ -48,9 +51,9 @@ final class RowKeys {
 
     static byte[] createHeadKey(long position, byte[] key) {
         return allocateKey(HEAD_TABLE, Long.BYTES + key.length)
-                .putLong(position)
-                .put(key)
-                .array();
+                .writeLong(position)
+                .writeBytes(key)
+                .getWrittenBytes();
     }
 
     /** Returns the exclusive end of the head keys up to {@code lastPosition}. */
@@ -59,7 +62,7 @@ final class RowKeys {
     }
 
     static long getKeyPosition(byte[] headKey) {
-        return ByteBuffer.wrap(headKey).getLong(1);
+        return new RowCursor(headKey).skipBytes(1).readLong();
     }
 
     static byte[] copyKeyName(byte[] headKey) {
@@ -71,12 +74,10 @@ final class RowKeys {
     }
 
     static byte[] createBodyKey(ObjectId objectId) {
-        int idBytes = RowNumbers.getEncodedLength(objectId.sequence()) + RowNumbers.getEncodedLength(objectId.index());
-        byte[] key = new byte[1 + idBytes];
-        ByteBuffer output = ByteBuffer.wrap(key).put((byte) 'B');
-        RowNumbers.writeNumber(output, objectId.sequence());
-        RowNumbers.writeNumber(output, objectId.index());
-        return key;
+        return allocateKey('B', objectId.getEncodedLength())
+                .writeNumber(objectId.sequence())
+                .writeNumber(objectId.index())
+                .getWrittenBytes();
     }
 
     /** Returns the position of a field in scan order, at most {@link #LAST_FIELD_POSITION}. */
@@ -86,13 +87,13 @@ final class RowKeys {
 
     static byte[] createFieldKey(ObjectId objectId, long position, byte[] name) {
         return allocateFieldKey(objectId, Integer.BYTES + name.length)
-                .putInt((int) position)
-                .put(name)
-                .array();
+                .writeFixed(position, Integer.BYTES)
+                .writeBytes(name)
+                .getWrittenBytes();
     }
 
     static byte[] createFieldRangeStart(ObjectId objectId) {
-        return allocateFieldKey(objectId, 0).array();
+        return allocateFieldKey(objectId, 0).getWrittenBytes();
     }
 
     static byte[] createFieldRangeEnd(ObjectId objectId) {
@@ -100,7 +101,9 @@ final class RowKeys {
     }
 
     static long getFieldPosition(ObjectId objectId, byte[] fieldKey) {
-        return Integer.toUnsignedLong(ByteBuffer.wrap(fieldKey).getInt(getFieldPositionOffset(objectId)));
+        return new RowCursor(fieldKey)
+                .skipBytes(getFieldPositionOffset(objectId))
+                .readFixed(Integer.BYTES);
     }
 
     static byte[] copyFieldName(ObjectId objectId, byte[] fieldKey) {
@@ -109,23 +112,23 @@ final class RowKeys {
 
     static byte[] createDeletionKey(long position) {
         return allocateKey('D', Integer.BYTES)
-                .putInt((int) (position >>> (Long.SIZE - DELETION_BUCKET_BITS)))
-                .array();
+                .writeFixed(position >>> (Long.SIZE - DELETION_BUCKET_BITS), Integer.BYTES)
+                .getWrittenBytes();
     }
 
     static byte[] createPermanentRequestKey(long scopeHash, byte[] requestId) {
         return allocateKey(PERMANENT_REQUEST_TABLE, Long.BYTES + requestId.length)
-                .putLong(scopeHash)
-                .put(requestId)
-                .array();
+                .writeLong(scopeHash)
+                .writeBytes(requestId)
+                .getWrittenBytes();
     }
 
     static byte[] createExpiringRequestKey(UuidV7 requestId, long scopeHash) {
         return allocateKey('A', 3 * Long.BYTES)
-                .putLong(requestId.highBits())
-                .putLong(requestId.lowBits())
-                .putLong(scopeHash)
-                .array();
+                .writeLong(requestId.highBits())
+                .writeLong(requestId.lowBits())
+                .writeLong(scopeHash)
+                .getWrittenBytes();
     }
 
     /** Returns a key that is above the records of exactly the IDs older than {@code timeMillis}. */
@@ -133,23 +136,22 @@ final class RowKeys {
         return timeMillis > UuidV7.MAX_TIME_MILLIS
                 ? new byte[] {'A' + 1}
                 : allocateKey('A', Long.BYTES)
-                        .putLong(timeMillis << UuidV7.TIME_SHIFT)
-                        .array();
+                        .writeLong(timeMillis << UuidV7.TIME_SHIFT)
+                        .getWrittenBytes();
     }
 
     /** The sequence has a fixed length, so that the fields of a hash share {@link RowReader#SCAN_PREFIX_BYTES}. */
-    private static ByteBuffer allocateFieldKey(ObjectId objectId, int suffixBytes) {
-        ByteBuffer key = allocateKey(FIELD_TABLE, getFieldPositionOffset(objectId) - 1 + suffixBytes);
-        key.putLong(objectId.sequence());
-        RowNumbers.writeNumber(key, objectId.index());
-        return key;
+    private static RowCursor allocateFieldKey(ObjectId objectId, int suffixBytes) {
+        return allocateKey(FIELD_TABLE, getFieldPositionOffset(objectId) - 1 + suffixBytes)
+                .writeLong(objectId.sequence())
+                .writeNumber(objectId.index());
     }
 
     private static int getFieldPositionOffset(ObjectId objectId) {
-        return RowReader.SCAN_PREFIX_BYTES + RowNumbers.getEncodedLength(objectId.index());
+        return RowReader.SCAN_PREFIX_BYTES + RowCursor.getNumberLength(objectId.index());
     }
 
-    private static ByteBuffer allocateKey(char table, int suffixBytes) {
-        return ByteBuffer.allocate(1 + suffixBytes).put((byte) table);
+    private static RowCursor allocateKey(char table, int suffixBytes) {
+        return new RowCursor(1 + suffixBytes).writeByte(table);
     }
 }
