@@ -1,6 +1,7 @@
 package io.shardgate.commands;
 
 import io.shardgate.protocol.RespWriter;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,45 +25,45 @@ final class BodyPatch {
 
     /** Returns the patch that changes nothing. */
     static byte[] createEmptyPatch(byte[] body) {
-        return encodePatch(body.length, 0, new RowCursor(0));
+        return encodePatch(body.length, 0, ByteBuffer.allocate(0));
     }
 
     /** Returns the patch from {@code body} to {@code fields}, or null if it is time to write a new body. */
     static byte @Nullable [] createPatch(byte[] body, byte[] previousPatch, byte[] fields) {
-        RowCursor previous = new RowCursor(previousPatch);
-        previous.readNumber();
-        RowCursor splices = new RowCursor(MAX_SPLICE_BYTES);
+        ByteBuffer previous = ByteBuffer.wrap(previousPatch);
+        RowNumbers.readNumber(previous);
+        ByteBuffer splices = ByteBuffer.allocate(MAX_SPLICE_BYTES);
         if (!computeSplices(body, fields, splices)) {
             return null;
         }
-        int loggedExcess = previous.readIntNumber() + Math.max(0, splices.getPosition() - FREE_SPLICE_BYTES);
+        int loggedExcess = RowNumbers.readInt(previous) + Math.max(0, splices.position() - FREE_SPLICE_BYTES);
         return loggedExcess > fields.length ? null : encodePatch(fields.length, loggedExcess, splices);
     }
 
     /** Returns whether the difference is small enough for a patch, whatever earlier patches have logged. */
     static boolean fitsInPatch(byte[] body, byte[] fields) {
-        return computeSplices(body, fields, new RowCursor(MAX_SPLICE_BYTES));
+        return computeSplices(body, fields, ByteBuffer.allocate(MAX_SPLICE_BYTES));
     }
 
     /** Appends the patched body to {@code output}. */
     static void applyPatch(byte[] body, byte[] patch, RespWriter output) {
-        RowCursor input = new RowCursor(patch);
-        output.ensureCapacity(input.readIntNumber());
-        input.readNumber();
+        ByteBuffer input = ByteBuffer.wrap(patch);
+        output.ensureCapacity(RowNumbers.readInt(input));
+        RowNumbers.readNumber(input);
         int bodyOffset = 0;
-        while (input.getRemainingLength() > 0) {
-            int spliceOffset = input.readIntNumber();
+        while (input.hasRemaining()) {
+            int spliceOffset = RowNumbers.readInt(input);
             output.writeEncoded(body, bodyOffset, spliceOffset - bodyOffset);
-            bodyOffset = spliceOffset + input.readIntNumber();
-            int insertedLength = input.readIntNumber();
-            output.writeEncoded(patch, input.getPosition(), insertedLength);
-            input.skipBytes(insertedLength);
+            bodyOffset = spliceOffset + RowNumbers.readInt(input);
+            int insertedLength = RowNumbers.readInt(input);
+            output.writeEncoded(patch, input.position(), insertedLength);
+            input.position(input.position() + insertedLength);
         }
         output.writeEncoded(body, bodyOffset, body.length - bodyOffset);
     }
 
     /** Fields keep their order and new ones are appended, so one pass suffices. Returns false if they do not fit. */
-    private static boolean computeSplices(byte[] body, byte[] fields, RowCursor splices) {
+    private static boolean computeSplices(byte[] body, byte[] fields, ByteBuffer splices) {
         PackedFields oldPair = new PackedFields(body);
         PackedFields newPair = new PackedFields(fields);
         boolean hasNewPair = newPair.advancePair();
@@ -88,24 +89,22 @@ final class BodyPatch {
     }
 
     private static boolean addSplice(
-            RowCursor splices, int bodyStart, int bodyEnd, byte[] fields, int fieldsStart, int fieldsEnd) {
+            ByteBuffer splices, int bodyStart, int bodyEnd, byte[] fields, int fieldsStart, int fieldsEnd) {
         int insertedLength = fieldsEnd - fieldsStart;
-        if (splices.getRemainingLength() < MAX_SPLICE_HEADER_BYTES + insertedLength) {
+        if (splices.remaining() < MAX_SPLICE_HEADER_BYTES + insertedLength) {
             return false;
         }
-        splices.writeNumber(bodyStart);
-        splices.writeNumber(bodyEnd - bodyStart);
-        splices.writeNumber(insertedLength);
-        splices.writeBytes(fields, fieldsStart, insertedLength);
+        RowNumbers.writeNumber(splices, bodyStart);
+        RowNumbers.writeNumber(splices, bodyEnd - bodyStart);
+        RowNumbers.writeNumber(splices, insertedLength);
+        splices.put(fields, fieldsStart, insertedLength);
         return true;
     }
 
-    private static byte[] encodePatch(int resultLength, int loggedExcess, RowCursor splices) {
-        int headerBytes = RowCursor.getNumberLength(resultLength) + RowCursor.getNumberLength(loggedExcess);
-        return new RowCursor(headerBytes + splices.getPosition())
-                .writeNumber(resultLength)
-                .writeNumber(loggedExcess)
-                .writeBytes(splices.getWrittenBytes())
-                .getWrittenBytes();
+    private static byte[] encodePatch(int resultLength, int loggedExcess, ByteBuffer splices) {
+        ByteBuffer output = ByteBuffer.allocate(2 * RowNumbers.MAX_BYTES + splices.position());
+        RowNumbers.writeNumber(output, resultLength);
+        RowNumbers.writeNumber(output, loggedExcess);
+        return RowNumbers.copyWrittenBytes(output.put(splices.flip()));
     }
 }

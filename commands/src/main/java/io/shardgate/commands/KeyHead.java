@@ -1,6 +1,7 @@
 package io.shardgate.commands;
 
 import io.shardgate.commands.RowKeys.ObjectId;
+import java.nio.ByteBuffer;
 
 /**
  * The row that every existing key has, and that every write to the key logs.
@@ -39,24 +40,24 @@ record KeyHead(Encoding encoding, long version, ObjectId objectId, long fieldCou
     }
 
     static KeyHead decodeRow(byte[] row) {
-        RowCursor input = new RowCursor(row).skipBytes(1);
-        long version = input.readNumber();
-        ObjectId objectId = new ObjectId(input.readNumber(), input.readIntNumber());
-        return new KeyHead(ENCODINGS[row[0]], version, objectId, input.readNumber(), input.copyRemainingBytes());
+        ByteBuffer input = ByteBuffer.wrap(row);
+        Encoding encoding = ENCODINGS[input.get()];
+        long version = RowNumbers.readNumber(input);
+        ObjectId objectId = new ObjectId(RowNumbers.readNumber(input), RowNumbers.readInt(input));
+        long fieldCount = RowNumbers.readNumber(input);
+        byte[] payload = new byte[input.remaining()];
+        input.get(payload);
+        return new KeyHead(encoding, version, objectId, fieldCount, payload);
     }
 
     byte[] encodeRow() {
-        int numberBytes = RowCursor.getNumberLength(version)
-                + objectId.getEncodedLength()
-                + RowCursor.getNumberLength(fieldCount);
-        return new RowCursor(1 + numberBytes + payload.length)
-                .writeByte(encoding.ordinal())
-                .writeNumber(version)
-                .writeNumber(objectId.sequence())
-                .writeNumber(objectId.index())
-                .writeNumber(fieldCount)
-                .writeBytes(payload)
-                .getWrittenBytes();
+        ByteBuffer output = ByteBuffer.allocate(1 + 4 * RowNumbers.MAX_BYTES + payload.length);
+        output.put((byte) encoding.ordinal());
+        RowNumbers.writeNumber(output, version);
+        RowNumbers.writeNumber(output, objectId.sequence());
+        RowNumbers.writeNumber(output, objectId.index());
+        RowNumbers.writeNumber(output, fieldCount);
+        return RowNumbers.copyWrittenBytes(output.put(payload));
     }
 
     /** Returns the reply of {@code TYPE}. */

@@ -1,6 +1,7 @@
 package io.shardgate.commands;
 
 import io.shardgate.protocol.command.DataCommand;
+import java.nio.ByteBuffer;
 
 /**
  * The stored outcome of a write.
@@ -14,23 +15,25 @@ record RequestRecord(long digest, long sequence, byte[] reply) {
     }
 
     static RequestRecord decodeRow(byte[] row) {
-        RowCursor input = new RowCursor(row);
-        return new RequestRecord(input.readLong(), input.readNumber(), input.copyRemainingBytes());
+        ByteBuffer input = ByteBuffer.wrap(row);
+        long digest = input.getLong();
+        long sequence = RowNumbers.readNumber(input);
+        byte[] reply = new byte[input.remaining()];
+        input.get(reply);
+        return new RequestRecord(digest, sequence, reply);
     }
 
     byte[] encodeRow() {
-        return new RowCursor(Long.BYTES + RowCursor.getNumberLength(sequence) + reply.length)
-                .writeLong(digest)
-                .writeNumber(sequence)
-                .writeBytes(reply)
-                .getWrittenBytes();
+        ByteBuffer output = ByteBuffer.allocate(Long.BYTES + RowNumbers.getEncodedLength(sequence) + reply.length);
+        RowNumbers.writeNumber(output.putLong(digest), sequence);
+        return output.put(reply).array();
     }
 
     private static long extendDigest(long seed, DataCommand command) {
         // String.hashCode is specified, so it is stable across versions, unlike an ordinal.
         long digest = seed * 31 + command.type().name().hashCode();
-        for (int i = 0; i < command.steps().size(); i++) {
-            digest = extendDigest(digest, command.steps().get(i));
+        for (DataCommand step : command.steps()) {
+            digest = extendDigest(digest, step);
         }
         byte[][] arguments = command.arguments();
         for (int i = 1; command.steps().isEmpty() && i < arguments.length; i++) {

@@ -17,11 +17,11 @@ record RetentionState(long watermarkMillis, long discardedMillis, long[] batchEn
 
     static RetentionState loadState(RowReader rows) {
         byte[] row = rows.getRow(RowKeys.RETENTION_KEY);
-        RowCursor input = new RowCursor(row == null ? new byte[2 * Long.BYTES] : row);
-        long[] batchEndsMillis = new long[input.getRemainingLength() / Long.BYTES - 2];
-        RetentionState state = new RetentionState(input.readLong(), input.readLong(), batchEndsMillis);
+        ByteBuffer input = ByteBuffer.wrap(row == null ? new byte[2 * Long.BYTES] : row);
+        long[] batchEndsMillis = new long[input.remaining() / Long.BYTES - 2];
+        RetentionState state = new RetentionState(input.getLong(), input.getLong(), batchEndsMillis);
         for (int i = 0; i < batchEndsMillis.length; i++) {
-            batchEndsMillis[i] = input.readLong();
+            batchEndsMillis[i] = input.getLong();
         }
         return state;
     }

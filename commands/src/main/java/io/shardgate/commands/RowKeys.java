@@ -2,6 +2,7 @@ package io.shardgate.commands;
 
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.ScanCursors;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -36,11 +37,7 @@ final class RowKeys {
      * @param sequence the write that allocated the ID
      * @param index distinguishes the IDs of one write
      */
-    record ObjectId(long sequence, int index) {
-        int getEncodedLength() {
-            return RowCursor.getNumberLength(sequence) + RowCursor.getNumberLength(index);
-        }
-    }
+    record ObjectId(long sequence, int index) {}
 
     private RowKeys() {}
 
@@ -51,9 +48,9 @@ final class RowKeys {
 
     static byte[] createHeadKey(long position, byte[] key) {
         return allocateKey(HEAD_TABLE, Long.BYTES + key.length)
-                .writeLong(position)
-                .writeBytes(key)
-                .getWrittenBytes();
+                .putLong(position)
+                .put(key)
+                .array();
     }
 
     /** Returns the exclusive end of the head keys up to {@code lastPosition}. */
@@ -62,7 +59,7 @@ final class RowKeys {
     }
 
     static long getKeyPosition(byte[] headKey) {
-        return new RowCursor(headKey).skipBytes(1).readLong();
+        return ByteBuffer.wrap(headKey).getLong(1);
     }
 
     static byte[] copyKeyName(byte[] headKey) {
@@ -74,10 +71,12 @@ final class RowKeys {
     }
 
     static byte[] createBodyKey(ObjectId objectId) {
-        return allocateKey('B', objectId.getEncodedLength())
-                .writeNumber(objectId.sequence())
-                .writeNumber(objectId.index())
-                .getWrittenBytes();
+        int idBytes = RowNumbers.getEncodedLength(objectId.sequence()) + RowNumbers.getEncodedLength(objectId.index());
+        byte[] key = new byte[1 + idBytes];
+        ByteBuffer output = ByteBuffer.wrap(key).put((byte) 'B');
+        RowNumbers.writeNumber(output, objectId.sequence());
+        RowNumbers.writeNumber(output, objectId.index());
+        return key;
     }
 
     /** Returns the position of a field in scan order, at most {@link #LAST_FIELD_POSITION}. */
@@ -87,13 +86,13 @@ final class RowKeys {
 
     static byte[] createFieldKey(ObjectId objectId, long position, byte[] name) {
         return allocateFieldKey(objectId, Integer.BYTES + name.length)
-                .writeFixed(position, Integer.BYTES)
-                .writeBytes(name)
-                .getWrittenBytes();
+                .putInt((int) position)
+                .put(name)
+                .array();
     }
 
     static byte[] createFieldRangeStart(ObjectId objectId) {
-        return allocateFieldKey(objectId, 0).getWrittenBytes();
+        return allocateFieldKey(objectId, 0).array();
     }
 
     static byte[] createFieldRangeEnd(ObjectId objectId) {
@@ -101,9 +100,7 @@ final class RowKeys {
     }
 
     static long getFieldPosition(ObjectId objectId, byte[] fieldKey) {
-        return new RowCursor(fieldKey)
-                .skipBytes(getFieldPositionOffset(objectId))
-                .readFixed(Integer.BYTES);
+        return Integer.toUnsignedLong(ByteBuffer.wrap(fieldKey).getInt(getFieldPositionOffset(objectId)));
     }
 
     static byte[] copyFieldName(ObjectId objectId, byte[] fieldKey) {
@@ -112,23 +109,23 @@ final class RowKeys {
 
     static byte[] createDeletionKey(long position) {
         return allocateKey('D', Integer.BYTES)
-                .writeFixed(position >>> (Long.SIZE - DELETION_BUCKET_BITS), Integer.BYTES)
-                .getWrittenBytes();
+                .putInt((int) (position >>> (Long.SIZE - DELETION_BUCKET_BITS)))
+                .array();
     }
 
     static byte[] createPermanentRequestKey(long scopeHash, byte[] requestId) {
         return allocateKey(PERMANENT_REQUEST_TABLE, Long.BYTES + requestId.length)
-                .writeLong(scopeHash)
-                .writeBytes(requestId)
-                .getWrittenBytes();
+                .putLong(scopeHash)
+                .put(requestId)
+                .array();
     }
 
     static byte[] createExpiringRequestKey(UuidV7 requestId, long scopeHash) {
         return allocateKey('A', 3 * Long.BYTES)
-                .writeLong(requestId.highBits())
-                .writeLong(requestId.lowBits())
-                .writeLong(scopeHash)
-                .getWrittenBytes();
+                .putLong(requestId.highBits())
+                .putLong(requestId.lowBits())
+                .putLong(scopeHash)
+                .array();
     }
 
     /** Returns a key that is above the records of exactly the IDs older than {@code timeMillis}. */
@@ -136,22 +133,23 @@ final class RowKeys {
         return timeMillis > UuidV7.MAX_TIME_MILLIS
                 ? new byte[] {'A' + 1}
                 : allocateKey('A', Long.BYTES)
-                        .writeLong(timeMillis << UuidV7.TIME_SHIFT)
-                        .getWrittenBytes();
+                        .putLong(timeMillis << UuidV7.TIME_SHIFT)
+                        .array();
     }
 
     /** The sequence has a fixed length, so that the fields of a hash share {@link RowReader#SCAN_PREFIX_BYTES}. */
-    private static RowCursor allocateFieldKey(ObjectId objectId, int suffixBytes) {
-        return allocateKey(FIELD_TABLE, getFieldPositionOffset(objectId) - 1 + suffixBytes)
-                .writeLong(objectId.sequence())
-                .writeNumber(objectId.index());
+    private static ByteBuffer allocateFieldKey(ObjectId objectId, int suffixBytes) {
+        ByteBuffer key = allocateKey(FIELD_TABLE, getFieldPositionOffset(objectId) - 1 + suffixBytes);
+        key.putLong(objectId.sequence());
+        RowNumbers.writeNumber(key, objectId.index());
+        return key;
     }
 
     private static int getFieldPositionOffset(ObjectId objectId) {
-        return RowReader.SCAN_PREFIX_BYTES + RowCursor.getNumberLength(objectId.index());
+        return RowReader.SCAN_PREFIX_BYTES + RowNumbers.getEncodedLength(objectId.index());
     }
 
-    private static RowCursor allocateKey(char table, int suffixBytes) {
-        return new RowCursor(1 + suffixBytes).writeByte(table);
+    private static ByteBuffer allocateKey(char table, int suffixBytes) {
+        return ByteBuffer.allocate(1 + suffixBytes).put((byte) table);
     }
 }

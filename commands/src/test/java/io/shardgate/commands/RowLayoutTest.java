@@ -2,6 +2,7 @@ package io.shardgate.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -109,12 +110,14 @@ class RowLayoutTest {
 
     @Property
     void numbersRoundTripAndSortInUnsignedOrder(@ForAll long first, @ForAll long second) {
-        assertThat(new RowCursor(encodeNumber(first)).readNumber()).isEqualTo(first);
+        assertThat(RowNumbers.readNumber(ByteBuffer.wrap(encodeNumber(first)))).isEqualTo(first);
         assertThat(Integer.signum(Arrays.compareUnsigned(encodeNumber(first), encodeNumber(second))))
                 .isEqualTo(Integer.signum(Long.compareUnsigned(first, second)));
     }
 
     private static byte[] encodeNumber(long value) {
-        return new RowCursor(RowCursor.MAX_NUMBER_BYTES).writeNumber(value).getWrittenBytes();
+        ByteBuffer output = ByteBuffer.allocate(RowNumbers.MAX_BYTES);
+        RowNumbers.writeNumber(output, value);
+        return RowNumbers.copyWrittenBytes(output);
     }
 }

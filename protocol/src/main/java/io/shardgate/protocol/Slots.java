@@ -11,25 +11,18 @@ public final class Slots {
     private Slots() {}
 
     public static int computeSlot(byte[] key) {
-        long tagRange = findHashTag(key);
         int crc = 0;
-        for (int i = (int) (tagRange >>> Integer.SIZE); i < (int) tagRange; i++) {
-            crc = ((crc << 8) ^ CRC16_TABLE[((crc >>> 8) ^ key[i]) & 0xFF]) & 0xFFFF;
+        for (byte next : getHashTag(key)) {
+            crc = ((crc << 8) ^ CRC16_TABLE[((crc >>> 8) ^ next) & 0xFF]) & 0xFFFF;
         }
         return crc & (SLOT_COUNT - 1);
     }
 
-    /** Returns the bytes between the first opening brace and the next closing one; if there are none, all of {@code key}. */
+    /** Returns the bytes between the first opening brace and the next closing one; if there are none, {@code key}. */
     public static byte[] getHashTag(byte[] key) {
-        long tagRange = findHashTag(key);
-        return Arrays.copyOfRange(key, (int) (tagRange >>> Integer.SIZE), (int) tagRange);
-    }
-
-    /** Returns the start index in the high half and the end index in the low half, which allocates nothing. */
-    private static long findHashTag(byte[] key) {
         int start = findByte(key, '{', 0) + 1;
         int end = findByte(key, '}', start);
-        return end > start && end < key.length ? (long) start << Integer.SIZE | end : key.length;
+        return end > start && end < key.length ? Arrays.copyOfRange(key, start, end) : key;
     }
 
     public static int getShardId(int slot, int shardCount) {
