@@ -13,7 +13,10 @@ import java.lang.System.Logger.Level;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** One execution of a command, over all of its attempts. After construction, one I/O thread at a time owns it. */
+/**
+ * One execution of a command, over all of its attempts. After construction, one I/O thread at a time owns it. Nothing that
+ * its decoder or callback throws leaves it, because that would cancel the thread's timer and strand other calls.
+ */
 final class Call<T extends @Nullable Object> {
     private static final System.Logger LOGGER = System.getLogger(Call.class.getName());
     private static final byte[] CALL_NAME = "CALL".getBytes(US_ASCII);
@@ -82,7 +85,7 @@ final class Call<T extends @Nullable Object> {
         T result;
         try {
             result = command.decoder.decodeReply(reply);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             failCall(ShardgateException.BADREPLY + " " + e);
             return;
         }
@@ -90,7 +93,7 @@ final class Call<T extends @Nullable Object> {
         finishCall(newSequence, newSequence == NO_SEQUENCE && isWrite());
         try {
             callback.handleResult(result);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             LOGGER.log(Level.ERROR, "Callback.handleResult threw an exception", e);
         }
     }
@@ -118,7 +121,7 @@ final class Call<T extends @Nullable Object> {
                     isWrite() && RetryPolicy.isOutcomeUnknown(errorCode, hasUnknownAttempt)
                             ? new OutcomeUnknownException(errorText, new String(requestId, UTF_8))
                             : new NotAppliedException(errorText));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             LOGGER.log(Level.ERROR, "Callback.handleFailure threw an exception", e);
         }
     }

@@ -3,11 +3,15 @@ package io.shardgate.client;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The configuration of a {@link ShardgateClient}. Do not change it after passing it to a client. */
 public final class ClientSettings {
+    /** Tests replace it. */
+    UnaryOperator<InetSocketAddress> hostResolver = HostLookups::resolveAddress;
+
     private final List<InetSocketAddress> routers;
     private @Nullable String password;
     private @Nullable SSLContext sslContext;

@@ -59,6 +59,17 @@ public abstract class RespConnection {
     protected abstract void handleClose(String errorText);
 
     public final void openConnection(EventLoop eventLoop) {
+        HostLookups.startLookup(address, settings.hostResolver)
+                .thenAcceptAsync(resolved -> connectSocket(eventLoop, resolved), eventLoop);
+    }
+
+    private void connectSocket(EventLoop eventLoop, InetSocketAddress resolvedAddress) {
+        if (isClosed) {
+            return;
+        } else if (resolvedAddress.isUnresolved()) {
+            disconnectRouter("cannot resolve host=" + address.getHostString());
+            return;
+        }
         ChannelFuture future = new Bootstrap()
                 .group(eventLoop)
                 .channel(NioSocketChannel.class)
@@ -75,7 +86,7 @@ public abstract class RespConnection {
                         newChannel.pipeline().addLast(new InboundHandler());
                     }
                 })
-                .connect(address);
+                .connect(resolvedAddress);
         channel = future.channel();
         future.addListener(result -> {
             if (!result.isSuccess()) {

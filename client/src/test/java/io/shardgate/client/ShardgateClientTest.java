@@ -17,7 +17,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,51 @@ class ShardgateClientTest {
         decoderGate.complete(true);
         assertThat(large.join()).isEqualTo("trueabcdef");
         assertThat(answerCall(session, READ, 20).getSequence()).isEqualTo(20);
+    }
+
+    @Test
+    void answersCallsWhileTheLookupOfAnotherRouterBlocks() throws Exception {
+        CompletableFuture<Boolean> lookupGate = new CompletableFuture<>();
+        CountDownLatch lookupStart = new CountDownLatch(1);
+        ClientSettings settings = new ClientSettings(List.of(startRouter().getAddress(), "router.invalid:7400"))
+                .setCallTimeout(Duration.ofSeconds(30))
+                .setRouterTimeout(Duration.ofSeconds(30));
+        settings.hostResolver = address -> {
+            if (!address.getHostString().equals("router.invalid")) {
+                return HostLookups.resolveAddress(address);
+            }
+            lookupStart.countDown();
+            lookupGate.completeOnTimeout(false, 40, TimeUnit.SECONDS).join();
+            return address;
+        };
+        Session session = connectClient(settings).createSession();
+        lookupStart.await();
+
+        answerCall(session, READ, 7);
+
+        assertThat(lookupGate.complete(true)).as("the lookup was still blocked").isTrue();
+    }
+
+    @Test
+    void failsTheOtherCallsAfterACallbackThrowsAnError() throws Exception {
+        ShardgateClient client = connectClient(createSettings(startRouter()));
+        Session session = client.createSession();
+        session.submitCommand(READ, new Callback<>() {
+            @Override
+            public void handleResult(Long result) {}
+
+            @Override
+            public void handleFailure(ShardgateException failure) {
+                throw new AssertionError("thrown by the test's callback");
+            }
+        });
+        CompletableFuture<Long> other = session.submitCommand(READ);
+        calls.take();
+        calls.take();
+
+        client.close();
+
+        assertThat(other).isCompletedExceptionally();
     }
 
     @Test
