@@ -24,7 +24,10 @@ import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -78,12 +81,29 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider {
                 .registerConverter(HostPort.class, ShardgateCommand::parseAddress)
                 .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
                 .setExecutionExceptionHandler((exception, failedCommand, _) -> reportFailure(exception, failedCommand))
+                .setExecutionStrategy(ShardgateCommand::executeLastCommand)
                 .execute(arguments);
     }
 
     @Override
     public String[] getVersion() {
         return new String[] {"shardgate " + getClass().getPackage().getImplementationVersion()};
+    }
+
+    /** Refuses an option before a subcommand, as in {@code move --dir D list}, which picocli would ignore. */
+    private static int executeLastCommand(ParseResult result) {
+        for (ParseResult parent = result; parent.hasSubcommand(); parent = parent.subcommand()) {
+            CommandSpec subcommand = parent.subcommand().commandSpec();
+            for (OptionSpec option : parent.matchedOptions()) {
+                if (!option.usageHelp() && !option.versionHelp()) {
+                    throw new ParameterException(
+                            subcommand.commandLine(),
+                            "option " + option.longestName() + " must follow the subcommand '" + subcommand.name()
+                                    + "'");
+                }
+            }
+        }
+        return new CommandLine.RunLast().execute(result);
     }
 
     private static HostPort parseAddress(String text) {

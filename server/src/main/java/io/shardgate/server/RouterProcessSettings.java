@@ -28,7 +28,8 @@ public record RouterProcessSettings(
                     "eventLoopCount=" + eventLoopCount + " must be from 1 to " + MAXIMUM_EVENT_LOOP_COUNT);
         }
         if (requestTimeout.toMillis() <= 0) {
-            throw new IllegalArgumentException("requestTimeout=" + requestTimeout + " must be at least 1 ms");
+            throw new IllegalArgumentException(
+                    "requestTimeout=" + requestTimeout.toMillis() + " ms must be at least 1 ms");
         }
         process.requireClusterSecretUnlessLoopback();
         process.requireSecretUnlessLoopback(

@@ -17,7 +17,8 @@ public record StorageProcessSettings(
 
     public StorageProcessSettings {
         if (requestIdRetention.toMillis() <= 0) {
-            throw new IllegalArgumentException("requestIdRetention=" + requestIdRetention + " must be positive");
+            throw new IllegalArgumentException(
+                    "requestIdRetention=" + requestIdRetention.toMillis() + " ms must be at least 1 ms");
         }
         process.requireClusterSecretUnlessLoopback();
         process.requireSpecificAdvertisedHost();

@@ -2,11 +2,16 @@ package io.shardgate.cli.local;
 
 import io.shardgate.cli.Deadline;
 import io.shardgate.cli.process.CommonServerOptions;
+import io.shardgate.cli.process.ProcessResources;
+import io.shardgate.cli.process.ResourceOptions;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.process.RouterOptions;
 import io.shardgate.cli.process.StorageOptions;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Units;
+import io.shardgate.server.ProcessSettings;
+import io.shardgate.transport.HostPort;
+import io.shardgate.transport.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,17 +93,14 @@ final class ClusterUpCommand implements Callable<Integer> {
     private CommonServerOptions commonOptions;
 
     @Mixin
-    @SuppressWarnings("UnusedVariable") // Read through the parse result.
     private StorageOptions storageOptions;
 
     @Mixin
-    @SuppressWarnings("UnusedVariable") // Read through the parse result.
     private RouterOptions routerOptions;
 
     @Override
     public Integer call() throws IOException {
-        // Reports an unreadable secret or certificate before anything is created.
-        commonOptions.loadSecuritySettings();
+        checkServerSettings();
         LocalCluster cluster = new LocalCluster(ClusterDirectory.createDirectory(directory.path));
         if (!isDetached) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopIfStarted(cluster)));
@@ -109,6 +111,15 @@ final class ClusterUpCommand implements Callable<Integer> {
             waitUntilStopped(cluster);
         }
         return 0;
+    }
+
+    /** Throws for a value that a server would refuse. Once saved, it would also make every later start fail. */
+    private void checkServerSettings() {
+        HostPort address = new HostPort(Ports.LOOPBACK_HOST, ClusterRequest.DEFAULT_BASE_PORT);
+        ProcessResources resources = new ProcessResources(ResourceOptions.MIN_MEMORY_BYTES, 1, false);
+        ProcessSettings process = commonOptions.createSettings("local", address, address, List.of(address), resources);
+        storageOptions.createSettings(process, directory.path, commonOptions);
+        routerOptions.createSettings(process, resources, commonOptions);
     }
 
     private ClusterLayout startCluster(LocalCluster cluster) throws IOException {

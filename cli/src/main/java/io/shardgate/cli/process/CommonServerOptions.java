@@ -1,10 +1,13 @@
 package io.shardgate.cli.process;
 
+import io.shardgate.server.ProcessSettings;
+import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
 import io.shardgate.transport.security.SecuritySettings;
 import io.shardgate.transport.security.TlsSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
@@ -66,14 +69,27 @@ public final class CommonServerOptions {
     @Option(names = "--enable-fault-injection", description = "Accept 'fault' commands. For tests only.")
     boolean isFaultInjectionEnabled;
 
-    public SecuritySettings loadSecuritySettings() {
+    public ProcessSettings createSettings(
+            String nodeId,
+            HostPort listenAddress,
+            HostPort advertisedAddress,
+            List<HostPort> coordinators,
+            ProcessResources resources) {
+        return new ProcessSettings(
+                nodeId,
+                listenAddress,
+                advertisedAddress,
+                coordinators.stream().map(HostPort::toString).toList(),
+                resources.memoryBytes(),
+                loadSecuritySettings(),
+                Objects.requireNonNullElseGet(ioBackend, IoBackend::detectDefault),
+                batchInterval);
+    }
+
+    private SecuritySettings loadSecuritySettings() {
         boolean usesTls = certificateFile != null || keyFile != null || caFile != null;
         TlsSettings tls = usesTls ? new TlsSettings(certificateFile, keyFile, caFile) : null;
         return SecuritySettings.loadSettings(
                 clientPasswordFile, adminSecretFile, clusterSecretFile, tls, System.getenv());
-    }
-
-    IoBackend getIoBackend() {
-        return Objects.requireNonNullElseGet(ioBackend, IoBackend::detectDefault);
     }
 }

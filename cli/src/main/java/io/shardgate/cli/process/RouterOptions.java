@@ -1,7 +1,9 @@
 package io.shardgate.cli.process;
 
+import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.RouterProcessSettings;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -20,4 +22,14 @@ public final class RouterOptions {
     /** See {@link io.shardgate.router.RouterSettings}. */
     @Option(names = "--simple-read-policy", hidden = true)
     boolean isSimpleReadPolicyEnabled;
+
+    public RouterProcessSettings createSettings(
+            ProcessSettings process, ProcessResources resources, CommonServerOptions commonOptions) {
+        return new RouterProcessSettings(
+                process,
+                Objects.requireNonNullElse(eventLoopCount, resources.coreCount()),
+                requestTimeout,
+                commonOptions.isFaultInjectionEnabled,
+                isSimpleReadPolicyEnabled);
+    }
 }

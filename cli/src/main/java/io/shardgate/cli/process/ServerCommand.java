@@ -6,10 +6,8 @@ import io.shardgate.server.CoordinatorProcessSettings;
 import io.shardgate.server.ProcessRunner;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.RouterProcess;
-import io.shardgate.server.RouterProcessSettings;
 import io.shardgate.server.ServerProcess;
 import io.shardgate.server.StorageProcess;
-import io.shardgate.server.StorageProcessSettings;
 import io.shardgate.transport.HostPort;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,15 +64,12 @@ public abstract class ServerCommand implements Runnable {
     public final void run() {
         Logging.configureServerLog(logFile, commonOptions.logLevel);
         ProcessResources resources = resourceOptions.resolveResources(role);
-        ProcessSettings settings = new ProcessSettings(
+        ProcessSettings settings = commonOptions.createSettings(
                 nodeId,
                 listenAddress,
                 Objects.requireNonNullElse(advertisedAddress, listenAddress),
-                coordinators.stream().map(HostPort::toString).toList(),
-                resources.memoryBytes(),
-                commonOptions.loadSecuritySettings(),
-                commonOptions.getIoBackend(),
-                commonOptions.batchInterval);
+                coordinators,
+                resources);
         ProcessRunner.runUntilExit(() -> startProcess(settings, resources));
     }
 
@@ -119,8 +114,7 @@ public abstract class ServerCommand implements Runnable {
 
         @Override
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
-            return StorageProcess.startProcess(new StorageProcessSettings(
-                    settings, dataDirectory.path, options.requestIdRetention, commonOptions.isFaultInjectionEnabled));
+            return StorageProcess.startProcess(options.createSettings(settings, dataDirectory.path, commonOptions));
         }
     }
 
@@ -139,12 +133,7 @@ public abstract class ServerCommand implements Runnable {
 
         @Override
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
-            return RouterProcess.startProcess(new RouterProcessSettings(
-                    settings,
-                    Objects.requireNonNullElse(options.eventLoopCount, resources.coreCount()),
-                    options.requestTimeout,
-                    commonOptions.isFaultInjectionEnabled,
-                    options.isSimpleReadPolicyEnabled));
+            return RouterProcess.startProcess(options.createSettings(settings, resources, commonOptions));
         }
     }
 }

@@ -1,6 +1,8 @@
 package io.shardgate.cli.process;
 
+import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.StorageProcessSettings;
+import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -11,4 +13,10 @@ public final class StorageOptions {
             paramLabel = "DURATION",
             description = "How long a UUIDv7 request ID is remembered. Default: 1h.")
     Duration requestIdRetention = StorageProcessSettings.DEFAULT_REQUEST_ID_RETENTION;
+
+    public StorageProcessSettings createSettings(
+            ProcessSettings process, Path dataDirectory, CommonServerOptions commonOptions) {
+        return new StorageProcessSettings(
+                process, dataDirectory, requestIdRetention, commonOptions.isFaultInjectionEnabled);
+    }
 }
