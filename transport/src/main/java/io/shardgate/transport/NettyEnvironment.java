@@ -114,7 +114,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     }
 
     public HostPort startListener(HostPort address, Set<ConnectionRole> acceptedRoles) {
-        requireNonNull(stateMachine, "start must precede listen");
+        requireNonNull(stateMachine, "startStateMachine must precede startListener");
         Channel serverChannel = Listeners.bindAddress(
                 address,
                 eventLoop,

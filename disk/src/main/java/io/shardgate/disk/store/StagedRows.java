@@ -111,8 +111,8 @@ final class StagedRows {
                 .map(offset -> findOffset(copyKey(offset))));
     }
 
-    /** Returns the newest change of every row, in key order. */
-    List<RowChange> listChanges() { // Sorted offsets make the copies sequential.
+    /** Returns the newest change of every row, in key order. It copies in offset order, which reads sequentially. */
+    List<RowChange> listChanges() {
         return copyChanges(streamNewestOffsets().sorted());
     }
 

@@ -41,9 +41,7 @@ public final class AppendedReader implements RowReader {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public byte @Nullable [] getRow(byte[] key) {
-        RowKey rowKey = new RowKey(key);
-        TailIndex.Version version = tail.findVersion(rowKey, sequence);
-        byte[] value = version != null ? version.value : prefetchedRows.getRow(rowKey);
+        byte[] value = tail.findRow(new RowKey(key), sequence, prefetchedRows);
         if (value == ShardStore.NOT_CACHED) {
             value = storeReader.getRow(key);
         }

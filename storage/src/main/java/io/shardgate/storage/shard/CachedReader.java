@@ -32,15 +32,9 @@ final class CachedReader implements RowReader {
     @SuppressWarnings("ReferenceEquality")
     public byte @Nullable [] getRow(byte[] key) {
         RowKey rowKey = new RowKey(key);
-        TailIndex.Version version = replica.getTail().findVersion(rowKey, sequence);
-        byte[] value;
-        if (version != null) {
-            value = version.value;
-        } else {
-            value = prefetchedRows == null ? ShardStore.NOT_CACHED : prefetchedRows.getRow(rowKey);
-            if (value == ShardStore.NOT_CACHED) {
-                value = replica.getAppliedRowIfCached(rowKey);
-            }
+        byte[] value = replica.getTail().findRow(rowKey, sequence, prefetchedRows);
+        if (value == ShardStore.NOT_CACHED) {
+            value = replica.getAppliedRowIfCached(rowKey);
         }
         remainingBytes -= LOOKUP_COST_BYTES + (value == null ? 0 : value.length);
         if (value == ShardStore.NOT_CACHED || remainingBytes < 0) {

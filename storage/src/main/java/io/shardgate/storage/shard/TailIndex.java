@@ -6,6 +6,7 @@ import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.MergingVisitor;
 import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowVisitor;
+import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -147,6 +148,15 @@ final class TailIndex {
             newestVersions = new ConcurrentHashMap<>(newestVersions);
             maxKeyCount = 0;
         }
+    }
+
+    /** Returns the row at {@code sequence} from this index or {@code prefetchedRows}, or {@link ShardStore#NOT_CACHED}. */
+    byte @Nullable [] findRow(RowKey key, long sequence, @Nullable PrefetchedRows prefetchedRows) {
+        Version version = findVersion(key, sequence);
+        if (version != null) {
+            return version.value;
+        }
+        return prefetchedRows == null ? ShardStore.NOT_CACHED : prefetchedRows.getRow(key);
     }
 
     /** Returns the version of {@code key} at {@code sequence}, or null if the store has it. */
