@@ -6,6 +6,7 @@ import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 
@@ -40,23 +41,34 @@ public final class CommandEngine {
         } catch (CommandException error) {
             return new ReadResult(RespWriter.encodeError(error.getMessage()), reader.getSequence());
         }
-        CommandExecution execution = new CommandExecution(new RowBuffer(reader, false));
+        CommandExecution execution = new CommandExecution(new RowBuffer(reader, false), List.of());
         byte[] reply = execution.executeCommand(command);
         return new ReadResult(reply, execution.getObservedSequence());
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */
     public WriteResult executeWrite(RowReader reader, byte[] requestId, byte[][] arguments, long agreedTimeMillis) {
+        return executeWrite(reader, new WriteRequest(requestId, arguments), List.of(), agreedTimeMillis);
+    }
+
+    /** {@code reader} has every chunk of {@code stagedValues}. The changes refer to those rows instead of holding the values. */
+    public WriteResult executeWrite(
+            RowReader reader, WriteRequest request, List<StagedValue> stagedValues, long agreedTimeMillis) {
         RowBuffer rows = new RowBuffer(reader, true);
         try {
-            DataCommand command = parseCommand(arguments, true);
-            byte[] recordKey = admitRequestId(rows, requestId, command, agreedTimeMillis);
-            long digest = RequestRecord.computeDigest(command);
+            DataCommand command = request.command;
+            if (command == null) {
+                command = parseCommand(request.arguments, true);
+                request.command = command;
+                request.digest = RequestRecord.computeDigest(command);
+            }
+            byte[] recordKey = admitRequestId(rows, request.requestId, command, agreedTimeMillis);
+            long digest = request.digest;
             byte[] storedRecord = rows.getRow(recordKey);
             if (storedRecord != null) {
                 return answerDuplicate(RequestRecord.decodeRow(storedRecord), digest);
             }
-            byte[] reply = new CommandExecution(rows).executeCommand(command);
+            byte[] reply = new CommandExecution(rows, stagedValues).executeCommand(command);
             rows.putUncachedRow(recordKey, new RequestRecord(digest, rows.getSequence() + 1, reply).encodeRow());
             return createResult(rows, reply);
         } catch (CommandException refusal) {
@@ -64,7 +76,7 @@ public final class CommandEngine {
         }
     }
 
-    /** Returns whether {@code rowKey} is in the contiguous range of the rows that hold one field of a large hash. */
+    /** Returns whether {@code rowKey} is in the contiguous range of the rows that hold one hash field or string chunk. */
     public static boolean isFieldKey(byte[] rowKey) {
         return rowKey[0] == RowKeys.FIELD_TABLE;
     }
@@ -88,6 +100,16 @@ public final class CommandEngine {
     public List<RowChange> expireRequestIds(RowReader reader, long agreedTimeMillis) {
         RowBuffer rows = new RowBuffer(reader, true);
         RetentionState.loadState(rows).discardBatches(rows, agreedTimeMillis - retentionMillis);
+        return rows.collectChanges();
+    }
+
+    /**
+     * Returns the entry that frees the staged values to which no key refers, or nothing if there are none. {@code
+     * usedSequences} has the {@link StagedValue#getSequence} of those whose write may still execute. It needs one lookup.
+     */
+    public List<RowChange> discardStagedValues(RowReader reader, Collection<Long> usedSequences) {
+        RowBuffer rows = new RowBuffer(reader, true);
+        StagedObjects.discardUnusedObjects(rows, usedSequences);
         return rows.collectChanges();
     }
 

@@ -17,9 +17,9 @@ final class CommandExecution {
     /** Consecutive steps on one hash load and save it once. */
     private @Nullable StoredHash openHash;
 
-    CommandExecution(RowBuffer rows) {
+    CommandExecution(RowBuffer rows, List<StagedValue> stagedValues) {
         this.rows = rows;
-        keyspace = new Keyspace(rows);
+        keyspace = new Keyspace(rows, stagedValues);
         reply = new Reply(rows.getBudget());
     }
 

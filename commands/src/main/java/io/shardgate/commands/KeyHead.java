@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  *
  * @param version the sequence of the last write
  * @param objectId names the key's other rows; {@link #NO_OBJECT} for an inline encoding
- * @param fieldCount 0 for a string
+ * @param fieldCount for a string, the number of its chunk rows
  * @param payload depends on the encoding
  */
 record KeyHead(Encoding encoding, long version, ObjectId objectId, long fieldCount, byte[] payload) {
@@ -28,10 +28,12 @@ record KeyHead(Encoding encoding, long version, ObjectId objectId, long fieldCou
         /** The payload is a {@link BodyPatch} that turns the body row into the {@link PackedFields}. */
         BODY_HASH,
         /** Each field has a row. */
-        ROW_HASH;
+        ROW_HASH,
+        /** The chunk rows of a {@link StagedValue} are the value. */
+        CHUNKED_STRING;
 
         boolean isHash() {
-            return this != INLINE_STRING && this != BODY_STRING;
+            return this == INLINE_HASH || this == BODY_HASH || this == ROW_HASH;
         }
 
         boolean hasBody() {

@@ -3,6 +3,8 @@ package io.shardgate.commands;
 import io.shardgate.commands.KeyHead.Encoding;
 import io.shardgate.commands.RowKeys.ObjectId;
 import io.shardgate.protocol.command.CommandException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of a shard as one command sees them: heads, versions, bodies and deletion. */
@@ -10,6 +12,7 @@ final class Keyspace {
     private static final String WRONG_TYPE_ERROR = "WRONGTYPE Operation against a key holding the wrong kind of value";
 
     private final RowBuffer rows;
+    private final List<StagedValue> stagedValues;
     private long observedSequence;
     private int allocatedObjectCount;
 
@@ -24,7 +27,8 @@ final class Keyspace {
         }
     }
 
-    Keyspace(RowBuffer rows) {
+    Keyspace(RowBuffer rows, List<StagedValue> stagedValues) {
+        this.stagedValues = stagedValues;
         this.rows = rows;
     }
 
@@ -62,12 +66,40 @@ final class Keyspace {
     }
 
     byte[] loadBody(KeyHead head) {
-        byte[] body = rows.getRow(RowKeys.createBodyKey(head.objectId()));
-        if (body == null) {
-            throw new IllegalStateException("the body row of objectId=" + head.objectId() + " with version="
-                    + head.version() + " is missing at sequence=" + rows.getSequence());
+        return loadObjectRow(head, RowKeys.createBodyKey(head.objectId()));
+    }
+
+    List<byte[]> loadChunks(KeyHead head) {
+        List<byte[]> chunks = new ArrayList<>();
+        for (int index = 0; index < head.fieldCount(); index++) {
+            chunks.add(loadObjectRow(head, RowKeys.createChunkKey(head.objectId(), index)));
         }
-        return body;
+        return chunks;
+    }
+
+    /** Makes the chunks of {@code value} the key's string. Returns false, without a change, if it was not staged. */
+    boolean saveStagedValue(KeyEntry entry, byte[] value) {
+        for (StagedValue staged : stagedValues) {
+            if (staged.hasArgument(value) && StagedObjects.removeObject(rows, staged.getObjectId())) {
+                saveHead(
+                        entry,
+                        Encoding.CHUNKED_STRING,
+                        staged.getObjectId(),
+                        staged.getChunkCount(),
+                        KeyHead.NO_PAYLOAD);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private byte[] loadObjectRow(KeyHead head, byte[] rowKey) {
+        byte[] row = rows.getRow(rowKey);
+        if (row == null) {
+            throw new IllegalStateException("a row of objectId=" + head.objectId() + " with version=" + head.version()
+                    + " is missing at sequence=" + rows.getSequence());
+        }
+        return row;
     }
 
     /** Writes the body row of a key, in place if it has one, and returns the row's object ID. */
@@ -114,8 +146,8 @@ final class Keyspace {
         ObjectId objectId = head.objectId();
         if (head.encoding().hasBody()) {
             rows.deleteRow(RowKeys.createBodyKey(objectId));
-        } else if (head.encoding() == Encoding.ROW_HASH) {
-            rows.discardRange(RowKeys.createFieldRangeStart(objectId), RowKeys.createFieldRangeEnd(objectId));
+        } else if (head.encoding() == Encoding.ROW_HASH || head.encoding() == Encoding.CHUNKED_STRING) {
+            rows.discardObjectRows(objectId);
         }
     }
 

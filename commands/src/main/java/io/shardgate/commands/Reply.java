@@ -1,6 +1,7 @@
 package io.shardgate.commands;
 
 import io.shardgate.protocol.RespWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The reply of one command, which stops growing at the limit of its budget. */
@@ -21,6 +22,15 @@ final class Reply {
     void writeValue(byte @Nullable [] value) {
         checkSize(value == null ? 0 : value.length);
         writer.writeBulkString(value);
+    }
+
+    /** Writes the concatenation of {@code chunks} as one bulk string. */
+    void writeChunks(List<byte[]> chunks) {
+        int length = chunks.stream().mapToInt(chunk -> chunk.length).sum();
+        checkSize(length);
+        writer.writeBulkHeader(length).ensureCapacity(length + 2);
+        chunks.forEach(writer::writeEncoded);
+        writer.writeLineEnd();
     }
 
     void writeInteger(long value) {

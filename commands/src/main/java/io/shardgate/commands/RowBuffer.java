@@ -80,6 +80,11 @@ final class RowBuffer implements RowReader {
         addUndoRecord(new UndoRecord(new RowChange(Kind.DISCARD_RANGE, fromKey, toKey), null));
     }
 
+    /** Discards the field or chunk rows of {@code objectId}. */
+    void discardObjectRows(RowKeys.ObjectId objectId) {
+        discardRange(RowKeys.createFieldRangeStart(objectId), RowKeys.createFieldRangeEnd(objectId));
+    }
+
     /** Returns the argument with which {@link #rollBack} undoes all later changes. */
     int getSavepoint() {
         return undoLog.size();

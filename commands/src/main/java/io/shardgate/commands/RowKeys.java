@@ -13,9 +13,11 @@ import java.util.Arrays;
  * B object ID                      body of a long string or a packed hash
  * D slot, 6 bits of the key hash   last deletions
  * F object ID, field hash, name    field of a large hash
+ * F object ID, chunk index         chunk of a staged string
  * K position, key                  head of a key
  * P scope hash, request ID         permanent request record
  * R                                retention state
+ * S                                staged strings to which no key refers
  * </pre>
  *
  * <p>The expiring records come first and ascend with time. So the key range of newly flushed rows starts after the old
@@ -23,6 +25,8 @@ import java.util.Arrays;
  */
 final class RowKeys {
     static final byte[] RETENTION_KEY = {'R'};
+    static final byte[] STAGED_OBJECTS_KEY = {'S'};
+    static final char BODY_TABLE = 'B';
     static final char PERMANENT_REQUEST_TABLE = 'P';
     static final char FIELD_TABLE = 'F';
     static final char HEAD_TABLE = 'K';
@@ -67,13 +71,13 @@ final class RowKeys {
     }
 
     static byte[] createBodyRangeStart() {
-        return new byte[] {'B'};
+        return new byte[] {BODY_TABLE};
     }
 
     static byte[] createBodyKey(ObjectId objectId) {
         int idBytes = RowNumbers.getEncodedLength(objectId.sequence()) + RowNumbers.getEncodedLength(objectId.index());
         byte[] key = new byte[1 + idBytes];
-        ByteBuffer output = ByteBuffer.wrap(key).put((byte) 'B');
+        ByteBuffer output = ByteBuffer.wrap(key).put((byte) BODY_TABLE);
         RowNumbers.writeNumber(output, objectId.sequence());
         RowNumbers.writeNumber(output, objectId.index());
         return key;
@@ -89,6 +93,10 @@ final class RowKeys {
                 .putInt((int) position)
                 .put(name)
                 .array();
+    }
+
+    static byte[] createChunkKey(ObjectId objectId, int chunkIndex) {
+        return allocateFieldKey(objectId, Integer.BYTES).putInt(chunkIndex).array();
     }
 
     static byte[] createFieldRangeStart(ObjectId objectId) {

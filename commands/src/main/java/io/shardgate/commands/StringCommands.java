@@ -3,9 +3,9 @@ package io.shardgate.commands;
 import io.shardgate.commands.KeyHead.Encoding;
 import io.shardgate.commands.Keyspace.KeyEntry;
 import io.shardgate.protocol.command.Arguments;
+import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.SetOptions;
-import org.jspecify.annotations.Nullable;
 
 /** The commands on strings. Each one fails, if at all, before it changes a row. */
 final class StringCommands {
@@ -16,7 +16,7 @@ final class StringCommands {
 
     static void executeCommand(CommandType type, byte[][] arguments, Keyspace keyspace, Reply reply) {
         switch (type) {
-            case GET -> reply.writeValue(loadValue(keyspace, keyspace.loadKey(arguments[1])));
+            case GET -> writeValue(keyspace, keyspace.loadKey(arguments[1]), reply);
             case MGET -> getValues(arguments, keyspace, reply);
             case SET -> setValue(arguments, keyspace, reply);
             case INCR -> reply.writeInteger(incrementValue(keyspace, arguments[1], 1));
@@ -36,7 +36,11 @@ final class StringCommands {
         for (int i = 1; i < arguments.length; i++) {
             KeyEntry entry = keyspace.loadKey(arguments[i]);
             boolean isHash = entry.head() != null && entry.head().encoding().isHash();
-            reply.writeValue(isHash ? null : loadValue(keyspace, entry));
+            if (isHash) {
+                reply.writeValue(null);
+            } else {
+                writeValue(keyspace, entry, reply);
+            }
         }
     }
 
@@ -45,7 +49,7 @@ final class StringCommands {
         KeyEntry entry = keyspace.loadKey(arguments[1]);
         boolean isRefused = entry.head() == null ? options.requiresExistingKey() : options.requiresAbsentKey();
         if (options.returnsOldValue()) {
-            reply.writeValue(loadValue(keyspace, entry));
+            writeValue(keyspace, entry, reply);
         } else if (isRefused) {
             reply.writeValue(null);
         } else {
@@ -58,24 +62,32 @@ final class StringCommands {
 
     private static long incrementValue(Keyspace keyspace, byte[] key, long increment) {
         KeyEntry entry = keyspace.loadKey(key);
-        long sum = Counters.addIncrement(Counters.parseString(loadValue(keyspace, entry)), increment);
+        Keyspace.checkType(entry, false);
+        KeyHead head = entry.head();
+        if (head != null && head.encoding() != Encoding.INLINE_STRING) {
+            throw new CommandException(Arguments.NOT_INTEGER_ERROR);
+        }
+        long sum = Counters.addIncrement(Counters.parseString(head == null ? null : head.payload()), increment);
         saveValue(keyspace, entry, Arguments.formatInteger(sum));
         return sum;
     }
 
-    private static byte @Nullable [] loadValue(Keyspace keyspace, KeyEntry entry) {
+    private static void writeValue(Keyspace keyspace, KeyEntry entry, Reply reply) {
         Keyspace.checkType(entry, false);
         KeyHead head = entry.head();
         if (head == null) {
-            return null;
+            reply.writeValue(null);
+        } else if (head.encoding() == Encoding.CHUNKED_STRING) {
+            reply.writeChunks(keyspace.loadChunks(head));
+        } else {
+            reply.writeValue(head.encoding().hasBody() ? keyspace.loadBody(head) : head.payload());
         }
-        return head.encoding().hasBody() ? keyspace.loadBody(head) : head.payload();
     }
 
     private static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value) {
         if (value.length <= MAX_INLINE_BYTES) {
             keyspace.saveHead(entry, Encoding.INLINE_STRING, KeyHead.NO_OBJECT, 0, value);
-        } else {
+        } else if (!keyspace.saveStagedValue(entry, value)) {
             keyspace.saveHead(entry, Encoding.BODY_STRING, keyspace.saveBody(entry, value), 0, KeyHead.NO_PAYLOAD);
         }
     }

@@ -134,7 +134,7 @@ final class InMemoryShard implements RowReader {
         }
     }
 
-    private void applyEntry(List<RowChange> changes) {
+    void applyEntry(List<RowChange> changes) {
         if (changes.isEmpty()) {
             return;
         }

@@ -160,7 +160,8 @@ public final class RespWriter {
         return writeLineEnd();
     }
 
-    private RespWriter writeLineEnd() {
+    /** Ends a bulk string whose content was written in parts. Capacity for the CRLF must have been reserved. */
+    public RespWriter writeLineEnd() {
         buffer[size++] = '\r';
         buffer[size++] = '\n';
         return this;

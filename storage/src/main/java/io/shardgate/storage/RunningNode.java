@@ -247,7 +247,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     public void handleStep(int step) {
         for (ShardState shard : data.state().listShards()) {
             if (shard.getShardId() % TickTimer.STEPS_PER_SECOND == step) {
-                requests.expireRequestIds(shard);
+                requests.freeUnusedRows(shard);
             }
         }
         if (step == 0) {

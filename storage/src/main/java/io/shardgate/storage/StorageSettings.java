@@ -31,6 +31,11 @@ public record StorageSettings(
         return Math.min(32 << 10, logCacheBytes / 8);
     }
 
+    /** Returns the size of the chunks in which a long string is logged. Only a simulation has smaller ones. */
+    public int getChunkBytes() {
+        return Math.clamp(logCacheBytes / 32, 256, 128 << 10);
+    }
+
     /** Returns the number of changes from which the tail index does not index each row of a write. */
     public int getLargeWriteRowCount() {
         return (int) Math.max(2, getLargeWriteBytes() / 128);

@@ -19,7 +19,7 @@ public final class ConvergenceChecker {
 
     /**
      * Waits until the cluster is healthy and each member holds exactly its group's shards, at the same sequences as the
-     * other members, without a checkpoint or a copy. ShardChecker has compared the rows at those sequences.
+     * other members, without a checkpoint, a copy or an unused staged value. ShardChecker has compared the rows at those sequences.
      */
     public static void waitUntilConverged(SimulatedCluster cluster) {
         cluster.waitUntilResolved(() -> {
@@ -53,6 +53,9 @@ public final class ConvergenceChecker {
             if (disk.getCheckpointCount() > 0 || disk.getCopyCount() > 0) {
                 return Optional.of(host + " leaked checkpointCount=" + disk.getCheckpointCount() + ", copyCount="
                         + disk.getCopyCount());
+            }
+            if (disk.hasStagedValues()) {
+                return Optional.of(host + " leaked the chunks of a staged value");
             }
             Map<StoreId, Long> sequences = disk.getAppliedSequences();
             if (firstSequences != null && !firstSequences.equals(sequences)) {

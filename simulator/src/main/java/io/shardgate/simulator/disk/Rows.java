@@ -1,6 +1,8 @@
 package io.shardgate.simulator.disk;
 
 import io.shardgate.commands.RowChange;
+import io.shardgate.commands.RowReader;
+import io.shardgate.commands.RowVisitor;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.ValueFormatter;
 import java.util.ArrayList;
@@ -11,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a shard store at one sequence. Discarded rows stay visible until they are purged. */
-final class Rows {
+final class Rows implements RowReader {
     /** {@code hash} is 0 for a discarded row. */
     private record Row(byte[] value, long hash) {}
 
@@ -37,7 +39,8 @@ final class Rows {
         sizeBytes = original.sizeBytes;
     }
 
-    long getSequence() {
+    @Override
+    public long getSequence() {
         return sequence;
     }
 
@@ -50,9 +53,23 @@ final class Rows {
         return sizeBytes;
     }
 
-    byte @Nullable [] getRow(byte[] key) {
+    @Override
+    public byte @Nullable [] getRow(byte[] key) {
         Row row = rowsByKey.get(key);
         return row == null ? null : row.value();
+    }
+
+    @Override
+    public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+        visitRows(listRows(fromKey, toKey), visitor);
+    }
+
+    static void visitRows(List<Map.Entry<byte[], byte[]>> rows, RowVisitor visitor) {
+        for (Map.Entry<byte[], byte[]> row : rows) {
+            if (!visitor.visitRow(row.getKey(), row.getValue())) {
+                return;
+            }
+        }
     }
 
     /** Returns a copy, because an iterator of a store does not see later batches. */

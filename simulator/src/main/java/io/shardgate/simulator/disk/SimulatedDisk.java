@@ -1,5 +1,6 @@
 package io.shardgate.simulator.disk;
 
+import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SimulatedProcess;
@@ -116,6 +117,14 @@ public final class SimulatedDisk implements Disk {
         Map<StoreId, Long> sequences = new TreeMap<>();
         openStores.forEach((storeId, store) -> sequences.put(storeId, store.getAppliedSequence()));
         return sequences;
+    }
+
+    /** Returns whether an open store holds chunks of a value to which no key refers. */
+    public boolean hasStagedValues() {
+        CommandEngine engine = new CommandEngine(1);
+        return openStores.values().stream()
+                .anyMatch(store ->
+                        !engine.discardStagedValues(store.getRows(), List.of()).isEmpty());
     }
 
     public int getCheckpointCount() {

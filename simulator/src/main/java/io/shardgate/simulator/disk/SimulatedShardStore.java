@@ -66,11 +66,7 @@ final class SimulatedShardStore implements ShardStore {
         List<Map.Entry<byte[], byte[]>> scannedRows = rows.listRows(fromKey, toKey);
         disk.process.interleaveThreads();
         checkOpen();
-        for (Map.Entry<byte[], byte[]> row : scannedRows) {
-            if (!visitor.visitRow(row.getKey(), row.getValue())) {
-                return;
-            }
-        }
+        Rows.visitRows(scannedRows, visitor);
     }
 
     @Override
@@ -136,6 +132,10 @@ final class SimulatedShardStore implements ShardStore {
         isClosed = true;
         disk.openStores.remove(storeId);
         keepBatchPrefix();
+    }
+
+    Rows getRows() {
+        return rows;
     }
 
     void keepBatchPrefix() {

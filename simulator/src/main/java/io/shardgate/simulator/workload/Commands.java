@@ -26,7 +26,10 @@ final class Commands {
         List<String> profileRead = List.of("HGETALL", player.profileKey);
         return readsAllKeys
                 ? createTransaction(List.of(
-                        profileRead, List.of("HGETALL", player.inventoryKey), List.of("HGETALL", player.bagKey)))
+                        profileRead,
+                        List.of("HGETALL", player.inventoryKey),
+                        List.of("HGETALL", player.bagKey),
+                        List.of("GET", player.savedGameKey)))
                 : profileRead;
     }
 
@@ -38,7 +41,7 @@ final class Commands {
         Reply steps = reply.getElement(1);
         Map<String, String> profile = steps.getElement(0).getFields();
         BitSet state = player.checkProfile(profile, requiredWrites, invariant);
-        player.checkOtherKeys(state, profile, steps.getElement(1), steps.getElement(2));
+        player.checkOtherKeys(state, profile, steps.getElement(1), steps.getElement(2), steps.getElement(3));
         return state;
     }
 

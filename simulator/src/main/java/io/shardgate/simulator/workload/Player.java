@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -29,6 +30,7 @@ public final class Player {
     final String profileKey;
     final String inventoryKey;
     final String bagKey;
+    final String savedGameKey;
     private final List<Write> writes = new ArrayList<>();
     private final BitSet confirmedWrites = new BitSet();
     private final TreeMap<Integer, BitSet> observedStatesBySize = new TreeMap<>();
@@ -39,6 +41,7 @@ public final class Player {
         profileKey = hashTag + ":profile";
         inventoryKey = hashTag + ":inventory";
         bagKey = hashTag + ":bag";
+        savedGameKey = hashTag + ":saved";
     }
 
     public int getShardId() {
@@ -108,8 +111,8 @@ public final class Player {
         return state;
     }
 
-    /** Checks that the inventory and the bag belong to the same point of the history as the profile. */
-    void checkOtherKeys(BitSet state, Map<String, String> profile, Reply inventory, Reply bag) {
+    /** Checks that the inventory, the bag and the saved game belong to the same point of the history as the profile. */
+    void checkOtherKeys(BitSet state, Map<String, String> profile, Reply inventory, Reply bag, Reply savedGame) {
         Map<String, String> expectedInventory = new HashMap<>();
         state.stream()
                 .mapToObj(writes::get)
@@ -117,8 +120,10 @@ public final class Player {
                 .forEach(write -> expectedInventory.merge(
                         write.getItemField(), "1", (count, _) -> Integer.toString(Integer.parseInt(count) + 1)));
         Map<String, String> expectedBag = new HashMap<>();
+        String expectedSavedGame = null;
         if (profile.containsKey("bag")) {
             Write write = writes.get(Integer.parseInt(profile.get("bag")));
+            expectedSavedGame = write.getSavedGame();
             for (int index = 0; index < write.amount; index++) {
                 expectedBag.put("f" + index, write.getBagValue());
             }
@@ -126,9 +131,13 @@ public final class Player {
         if (profile.containsKey("label")) {
             expectedBag.put("label", profile.get("label"));
         }
-        if (!expectedInventory.equals(inventory.getFields()) || !expectedBag.equals(bag.getFields())) {
+        if (!expectedInventory.equals(inventory.getFields())
+                || !expectedBag.equals(bag.getFields())
+                || !Objects.equals(expectedSavedGame, savedGame.text())) {
             throw new InvariantViolation(
-                    "AtomicWrite", this + " has profile=" + profile + ", inventory=" + inventory + ", bag=" + bag);
+                    "AtomicWrite",
+                    this + " has profile=" + profile + ", inventory=" + inventory + ", bag=" + bag + ", savedGame="
+                            + savedGame);
         }
     }
 

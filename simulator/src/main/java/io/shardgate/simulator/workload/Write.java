@@ -13,13 +13,14 @@ public final class Write {
         DEPOSIT,
         /** Exchanges {@code amount} gold for an item, if there is enough. */
         PURCHASE,
-        /** Deletes the bag, and creates it again with {@code amount} fields. */
+        /** Deletes the bag, creates it again with {@code amount} fields, and replaces the saved game. */
         REPLACE_BAG,
         /** Sets one field in the profile and in the bag, or deletes it from both if {@code amount} is 0. */
         UPDATE_LABEL
     }
 
     private static final String BAG_VALUE_PADDING = "-".repeat(100);
+    private static final int SAVED_GAME_STEP_BYTES = 1_100;
     private static final int ITEM_KIND_COUNT = 5;
 
     final Player player;
@@ -45,6 +46,15 @@ public final class Write {
         return number % 3 == 0 ? number + BAG_VALUE_PADDING : Integer.toString(number);
     }
 
+    /** Returns a string that is short, or long enough to be staged in chunks. No two of its chunks are equal. */
+    String getSavedGame() {
+        StringBuilder text = new StringBuilder("w" + number);
+        while (text.length() < number % 4 * SAVED_GAME_STEP_BYTES) {
+            text.append(" w" + number + "@" + text.length());
+        }
+        return text.toString();
+    }
+
     List<String> createMarkCommand() {
         return List.of("HINCRBY", player.profileKey, "w" + number, "1");
     }
@@ -66,6 +76,7 @@ public final class Write {
                 steps.add(List.of("DEL", player.bagKey));
                 steps.add(List.of("HDEL", profile, "label"));
                 steps.add(List.of("HSET", profile, "bag", numberText));
+                steps.add(List.of("SET", player.savedGameKey, getSavedGame()));
                 if (amount > 0) {
                     steps.add(createFillCommand());
                 }

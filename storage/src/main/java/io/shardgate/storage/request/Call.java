@@ -1,8 +1,11 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.commands.StagedValue;
+import io.shardgate.commands.WriteRequest;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Peer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A router's request, while the node works on it. */
@@ -21,6 +24,17 @@ public final class Call {
 
     /** Set while a large write repeats its checks after its execution. */
     LargeWrites.@Nullable PreparedWrite preparedWrite;
+
+    /** Set by the first execution of a write. */
+    @Nullable
+    WriteRequest writeRequest;
+
+    /** The strings that the write logs in chunks before it executes. A trial run selects them. */
+    List<StagedValue> stagedValues = List.of();
+
+    /** Runs when the request is answered or refused. */
+    @Nullable
+    Runnable answerListener;
 
     /** The heap size of a large request, until it is answered. */
     long reservedBytes;

@@ -93,7 +93,16 @@ public final class RequestHandler {
     public void startServing(Primary primary, ShardAccess access) {
         serving = new Serving(
                 primary,
-                new WriteExecutor(data, primary, engine, responder, writeMetrics, workers, largeWrites, pendingReplies),
+                new WriteExecutor(
+                        data,
+                        primary,
+                        engine,
+                        responder,
+                        writeMetrics,
+                        workers,
+                        largeWrites,
+                        pendingReplies,
+                        new ValueStaging(context)),
                 access);
         heldCalls.requestRetry();
     }
@@ -160,14 +169,13 @@ public final class RequestHandler {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    public void expireRequestIds(ShardState shard) {
+    public void freeUnusedRows(ShardState shard) {
         Serving current = serving;
         if (current != null) {
             // A shard that is moving waits for its new owner, so the entry never has to pass a gate.
             current.writes()
-                    .expireRequestIds(
+                    .freeUnusedRows(
                             shard,
-                            null,
                             () -> serving == current
                                     && shard.getPhase() == ShardPhase.OWNED
                                     && !isHoldingWrites()

@@ -63,13 +63,13 @@ final class Responder {
     }
 
     void sendReply(Call call, byte[] reply, long sequence, boolean isDuplicate) {
-        reservedBytes -= call.reservedBytes;
+        releaseCall(call);
         ShardState shard = data.state().findShard(call.request.shardId());
         call.router.sendMessage(new DataReply(call.request.callId(), reply, sequence, isDuplicate, createHints(shard)));
     }
 
     void sendRefusal(Call call, RefusalReason reason) {
-        reservedBytes -= call.reservedBytes;
+        releaseCall(call);
         refusalCounters.get(reason.ordinal()).accept(1);
         if (reason == RefusalReason.STALE_ROUTE && call.isWrite()) {
             staleEpochCounter.accept(1);
@@ -88,6 +88,13 @@ final class Responder {
         }
         call.router.sendMessage(
                 new DataRefusal(call.request.callId(), reason, shardRoute, groupRoute, createHints(shard)));
+    }
+
+    private void releaseCall(Call call) {
+        reservedBytes -= call.reservedBytes;
+        if (call.answerListener != null) {
+            call.answerListener.run();
+        }
     }
 
     private RoutingHints createHints(@Nullable ShardState shard) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowReader;
+import io.shardgate.commands.StagedValue;
+import io.shardgate.commands.WriteRequest;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.storage.log.ShardWrite;
@@ -19,10 +21,15 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes and logs the writes of one primary's term, and replies when they have committed. */
 final class WriteExecutor {
+    private interface Cleanup {
+        List<RowChange> listChanges(RowReader reader);
+    }
+
     private final MemberData data;
     private final Primary primary;
     private final CommandEngine engine;
@@ -31,6 +38,7 @@ final class WriteExecutor {
     private final WorkerQueues workers;
     private final LargeWrites largeWrites;
     private final PendingReplies pendingReplies;
+    private final ValueStaging staging;
 
     WriteExecutor(
             MemberData data,
@@ -40,8 +48,10 @@ final class WriteExecutor {
             WriteMetrics metrics,
             WorkerQueues workers,
             LargeWrites largeWrites,
-            PendingReplies pendingReplies) {
+            PendingReplies pendingReplies,
+            ValueStaging staging) {
         this.pendingReplies = pendingReplies;
+        this.staging = staging;
         this.largeWrites = largeWrites;
         this.workers = workers;
         this.data = data;
@@ -68,18 +78,32 @@ final class WriteExecutor {
         }
         boolean isLarge = largeWrites.isLarge(call, rows);
         long timeMillis = primary.getAgreedTimeMillis();
-        if (isLarge && rows == null) {
+        StagedValue unstagedValue = staging.findIncompleteValue(call);
+        if (isLarge && rows == null && unstagedValue == null) {
             // Fetching first keeps the disk out of the time for which the shard's other writes wait.
             fetchAndRetry(call, replica, null, null, timeMillis, retry);
         } else if (largeWrites.queueIfShardIsBusy(call, rows)) {
             return;
+        } else if (unstagedValue != null) {
+            try {
+                logChanges(shard, unstagedValue.stageNextChunk(replica.createAppendedReader(rows)));
+            } catch (RowsNotCached miss) {
+                fetchAndRetry(call, replica, rows, miss, timeMillis, retry);
+                return;
+            }
+            metrics.chunkCounter().accept(1);
+            staging.scheduleNextStep(call, retry);
         } else if (isLarge) {
             metrics.workerWriteCounter().accept(1);
-            largeWrites.startWrite(call, requireNonNull(rows), reader -> runEngine(reader, call, timeMillis), retry);
+            largeWrites.startWrite(
+                    call,
+                    requireNonNull(rows),
+                    reader -> runEngine(reader, call, call.stagedValues, timeMillis),
+                    retry);
         } else {
             WriteResult result;
             try {
-                result = runEngine(replica.createAppendedReader(rows), call, timeMillis);
+                result = runEngine(replica.createAppendedReader(rows), call, call.stagedValues, timeMillis);
             } catch (RowsNotCached miss) {
                 fetchAndRetry(call, replica, rows, miss, timeMillis, retry);
                 return;
@@ -96,9 +120,11 @@ final class WriteExecutor {
         fetchAndRetry(call, replica, null, null, primary.getAgreedTimeMillis(), (_, _) -> {});
     }
 
-    private WriteResult runEngine(RowReader reader, Call call, long timeMillis) {
-        return engine.executeWrite(
-                reader, requireNonNull(call.request.requestId()), call.request.arguments(), timeMillis);
+    private WriteResult runEngine(RowReader reader, Call call, List<StagedValue> stagedValues, long timeMillis) {
+        if (call.writeRequest == null) {
+            call.writeRequest = new WriteRequest(requireNonNull(call.request.requestId()), call.request.arguments());
+        }
+        return engine.executeWrite(reader, call.writeRequest, stagedValues, timeMillis);
     }
 
     private void fetchAndRetry(
@@ -108,7 +134,9 @@ final class WriteExecutor {
             @Nullable RowsNotCached miss,
             long timeMillis,
             BiConsumer<Call, PrefetchedRows> retry) {
-        Consumer<RowReader> trialRun = reader -> runEngine(reader, call, timeMillis);
+        // A trial run reads committed rows, which may lack the call's last chunks.
+        Consumer<RowReader> trialRun =
+                reader -> staging.selectValues(call, runEngine(reader, call, List.of(), timeMillis));
         Consumer<PrefetchedRows> callback = fetched -> retry.accept(call, fetched);
         if (rows == null) {
             submitPrefetch(
@@ -136,15 +164,30 @@ final class WriteExecutor {
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
     }
 
-    /** Advances the shard's request-ID watermark if it is due, as long as {@code isWritable} holds. */
-    void expireRequestIds(ShardState shard, @Nullable PrefetchedRows rows, BooleanSupplier isWritable) {
+    /** Frees the shard's expired request records and unused staged values, as long as {@code isWritable} holds. */
+    void freeUnusedRows(ShardState shard, BooleanSupplier isWritable) {
+        logCleanup(shard, null, isWritable, () -> {
+            long timeMillis = primary.getAgreedTimeMillis();
+            return reader -> engine.expireRequestIds(reader, timeMillis);
+        });
+        logCleanup(shard, null, isWritable, () -> {
+            List<Long> usedSequences = staging.listUsedSequences(shard.getShardId());
+            return reader -> engine.discardStagedValues(reader, usedSequences);
+        });
+    }
+
+    /** {@code cleanupFactory} captures the present state for each attempt, because a trial run is on another thread. */
+    private void logCleanup(
+            ShardState shard,
+            @Nullable PrefetchedRows rows,
+            BooleanSupplier isWritable,
+            Supplier<Cleanup> cleanupFactory) {
         if (!isWritable.getAsBoolean() || (rows != null && !rows.belongsTo(shard.getReplica()))) {
             return;
         }
-        long timeMillis = primary.getAgreedTimeMillis();
+        Cleanup cleanup = cleanupFactory.get();
         try {
-            List<RowChange> changes =
-                    engine.expireRequestIds(shard.getReplica().createAppendedReader(rows), timeMillis);
+            List<RowChange> changes = cleanup.listChanges(shard.getReplica().createAppendedReader(rows));
             if (!changes.isEmpty()) {
                 logChanges(shard, changes);
             }
@@ -152,8 +195,8 @@ final class WriteExecutor {
             prefetchRows(
                     rows != null ? rows : new PrefetchedRows(shard.getReplica()),
                     miss,
-                    reader -> engine.expireRequestIds(reader, timeMillis),
-                    fetched -> expireRequestIds(shard, fetched, isWritable));
+                    cleanup::listChanges,
+                    fetched -> logCleanup(shard, fetched, isWritable, cleanupFactory));
         }
     }
 

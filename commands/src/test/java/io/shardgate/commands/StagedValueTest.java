@@ -1,0 +1,125 @@
+package io.shardgate.commands;
+
+import static io.shardgate.commands.InMemoryShard.createTxn;
+import static io.shardgate.commands.InMemoryShard.encodeArguments;
+import static io.shardgate.commands.InMemoryShard.formatReply;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.protocol.Limits;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StagedValueTest {
+    private static final int CHUNK_BYTES = 512;
+    private static final String VALUE =
+            IntStream.range(1000, 1500).mapToObj(String::valueOf).collect(Collectors.joining());
+    private static final String VALUE_REPLY = "$2000 " + VALUE;
+    private static final int CHUNK_COUNT = 4;
+
+    private final InMemoryShard shard = new InMemoryShard();
+
+    private record StagedWrite(WriteRequest request, List<StagedValue> values) {}
+
+    @Test
+    void valueIsInvisibleUntilItsSmallEntry() {
+        shard.runLine("SET k old");
+        StagedWrite write = stageWrite("SET", "k", VALUE, "GET");
+        assertThat(shard.countRows("F")).isEqualTo(CHUNK_COUNT);
+        assertThat(shard.runLine("GET k")).isEqualTo("$3 old");
+
+        assertThat(executeWrite(write)).isEqualTo("$3 old");
+
+        assertThat(shard.lastEntryBytes).isLessThan(CHUNK_BYTES);
+        assertThat(discardValues()).isEmpty();
+        assertThat(shard.runLine("GET k")).isEqualTo(VALUE_REPLY);
+        assertThat(shard.runLine("MGET k k")).isEqualTo("*2 " + VALUE_REPLY + " " + VALUE_REPLY);
+        assertThat(shard.runLine("TYPE k")).isEqualTo("+string");
+        assertThat(shard.runLine("INCR k")).startsWith("-ERR value is not an integer");
+        assertThat(shard.runLine("HLEN k")).startsWith("-WRONGTYPE");
+    }
+
+    @Test
+    void replacingOrDeletingTheKeyFreesItsChunks() {
+        executeWrite(stageWrite("SET", "k", VALUE));
+        executeWrite(stageWrite("SET", "k", VALUE));
+        assertThat(shard.countRows("BFS")).isEqualTo(CHUNK_COUNT);
+        shard.runCommand("SET", "k", VALUE);
+        assertThat(shard.countRows("FS")).isZero();
+        executeWrite(stageWrite("SET", "k", VALUE));
+        assertThat(shard.countRows("BS")).isZero();
+        shard.runLine("DEL k");
+        assertThat(shard.countRows("BFKS")).isZero();
+    }
+
+    @Test
+    void laterStepsReadTheValuesOfEarlierOnes() {
+        StagedWrite write = stageWrite(createTxn("SET {p}a " + VALUE, "SET {p}b x" + VALUE, "MGET {p}a {p}b"));
+        assertThat(write.values()).hasSize(2);
+        assertThat(executeWrite(write)).isEqualTo("*2 :1 *3 +OK +OK *2 " + VALUE_REPLY + " $2001 x" + VALUE);
+        assertThat(shard.countRows("BS")).isZero();
+    }
+
+    @Test
+    void cleanupFreesOnlyValuesWhoseWriteHasEnded() {
+        StagedWrite failing = stageWrite(createTxn("SET {p}a " + VALUE, "REQUIREVERSION {p}b 0"));
+        StagedWrite pending = stageWrite("SET", "{p}c", VALUE);
+        shard.runLine("SET {p}b 1");
+        assertThat(executeWrite(failing)).isEqualTo("*2 :0 :1");
+        assertThat(shard.countRows("F")).isEqualTo(2 * CHUNK_COUNT);
+
+        discardValues(pending.values().getFirst().getSequence());
+
+        assertThat(shard.countRows("F")).isEqualTo(CHUNK_COUNT);
+        executeWrite(pending);
+        assertThat(shard.countRows("BS")).isZero();
+        assertThat(shard.runLine("MGET {p}a {p}c")).isEqualTo("*2 _ " + VALUE_REPLY);
+    }
+
+    @Test
+    void writeWhoseChunksWereFreedLogsTheWholeValue() {
+        StagedWrite write = stageWrite("SET", "k", VALUE);
+        discardValues();
+        executeWrite(write);
+        assertThat(shard.countRows("FS")).isZero();
+        assertThat(shard.runLine("GET k")).isEqualTo(VALUE_REPLY);
+    }
+
+    @Test
+    void writeThatWouldStoreNothingStagesNothing() {
+        shard.runLine("SET k old");
+        assertThat(stageWrite("SET", "k", VALUE, "NX").values()).isEmpty();
+        String[] steps = IntStream.rangeClosed(0, Limits.MAX_WRITE_BYTES / Limits.MAX_VALUE_BYTES)
+                .mapToObj(index -> "SET {p}" + index + " " + "x".repeat(Limits.MAX_VALUE_BYTES))
+                .toArray(String[]::new);
+        StagedWrite oversized = stageWrite(createTxn(steps));
+        assertThat(oversized.values()).isEmpty();
+        assertThat(executeWrite(oversized)).startsWith("-TOOLARGE");
+    }
+
+    private StagedWrite stageWrite(String... command) {
+        byte[][] arguments = encodeArguments(command);
+        WriteRequest request = new WriteRequest(encodeArguments("id-" + shard.sequence)[0], arguments);
+        WriteResult trial = shard.engine.executeWrite(shard, request, List.of(), shard.timeMillis);
+        List<StagedValue> values = StagedValue.selectValues(arguments, trial.changes(), CHUNK_BYTES);
+        for (StagedValue value : values) {
+            while (!value.isComplete()) {
+                shard.applyEntry(value.stageNextChunk(shard));
+            }
+        }
+        return new StagedWrite(request, values);
+    }
+
+    private String executeWrite(StagedWrite write) {
+        WriteResult result = shard.engine.executeWrite(shard, write.request(), write.values(), shard.timeMillis);
+        shard.applyEntry(result.changes());
+        return formatReply(result.reply());
+    }
+
+    private List<RowChange> discardValues(Long... usedSequences) {
+        List<RowChange> changes = shard.engine.discardStagedValues(shard, List.of(usedSequences));
+        shard.applyEntry(changes);
+        return changes;
+    }
+}

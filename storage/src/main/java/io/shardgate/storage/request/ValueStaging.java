@@ -1,0 +1,68 @@
+package io.shardgate.storage.request;
+
+import static io.shardgate.storage.NodeContext.MILLISECOND;
+
+import io.shardgate.commands.StagedValue;
+import io.shardgate.commands.WriteResult;
+import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.shard.PrefetchedRows;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Paces the {@link StagedValue}s of one term's writes, so that a batch of the log holds little more than one chunk of each.
+ * A call repeats the checks of a write for each chunk. So it stages and executes in one epoch, and is refused otherwise.
+ */
+final class ValueStaging {
+    /** A fixed interval, unlike a wait for each commit, bounds the duration of a write in a group with slow commits. */
+    private static final long CHUNK_INTERVAL_NANOS = MILLISECOND;
+
+    private final NodeContext context;
+    private final int chunkBytes;
+
+    /** The unanswered calls that have logged a chunk. */
+    private final Set<Call> stagingCalls = new LinkedHashSet<>();
+
+    ValueStaging(NodeContext context) {
+        this.context = context;
+        this.chunkBytes = context.settings().getChunkBytes();
+    }
+
+    /** Runs on the thread of the trial run that returned {@code result}. A call keeps its first selection. */
+    void selectValues(Call call, WriteResult result) {
+        if (call.requestBytes > chunkBytes && call.stagedValues.isEmpty()) {
+            call.stagedValues = StagedValue.selectValues(call.request.arguments(), result.changes(), chunkBytes);
+        }
+    }
+
+    @Nullable
+    StagedValue findIncompleteValue(Call call) {
+        for (int i = 0; i < call.stagedValues.size(); i++) {
+            if (!call.stagedValues.get(i).isComplete()) {
+                return call.stagedValues.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Passes {@code call}, which has logged a chunk, to {@code retry} when its next chunk or its execution is due. */
+    @SuppressWarnings("NullAway") // The retry accepts null rows.
+    void scheduleNextStep(Call call, BiConsumer<Call, PrefetchedRows> retry) {
+        if (stagingCalls.add(call)) {
+            call.answerListener = () -> stagingCalls.remove(call);
+        }
+        context.environment().scheduleTask(CHUNK_INTERVAL_NANOS, () -> retry.accept(call, null));
+    }
+
+    /** Returns the sequences of the shard's staged values whose write may still execute. */
+    List<Long> listUsedSequences(int shardId) {
+        return stagingCalls.stream()
+                .filter(call -> call.request.shardId() == shardId)
+                .flatMap(call -> call.stagedValues.stream())
+                .map(StagedValue::getSequence)
+                .toList();
+    }
+}
