@@ -8,12 +8,11 @@ const redis = new Redis({ host, port: Number(port) });
 
 /** @returns {Promise<[string, unknown]>} the new token and the reply */
 function buySword() {
-  return redis.call(
-    "SESSION", "NEW", "REQID", "order-1", "TXN",
-    5, "REQUIRE", profileKey, "gold", "GE", 100,
-    4, "HINCRBY", profileKey, "gold", -100,
-    4, "HINCRBY", inventoryKey, "sword", 1,
-  );
+  const guard = ["REQUIRE", profileKey, "gold", "GE", 100];
+  const payment = ["HINCRBY", profileKey, "gold", -100];
+  const delivery = ["HINCRBY", inventoryKey, "sword", 1];
+  const steps = [guard, payment, delivery].flatMap((step) => [step.length, ...step]);
+  return redis.call("SESSION", "NEW", "REQID", "order-1", "TXN", ...steps);
 }
 
 await redis.hset(profileKey, "gold", 500);

@@ -14,7 +14,8 @@ public final class GameServer {
         try (ShardgateClient client = ShardgateClient.connectToCluster(new ClientSettings(List.of(arguments)))) {
             Session session = client.createSession();
             long loginCount = session.executeCommand(Commands.incrementField("{example}:profile", "logins", 1));
-            System.out.println("Login " + loginCount + " on Java " + Runtime.version().feature());
+            System.out.println(
+                    "Login " + loginCount + " on Java " + Runtime.version().feature());
         }
     }
 }

@@ -9,7 +9,9 @@ const ROLE_NAMES = { PRIMARY: "primary", SYNC_FOLLOWER: "sync", ASYNC_FOLLOWER: 
 const COUNT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 function fillElement(element, attributes, children) {
-  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  for (const [name, value] of Object.entries(attributes)) {
+    element.setAttribute(name, value);
+  }
   element.append(...children.flat());
   return element;
 }
@@ -21,8 +23,18 @@ const createSpan = (className, text) => createElement("span", { class: className
 const setContent = (id, ...children) => document.getElementById(id).replaceChildren(...children.flat());
 
 function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement("table", {}, createRow("th", headings), rows.map((cells) => createRow("td", cells)));
+  const createRow = (tag, cells) =>
+    createElement(
+      "tr",
+      {},
+      cells.map((cell) => createElement(tag, {}, cell)),
+    );
+  return createElement(
+    "table",
+    {},
+    createRow("th", headings),
+    rows.map((cells) => createRow("td", cells)),
+  );
 }
 
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
@@ -30,7 +42,8 @@ const getLoad = (shard) => shard.readsPerSecond + shard.writesPerSecond;
 const isRunningMove = (move) => move.phase !== "COMPLETED" && move.phase !== "ABORTED";
 const getGroupSeverity = (group) => (group.isHealthy ? "success" : group.isServing ? "warning" : "error");
 const formatCount = (count) => COUNT_FORMAT.format(Math.round(count));
-const formatMillis = (millis) => (millis < 1000 ? `${Number(millis.toFixed(1))} ms` : `${(millis / 1000).toFixed(1)} s`);
+const formatMillis = (millis) =>
+  millis < 1000 ? `${Number(millis.toFixed(1))} ms` : `${(millis / 1000).toFixed(1)} s`;
 
 function formatBytes(byteCount) {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, byteCount)) / 10));
@@ -80,11 +93,15 @@ function renderSummary({ clusterId, coordinatorId, groups, nodes, shards, moves,
       .sort((left, right) => left.isServing - right.isServing)
       .map((group) => createProblem(getGroupSeverity(group), `Group ${group.groupId}: ${group.problem}`)),
     nodes
-      .filter((node) => node.isRunning && Math.max(node.lagEntryCount, node.unappliedEntryCount) >= LAG_WARNING_ENTRY_COUNT)
+      .filter(
+        (node) => node.isRunning && Math.max(node.lagEntryCount, node.unappliedEntryCount) >= LAG_WARNING_ENTRY_COUNT,
+      )
       .map((node) => createProblem("warning", `Group ${node.groupId}: ${describeLag(node)}`)),
     nodes
       .filter((node) => node.problem || (node.groupId < 0 && node.isRunning))
-      .map((node) => createProblem(node.problem ? "error" : "muted", `${node.nodeId}: ${node.problem || "in no group"}`)),
+      .map((node) =>
+        createProblem(node.problem ? "error" : "muted", `${node.nodeId}: ${node.problem || "in no group"}`),
+      ),
   );
 }
 
@@ -149,11 +166,20 @@ function renderMoves({ moves, balancer }) {
       move.moveId,
       move.shardId,
       `${move.sourceGroupId} → ${move.targetGroupId}`,
-      createSpan({ COMPLETED: "success", ABORTED: "error" }[move.phase] ?? "warning", move.phase.toLowerCase().replace("_", " ")),
+      createSpan(
+        { COMPLETED: "success", ABORTED: "error" }[move.phase] ?? "warning",
+        move.phase.toLowerCase().replace("_", " "),
+      ),
       describeMove(move),
     ]);
-  setContent("moves", rows.length ? createTable(["ID", "Shard", "Groups", "Phase", "Detail"], rows) : createSpan("muted", "No moves"));
-  setContent("balancer", `Balancer ${balancer.isEnabled ? "on" : "off"}; busiest group at ${balancer.imbalance.toFixed(2)} × the mean load`);
+  setContent(
+    "moves",
+    rows.length ? createTable(["ID", "Shard", "Groups", "Phase", "Detail"], rows) : createSpan("muted", "No moves"),
+  );
+  setContent(
+    "balancer",
+    `Balancer ${balancer.isEnabled ? "on" : "off"}; busiest group at ${balancer.imbalance.toFixed(2)} × the mean load`,
+  );
 }
 
 function renderFreezes({ moves }) {
@@ -167,7 +193,10 @@ function renderFreezes({ moves }) {
   }
   const durations = freezes.map((freeze) => freeze.millis).sort((left, right) => left - right);
   const median = durations[Math.floor(durations.length / 2)];
-  setContent("freeze-summary", `Last ${freezes.length}: median ${formatMillis(median)}, maximum ${formatMillis(durations.at(-1))}. Dashed: the limit.`);
+  setContent(
+    "freeze-summary",
+    `Last ${freezes.length}: median ${formatMillis(median)}, maximum ${formatMillis(durations.at(-1))}. Dashed: the limit.`,
+  );
 
   const [left, right, top, bottom] = [56, 632, 10, 176];
   const largestMillis = Math.max(durations.at(-1), ...freezes.map((freeze) => freeze.limitMillis));
@@ -181,7 +210,12 @@ function renderFreezes({ moves }) {
     createSvgElement("line", { x1: left, x2: right, y1: getY(millis), y2: getY(millis) }),
     createLabel(left - 8, getY(millis) + 4, "end", formatMillis(millis)),
   ]);
-  const limitPoints = freezes.flatMap(({ limitMillis }, index) => [getX(index), getY(limitMillis), getX(index + 1), getY(limitMillis)]);
+  const limitPoints = freezes.flatMap(({ limitMillis }, index) => [
+    getX(index),
+    getY(limitMillis),
+    getX(index + 1),
+    getY(limitMillis),
+  ]);
   const points = freezes.map(({ move, millis, limitMillis }, index) =>
     createSvgElement(
       "circle",
@@ -239,7 +273,9 @@ async function refreshPage() {
       throw new Error(await response.text());
     }
     const status = await response.json();
-    [renderSummary, renderLoadMap, renderMoves, renderFreezes, renderGroups].forEach((render) => render(status));
+    for (const render of [renderSummary, renderLoadMap, renderMoves, renderFreezes, renderGroups]) {
+      render(status);
+    }
     failure.hidden = true;
   } catch (error) {
     renderHealth("error", "Status unavailable");
