@@ -63,14 +63,14 @@ public final class ClientSettings {
 
     /** Sets the time limit of a call with all of its retries, and of the first connection (default 10 s). */
     public ClientSettings setCallTimeout(Duration callTimeout) {
-        checkPositive("callTimeout in milliseconds", callTimeout.toMillis());
+        checkTimeout("callTimeout", callTimeout);
         this.callTimeout = callTimeout;
         return this;
     }
 
     /** Sets how long a router with pending calls may send nothing (default 2 s); keep it above its request timeout. */
     public ClientSettings setRouterTimeout(Duration routerTimeout) {
-        checkPositive("routerTimeout in milliseconds", routerTimeout.toMillis());
+        checkTimeout("routerTimeout", routerTimeout);
         this.routerTimeout = routerTimeout;
         return this;
     }
@@ -121,11 +121,20 @@ public final class ClientSettings {
     private static InetSocketAddress parseAddress(String address) {
         int separator = address.lastIndexOf(':');
         String port = address.substring(separator + 1);
-        if (separator < 1 || !port.matches("[1-9][0-9]{0,4}") || Integer.parseInt(port) > 65_535) {
-            throw new IllegalArgumentException("router address='" + address + "' must be host:port");
+        if (separator < 1
+                || !address.matches("[^\\s,/]+")
+                || !port.matches("[1-9][0-9]{0,4}")
+                || Integer.parseInt(port) > 65_535) {
+            throw new IllegalArgumentException("router address='" + address + "' must be one host:port");
         }
         String host = address.substring(0, separator).replaceAll("^\\[(.*)]$", "$1");
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
+    }
+
+    private static void checkTimeout(String name, Duration timeout) {
+        if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(Duration.ofDays(365)) > 0) {
+            throw new IllegalArgumentException(name + "=" + timeout + " must be from 1 ms to 365 days");
+        }
     }
 
     private static void checkPositive(String name, long value) {

@@ -1,10 +1,9 @@
 package io.shardgate.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,10 @@ public final class Command<T extends @Nullable Object> {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
         if (data.slot() == DataCommand.MULTIPLE_SLOTS) {
-            throw new IllegalArgumentException(CommandTable.CROSS_SLOT_ERROR);
+            throw new IllegalArgumentException(
+                    data.type() == CommandType.SCAN
+                            ? "CROSSSLOT the pattern of SCAN needs a hash tag before its first wildcard, such as {p1}:*"
+                            : CommandTable.CROSS_SLOT_ERROR);
         }
         long frameBytes = ENVELOPE_BYTES;
         for (byte[] argument : arguments) {
@@ -60,7 +62,7 @@ public final class Command<T extends @Nullable Object> {
 
     /** Returns this write with the caller's request ID. Without one, each execution gets a new UUIDv7. */
     public Command<T> withRequestId(String requestId) {
-        byte[] bytes = requestId.getBytes(UTF_8);
+        byte[] bytes = Commands.encodeText(requestId);
         if (bytes.length == 0 || bytes.length > Limits.MAX_REQUEST_ID_BYTES) {
             throw new IllegalArgumentException(
                     "requestId has " + bytes.length + " bytes, expected 1 to " + Limits.MAX_REQUEST_ID_BYTES);

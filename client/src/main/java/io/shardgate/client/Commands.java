@@ -170,9 +170,21 @@ public final class Commands {
     static byte[][] encodeArguments(String... arguments) {
         byte[][] encoded = new byte[arguments.length][];
         for (int index = 0; index < arguments.length; index++) {
-            encoded[index] = arguments[index].getBytes(UTF_8);
+            encoded[index] = encodeText(arguments[index]);
         }
         return encoded;
+    }
+
+    /** Refuses an unpaired surrogate, which would become a question mark and make different keys or IDs equal. */
+    static byte[] encodeText(String text) {
+        for (int index = 0; index < text.length(); index += Character.charCount(text.codePointAt(index))) {
+            int codePoint = text.codePointAt(index);
+            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+                throw new IllegalArgumentException(
+                        "text has an unpaired surrogate at index=" + index + ", which UTF-8 cannot encode");
+            }
+        }
+        return text.getBytes(UTF_8);
     }
 
     private static <T> Command<T> createBinaryCommand(ReplyDecoder<T> decoder, byte[] lastArgument, String... prefix) {
