@@ -20,6 +20,7 @@ the hints in each reply.
 4. The primary is last, with a quarter of a follower's admission limit.
 5. A follower that leaves a read unanswered and is silent for 100 ms loses its reads, and gets none until it answers a
    probe. A busy follower that still answers other reads keeps a read for 600 ms, so that retries do not double its load.
+   So does every member of a group that is slow as a whole; see [fleet.md](fleet.md).
 
 The sample was first one read per group and second. A fleet's least loaded routers send a group only two reads a second, so
 12.7% of their reads needed a second hop. The wrong guess was that their hints were stale. With the limit of one in 128,

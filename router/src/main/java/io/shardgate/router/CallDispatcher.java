@@ -22,9 +22,6 @@ import java.util.function.Consumer;
  */
 final class CallDispatcher {
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-    private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
-    private static final long SLOW_READ_TIMEOUT_NANOS = MILLISECONDS.toNanos(600);
-    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(15);
     private static final int GROUP_LIMIT_DIVISOR = 4;
     /** Above 1, so that the held writes also fill a limit that has risen. */
     private static final int ADMISSIONS_PER_REPLY = 2;
@@ -76,6 +73,7 @@ final class CallDispatcher {
         calls.addCall(call);
         if (group != null) {
             call.admittingGroup = group;
+            group.submittedCount++;
             group.callCount++;
             group.readCount += isWrite ? 0 : 1;
         }
@@ -100,6 +98,8 @@ final class CallDispatcher {
         long sendNanos = reply.callId() == call.lastCallId ? call.sendNanos : call.startNanos;
         node.recordLatency(call.isWrite, nowNanos - sendNanos, true, nowNanos);
         if (!call.isWrite) {
+            boolean isAbandonedSend = !node.equals(call.node);
+            node.group.silenceTimeout.recordAnswer(nowNanos - sendNanos, isAbandonedSend, nowNanos);
             metrics.recordRead(node.role);
             if (settings.isSimpleReadPolicyEnabled()) {
                 sequence = Math.max(sequence, reply.hints().committedSequence());
@@ -160,6 +160,7 @@ final class CallDispatcher {
 
     void markResponsive(Node node, long nowNanos) {
         node.lastMessageNanos = nowNanos;
+        node.isRouteRequestUnanswered = false;
         if (node.health != Node.Health.RESPONSIVE) {
             node.health = Node.Health.RESPONSIVE;
             scheduleHeldCallRetry();
@@ -167,6 +168,7 @@ final class CallDispatcher {
     }
 
     void handleDisconnect(Node node) {
+        node.isRouteRequestUnanswered = false;
         if (node.health == Node.Health.DISCONNECTED) {
             // Only probes are sent to a disconnected node.
             return;
@@ -288,16 +290,18 @@ final class CallDispatcher {
 
     private void reviewCallInFlight(Call call, Node node, long nowNanos) {
         long waitNanos = nowNanos - call.sendNanos;
-        boolean isOverdue = waitNanos >= SILENCE_TIMEOUT_NANOS;
-        if (isOverdue && nowNanos - node.lastMessageNanos >= SILENCE_TIMEOUT_NANOS) {
+        long silenceNanos = Math.min(waitNanos, nowNanos - node.lastMessageNanos);
+        long timeoutNanos = node.group.silenceTimeout.getTimeoutNanos(nowNanos);
+        boolean isOverdue = waitNanos >= SilenceTimeout.SHORT_NANOS;
+        if (silenceNanos >= timeoutNanos) {
             node.health = Node.Health.SILENT;
         }
         if (!call.isWrite) {
-            if (Math.min(waitNanos, nowNanos - node.lastMessageNanos) >= SILENCE_TIMEOUT_NANOS / 2) {
+            if (silenceNanos >= timeoutNanos / 2) {
                 // The answer distinguishes a large or disk-bound read from a stalled node.
-                node.requestRoute(nowNanos, SILENCE_TIMEOUT_NANOS / 2);
+                node.requestRoute(nowNanos, timeoutNanos / 2);
             }
-            if ((isOverdue && node.health == Node.Health.SILENT) || waitNanos >= SLOW_READ_TIMEOUT_NANOS) {
+            if ((isOverdue && node.health == Node.Health.SILENT) || waitNanos >= SilenceTimeout.LONG_NANOS) {
                 node.recordLatency(false, waitNanos, false, nowNanos);
                 resendCall(call, node, nowNanos);
             }
@@ -315,7 +319,7 @@ final class CallDispatcher {
         if (group == null) {
             return;
         }
-        group.requestRoutes(nowNanos, PROBE_INTERVAL_NANOS);
+        group.probeRoles(nowNanos);
         if (call.isWrite && group.getNode(Role.PRIMARY).health != Node.Health.RESPONSIVE) {
             group.requestShardOwner(routes.getClusterId(), call.request, nowNanos);
         }

@@ -4,12 +4,12 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.protocol.command.CommandType;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
 /** The newest known route of a storage group, resolved to nodes, and its lag state. */
 final class Group {
-    private static final long OWNER_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long ROUTE_PROBE_INTERVAL_MILLIS = 15;
+    private static final long OWNER_PROBE_INTERVAL_MILLIS = 50;
     private static final byte[] OWNER_PROBE_COMMAND = CommandType.TYPE.name().getBytes(StandardCharsets.US_ASCII);
 
     GroupRoute route;
@@ -30,13 +30,21 @@ final class Group {
     /** The reads among them. */
     int readCount;
 
-    private long nextOwnerProbeNanos;
+    /** All calls that were ever first routed to this group. */
+    long submittedCount;
+
+    final SilenceTimeout silenceTimeout;
+
+    private final ProbeLimit routeProbeLimit;
+    private final ProbeLimit ownerProbeLimit;
 
     Group(GroupRoute route, long nowNanos) {
         this.route = route;
         asyncBehindUntilNanos = nowNanos;
         nextAsyncSampleNanos = nowNanos;
-        nextOwnerProbeNanos = nowNanos;
+        silenceTimeout = new SilenceTimeout(nowNanos);
+        routeProbeLimit = new ProbeLimit(ROUTE_PROBE_INTERVAL_MILLIS, nowNanos);
+        ownerProbeLimit = new ProbeLimit(OWNER_PROBE_INTERVAL_MILLIS, nowNanos);
     }
 
     /** Adopts {@code newRoute}; {@code nodeResolver} returns the node for an address and its role. */
@@ -66,16 +74,22 @@ final class Group {
      */
     void requestShardOwner(long clusterId, ShardRequest write, long nowNanos) {
         byte[] key = write.command().findFirstKey();
-        if (key == null || nowNanos - nextOwnerProbeNanos < 0) {
+        if (key == null || !ownerProbeLimit.tryAcquireProbe(submittedCount, nowNanos)) {
             return;
         }
-        nextOwnerProbeNanos = nowNanos + OWNER_PROBE_INTERVAL_NANOS;
         byte[][] arguments = {OWNER_PROBE_COMMAND, key};
         for (Node node : nodesByRole) {
             if (node.health == Node.Health.RESPONSIVE) {
                 node.peer.sendMessage(new DataRequest(
                         CallTable.NO_CALL_ID, clusterId, write.shardId(), 0, route.term(), 0, false, null, arguments));
             }
+        }
+    }
+
+    /** Asks the members whether the primary has changed. */
+    void probeRoles(long nowNanos) {
+        if (routeProbeLimit.tryAcquireProbe(submittedCount, nowNanos)) {
+            requestRoutes(nowNanos, 0);
         }
     }
 

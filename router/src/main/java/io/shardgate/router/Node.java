@@ -1,5 +1,7 @@
 package io.shardgate.router;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.shardgate.core.message.DataMessage.RouteRequest;
 import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.runtime.Peer;
@@ -14,6 +16,9 @@ final class Node {
     }
 
     private static final RouteRequest ROUTE_REQUEST = new RouteRequest();
+
+    /** The connection delivers the first request. It is repeated only because a member without a role does not answer. */
+    private static final long UNANSWERED_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     final Peer peer;
     /** An excess read fails, so only a long queue counts. */
@@ -37,6 +42,9 @@ final class Node {
 
     /** The node gets no read before this time, after an {@code OVERLOADED} refusal. */
     long overloadedUntilNanos;
+
+    /** Neither a message nor a disconnect has followed the last {@link RouteRequest}. */
+    boolean isRouteRequestUnanswered;
 
     private boolean hasRequestedRoute;
     private long lastRouteRequestNanos;
@@ -77,7 +85,11 @@ final class Node {
      * answer shows that the node is responsive.
      */
     void requestRoute(long nowNanos, long minIntervalNanos) {
-        if ((!hasRequestedRoute || nowNanos - lastRouteRequestNanos >= minIntervalNanos) && peer.isWritable()) {
+        long intervalNanos = isRouteRequestUnanswered
+                ? Math.max(minIntervalNanos, UNANSWERED_REQUEST_INTERVAL_NANOS)
+                : minIntervalNanos;
+        if ((!hasRequestedRoute || nowNanos - lastRouteRequestNanos >= intervalNanos) && peer.isWritable()) {
+            isRouteRequestUnanswered = true;
             hasRequestedRoute = true;
             lastRouteRequestNanos = nowNanos;
             peer.sendMessage(ROUTE_REQUEST);
