@@ -28,7 +28,7 @@ final class FailureDetector {
         }
     }
 
-    /** Applies while the primary's process reports stalls. Replacing it would add load to a fleet that is short of CPU. */
+    /** Applies if a reported stall explains the evidence. A failover would add load to a fleet that is short of CPU. */
     private static final long SLOW_PRIMARY_CONFIRMATION_MILLIS = 4_000;
 
     private final CoordinatorContext context;
@@ -58,10 +58,17 @@ final class FailureDetector {
     }
 
     private long getConfirmationMillis(Failure failure) {
-        boolean isSlow = !group.listNodes(
-                        node -> node.getId().equals(group.getPrimaryId()) && node.isEventLoopStalled())
-                .isEmpty();
+        boolean isSlow =
+                !group.listNodes(node -> isExplainedByStall(failure, node)).isEmpty();
         return isSlow && failure.confirmationMillis > 0 ? SLOW_PRIMARY_CONFIRMATION_MILLIS : failure.confirmationMillis;
+    }
+
+    /** A commit takes several iterations of two event loops, so a stall of any member since the last commit explains it. */
+    private boolean isExplainedByStall(Failure failure, Node node) {
+        if (failure == Failure.STALLED) {
+            return node.hasStalledWithin(context.settings.commitStallMillis() + SLOW_PRIMARY_CONFIRMATION_MILLIS);
+        }
+        return node.getId().equals(group.getPrimaryId()) && node.hasStalledWithin(Node.SILENCE_TIMEOUT_MILLIS);
     }
 
     void resetDetection() {

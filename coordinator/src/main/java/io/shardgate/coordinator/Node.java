@@ -55,8 +55,8 @@ final class Node {
         return peer != null && getSilenceMillis() < SILENCE_TIMEOUT_MILLIS;
     }
 
-    boolean isEventLoopStalled() {
-        return context.getMillis() - stalledAtMillis < SILENCE_TIMEOUT_MILLIS;
+    boolean hasStalledWithin(long periodMillis) {
+        return context.getMillis() - stalledAtMillis < periodMillis;
     }
 
     /** Returns whether the process can answer a fence. */

@@ -112,6 +112,25 @@ class FailureDetectionTest {
     }
 
     @Test
+    void primaryWhoseCommitWaitsForASlowFollowerStays() {
+        reportStall("b0", 400);
+        cluster.advanceTime(2_000);
+        cluster.getNode("a0").commitStallMillis = 3_000;
+        cluster.advanceTime(3_000);
+        cluster.getNode("a0").commitStallMillis = 0;
+
+        assertNoFailover();
+    }
+
+    @Test
+    void primaryThatNeverCommitsIsReplacedDespiteAFollowersStalls() {
+        cluster.getNode("a0").commitStallMillis = 3_000;
+        reportStall("b0", 5_000);
+
+        assertReplaced();
+    }
+
+    @Test
     void stalledPrimaryStaysWhenNoOtherPairExists() {
         cluster.killNode("c0");
         cluster.getNode("a0").commitStallMillis = 3_000;
