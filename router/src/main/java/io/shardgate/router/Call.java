@@ -1,9 +1,10 @@
 package io.shardgate.router;
 
+import io.shardgate.core.message.DataMessage;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An unanswered {@link ShardRequest}. It is either in flight to {@link #node} or held for a retry. */
+/** An unanswered {@link ShardRequest}. It is in flight to {@link #node}, held for a retry, or in a {@link Backlog}. */
 final class Call {
     private static final int LARGE_REQUEST_BYTES = 64 << 10;
 
@@ -41,6 +42,7 @@ final class Call {
     boolean isOutcomeUnknown;
 
     boolean isHeld;
+    boolean isInBacklog;
 
     @Nullable
     ExcessWrites excessQueue;
@@ -57,6 +59,11 @@ final class Call {
         this.startNanos = startNanos;
         this.callback = callback;
         this.isWrite = requestId != null;
+    }
+
+    /** Returns whether this is a read that needs a read index whatever the member's position. */
+    boolean isFreshRead() {
+        return !isWrite && (request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE);
     }
 
     /** Returns whether the call should wait for a congested connection instead of adding to its send buffer. */

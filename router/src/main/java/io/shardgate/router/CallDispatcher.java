@@ -101,6 +101,9 @@ final class CallDispatcher {
             boolean isAbandonedSend = !node.equals(call.node);
             node.group.silenceTimeout.recordAnswer(nowNanos - sendNanos, isAbandonedSend, nowNanos);
             metrics.recordRead(node.role);
+            if (call.isFreshRead()) {
+                getShard(call).freshReadStall.recordAnswer(nowNanos);
+            }
             if (settings.isSimpleReadPolicyEnabled()) {
                 sequence = Math.max(sequence, reply.hints().committedSequence());
             }
@@ -217,6 +220,11 @@ final class CallDispatcher {
             call.failedRoles = 0;
             call.backoffNanos = 0;
         }
+        if (shard.freshReadStall.isBlocking(call, group, nowNanos)) {
+            call.delayReason = "the primary is unreachable";
+            addToBacklog(call, group, nowNanos);
+            return;
+        }
         Node node = call.isWrite ? group.getNode(Role.PRIMARY) : placement.selectNode(call, shard, group, nowNanos);
         if (node != null && !node.peer.isWritable() && call.isLarge()) {
             call.delayReason = "the connection to the storage node is congested";
@@ -268,12 +276,23 @@ final class CallDispatcher {
                 request.command().arguments()));
     }
 
-    /** Stops waiting for {@code node}, which has not refused the call. */
     private void resendCall(Call call, Node node, long nowNanos) {
+        abandonSend(call, node);
+        retries.retryCall(call, nowNanos);
+    }
+
+    /** Stops waiting for {@code node}, which has not refused the call. */
+    private static void abandonSend(Call call, Node node) {
         detachCall(call);
         call.isOutcomeUnknown |= call.isWrite;
         call.failedRoles |= node.role.getBit();
-        retries.retryCall(call, nowNanos);
+    }
+
+    private void addToBacklog(Call call, Group group, long nowNanos) {
+        if (group.backlog == null) {
+            group.backlog = new Backlog(environment, routes, this::routeCall);
+        }
+        group.backlog.addCall(call, nowNanos);
     }
 
     private void reviewCalls() {
@@ -282,8 +301,18 @@ final class CallDispatcher {
             Node node = call.node;
             if (isDeadlineNear(call, nowNanos)) {
                 expireCall(call, nowNanos);
-            } else if (node != null) {
+                return;
+            }
+            Shard shard = getShard(call);
+            if (call.sendCount > 0 && call.isFreshRead()) {
+                shard.freshReadStall.recordPendingRead(call.startNanos, nowNanos);
+            }
+            if (node != null) {
                 reviewCallInFlight(call, node, nowNanos);
+            } else if (call.isInBacklog && !call.isWrite && call.generation != shard.generation) {
+                // The shard has moved, so the read does not depend on the failover.
+                call.isInBacklog = false;
+                retries.retryCall(call, nowNanos);
             }
         });
     }
@@ -305,7 +334,10 @@ final class CallDispatcher {
                 node.recordLatency(false, waitNanos, false, nowNanos);
                 resendCall(call, node, nowNanos);
             }
-        } else if (node.group.route.term() != call.term || (isOverdue && hasNewEpoch(call))) {
+        } else if (node.group.route.term() != call.term) {
+            abandonSend(call, node);
+            addToBacklog(call, node.group, nowNanos);
+        } else if (isOverdue && hasNewEpoch(call)) {
             // After a move alone, a live source answers by itself, and a resend would make the outcome unknown.
             resendCall(call, node, nowNanos);
         } else if (isOverdue) {
@@ -335,6 +367,7 @@ final class CallDispatcher {
     private void completeCall(Call call, CallResult result, long nowNanos) {
         detachCall(call);
         call.isHeld = false;
+        call.isInBacklog = false;
         if (call.excessQueue != null) {
             call.excessQueue.removeDepartedCalls();
         }

@@ -5,6 +5,7 @@ import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.protocol.command.CommandType;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The newest known route of a storage group, resolved to nodes, and its lag state. */
 final class Group {
@@ -29,6 +30,10 @@ final class Group {
 
     /** The reads among them. */
     int readCount;
+
+    /** Null until the first failover. */
+    @Nullable
+    Backlog backlog;
 
     /** All calls that were ever first routed to this group. */
     long submittedCount;

@@ -1,6 +1,5 @@
 package io.shardgate.router;
 
-import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
@@ -111,7 +110,7 @@ final class ReadPlacement {
             return true;
         }
         ShardRequest request = call.request;
-        if (request.isFresh() || request.tokenSequence() == NO_SEQUENCE) {
+        if (call.isFreshRead()) {
             return false;
         }
         if (shard.hasReached(group.getNode(Role.ASYNC_FOLLOWER), request.tokenSequence())) {

@@ -9,6 +9,8 @@ final class Shard {
 
     int groupId = -1;
 
+    final FreshReadStall freshReadStall = new FreshReadStall();
+
     private @Nullable Node sampledNode;
     private long sampledSequence;
 
