@@ -1,8 +1,10 @@
 package io.shardgate.cli.local;
 
+import static io.shardgate.cli.process.ProcessResources.LOW_PAUSE_MEMORY_BYTES;
 import static io.shardgate.cli.text.Units.GIBIBYTE;
 import static io.shardgate.cli.text.Units.MEBIBYTE;
 import static io.shardgate.cli.text.Units.formatSize;
+import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.cli.CommandException;
 import io.shardgate.cli.process.Machine;
@@ -12,11 +14,17 @@ import io.shardgate.cli.process.Role;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides one machine among the processes of a local cluster. A router gets one share of memory.
+ * Divides one machine among the processes of a local cluster.
  *
+ * @param routerBytes the memory of a router, or null for one share
  * @param isOversubscribed there are too many processes for each to spend CPU time on the optimizing compiler
  */
-public record ClusterSizing(long shareBytes, int storageCoreCount, int routerCoreCount, boolean isOversubscribed) {
+public record ClusterSizing(
+        long shareBytes,
+        @Nullable Long routerBytes,
+        int storageCoreCount,
+        int routerCoreCount,
+        boolean isOversubscribed) {
     private static final int SHARES_PER_STORAGE_NODE = 3;
     private static final long COORDINATOR_BYTES = 256 * MEBIBYTE;
     private static final long PREFERRED_SHARE_BYTES = 192 * MEBIBYTE;
@@ -32,7 +40,8 @@ public record ClusterSizing(long shareBytes, int storageCoreCount, int routerCor
     static ClusterSizing computeSizing(ClusterLayout layout, Machine machine, @Nullable Long requestedBytes) {
         int storageCount = layout.groupCount() * ClusterLayout.MEMBER_COUNT;
         int processCount = ClusterLayout.COORDINATOR_COUNT + storageCount + layout.routerCount();
-        int shareCount = storageCount * SHARES_PER_STORAGE_NODE + layout.routerCount();
+        int storageShareCount = storageCount * SHARES_PER_STORAGE_NODE;
+        int shareCount = storageShareCount + layout.routerCount();
         long fixedBytes = ClusterLayout.COORDINATOR_COUNT * COORDINATOR_BYTES;
         long minimumBytes = fixedBytes + shareCount * ResourceOptions.MIN_MEMORY_BYTES;
         long availableBytes = machine.availableMemoryBytes();
@@ -58,8 +67,15 @@ public record ClusterSizing(long shareBytes, int storageCoreCount, int routerCor
                 Math.clamp(fixedBytes + shareCount * PREFERRED_SHARE_BYTES, availableBytes / 4, availableBytes / 4 * 3),
                 minimumBytes,
                 fixedBytes + shareCount * MAX_AUTOMATIC_SHARE_BYTES);
+        long sharedBytes = (requestedBytes != null ? requestedBytes : automaticBytes) - fixedBytes;
+        long shareBytes = sharedBytes / shareCount;
+        // The serial collector copies the requests that wait for a failover, which pauses those of all groups.
+        long reducedShareBytes = (sharedBytes - layout.routerCount() * LOW_PAUSE_MEMORY_BYTES) / storageShareCount;
+        boolean areRoutersEnlarged = shareBytes < LOW_PAUSE_MEMORY_BYTES
+                && SHARES_PER_STORAGE_NODE * reducedShareBytes >= LOW_PAUSE_MEMORY_BYTES;
         return new ClusterSizing(
-                ((requestedBytes != null ? requestedBytes : automaticBytes) - fixedBytes) / shareCount,
+                areRoutersEnlarged ? reducedShareBytes : shareBytes,
+                areRoutersEnlarged ? LOW_PAUSE_MEMORY_BYTES : null,
                 Math.clamp(machine.coreCount() / storageCount, 1, 8),
                 Math.clamp(machine.coreCount() / 4 / layout.routerCount(), 1, 8),
                 processCount > OVERSUBSCRIBED_PROCESSES_PER_CORE * machine.coreCount());
@@ -69,7 +85,7 @@ public record ClusterSizing(long shareBytes, int storageCoreCount, int routerCor
         return switch (role) {
             case COORDINATOR -> new ProcessResources(COORDINATOR_BYTES, 2, true);
             case STORAGE -> new ProcessResources(SHARES_PER_STORAGE_NODE * shareBytes, storageCoreCount, true);
-            case ROUTER -> new ProcessResources(shareBytes, routerCoreCount, true);
+            case ROUTER -> new ProcessResources(requireNonNullElse(routerBytes, shareBytes), routerCoreCount, true);
         };
     }
 }

@@ -10,7 +10,7 @@ import static io.shardgate.cli.text.Units.MEBIBYTE;
  */
 public record ProcessResources(long memoryBytes, int coreCount, boolean isMemoryReserved) {
     /** A concurrent collector needs free heap, and its idle threads are too costly for hundreds of processes. */
-    private static final long LOW_PAUSE_MEMORY_BYTES = 768 * MEBIBYTE;
+    public static final long LOW_PAUSE_MEMORY_BYTES = 768 * MEBIBYTE;
     /** Enough for a request and a reply of the maximum size. A small process commits it only on demand. */
     private static final long MIN_HEAP_LIMIT_BYTES = 320 * MEBIBYTE;
 

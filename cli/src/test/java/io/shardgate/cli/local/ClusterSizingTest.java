@@ -33,6 +33,19 @@ class ClusterSizingTest {
     }
 
     @Test
+    void selectsLowPauseCollectorForRoutersUnlessStorageNodesWouldLoseIt() {
+        ClusterSizing sizing = ClusterSizing.computeSizing(DEFAULT_LAYOUT, LARGE_MACHINE, 8 * GIBIBYTE);
+        assertThat(sizing.getResources(Role.ROUTER).usesLowPauseCollector()).isTrue();
+        assertThat(sizing.getResources(Role.STORAGE).usesLowPauseCollector()).isTrue();
+        assertThat(sumMemoryBytes(DEFAULT_LAYOUT, sizing)).isLessThanOrEqualTo(8 * GIBIBYTE);
+
+        ClusterLayout manyRouters = new ClusterLayout(2, 6, 16, 7400);
+        sizing = ClusterSizing.computeSizing(manyRouters, LARGE_MACHINE, 8 * GIBIBYTE);
+        assertThat(sizing.getResources(Role.ROUTER).usesLowPauseCollector()).isFalse();
+        assertThat(sizing.getResources(Role.STORAGE).usesLowPauseCollector()).isTrue();
+    }
+
+    @Test
     void fitsDefaultClusterInSmallMachine() {
         ClusterSizing sizing = ClusterSizing.computeSizing(DEFAULT_LAYOUT, SMALL_MACHINE, null);
         assertThat(sumMemoryBytes(DEFAULT_LAYOUT, sizing)).isLessThanOrEqualTo(SMALL_MACHINE.availableMemoryBytes());
