@@ -9,16 +9,21 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 from .checker import check_history
 from .cluster import Cluster
 from .faults import FaultDriver
+from .handoffs import HandoffDriver
 from .history import load_history
-from .workload import LoadSettings, record_load
+from .recovery import RecoveryDriver, RecoveryWorkload
+from .recovery_checker import check_recovery_history
+from .workload import LoadSettings, Workload, record_load
 
 NAMESPACE_VARIABLE = "PROMISE_CHECK_PARENT_NAMESPACE"
 FAULT_FREE_SECONDS = 20
+DRIVERS = {"random": FaultDriver, "handoffs": HandoffDriver, "recovery": RecoveryDriver}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -32,6 +37,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--rate", type=float, default=800, help="upper bound on operations per second")
         command.add_argument("--retention-seconds", type=int, default=retention_seconds, help="of request IDs")
+        command.add_argument("--large-workers", type=int, default=2, help="concurrent writers of up to 15 MiB")
+        command.add_argument("--cold-players", type=int, default=0, help="further players with 260 KB each")
+    local.add_argument("--faults", choices=DRIVERS, default="random")
     local.add_argument("--launcher", type=Path, default=Path(__file__).parents[2] / "bin/shardgate")
     local.add_argument("--groups", type=int, default=2, choices=range(2, 9))
     local.add_argument("--shards", type=int, default=16, help="tokens evict entries above about 90 shards")
@@ -53,7 +61,8 @@ def print_report(history_path: Path, driver_failures: list[str]) -> int:
     print(f"{sum(attempt.is_multiplexed for attempt in acknowledged):9} OK in CALL")
     print(f"{sum(attempt.is_large for attempt in acknowledged):9} OK large writes")
     print(f"{sum(attempt.content_version is not None for attempt in acknowledged):9} OK content reads")
-    violations = check_history(settings, attempts)
+    has_data_loss = any(attempt.kind == "data_loss" for attempt in attempts)
+    violations = check_recovery_history(attempts) if has_data_loss else check_history(settings, attempts)
     for rule, count in Counter(violation.rule for violation in violations).items():
         print(f"VIOLATION {rule}: {count}")
         for violation in [violation for violation in violations if violation.rule == rule][:3]:
@@ -83,6 +92,8 @@ def create_load_settings(
         operations_per_second=arguments.rate,
         retention_seconds=arguments.retention_seconds,
         fault_free_seconds=fault_free_seconds,
+        large_worker_count=arguments.large_workers,
+        cold_player_count=arguments.cold_players,
     )
 
 
@@ -125,8 +136,9 @@ def run_local(arguments: argparse.Namespace) -> int:
         router_addresses = [router.get_address() for router in cluster.routers]
         tls_ca_path = cluster.authority.certificate_path if cluster.authority else None
         settings = create_load_settings(arguments, router_addresses, cluster.password, tls_ca_path, FAULT_FREE_SECONDS)
-        driver = FaultDriver(cluster, arguments.seed, settings.duration_seconds, FAULT_FREE_SECONDS)
-        asyncio.run(record_load(settings, history_path, driver.wait_for_recovery))
+        driver = DRIVERS[arguments.faults](cluster, arguments.seed, settings.duration_seconds, FAULT_FREE_SECONDS)
+        create_workload = partial(RecoveryWorkload, driver) if isinstance(driver, RecoveryDriver) else Workload
+        asyncio.run(record_load(settings, history_path, driver.wait_for_recovery, create_workload))
         (output_directory / "status.json").write_text(cluster.run_command("status").stdout)
     finally:
         cluster.kill_processes()

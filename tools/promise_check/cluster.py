@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import secrets
+import shutil
 import ssl
 import subprocess
 import time
@@ -97,17 +98,25 @@ class Cluster:
         self.coordinator_option = "--coordinator=" + ",".join(node.get_address() for node in self.coordinators)
 
     def create_nodes(self, role: str, id_prefix: str) -> list[Node]:
-        node_ids = [f"{id_prefix}-{index}" for index in range(3)]
-        for node_id in node_ids:
-            host = self.network.add_host(node_id)
-            directory = self.output_directory / "data" / node_id
-            tls_context = None
-            if self.authority:
-                self.authority.issue_certificate(host)
-                tls_context = ssl.create_default_context(cafile=self.authority.certificate_path)
-            volume = Volume(directory) if self.uses_volumes and role != "router" else None
-            self.nodes[node_id] = Node(node_id, role, host, directory / "current", tls_context, volume)
-        return [self.nodes[node_id] for node_id in node_ids]
+        return [self.create_node(role, f"{id_prefix}-{index}") for index in range(3)]
+
+    def create_node(self, role: str, node_id: str) -> Node:
+        host = self.network.add_host(node_id)
+        directory = self.output_directory / "data" / node_id
+        tls_context = None
+        if self.authority:
+            self.authority.issue_certificate(host)
+            tls_context = ssl.create_default_context(cafile=self.authority.certificate_path)
+        volume = Volume(directory) if self.uses_volumes and role != "router" else None
+        self.nodes[node_id] = Node(node_id, role, host, directory / "current", tls_context, volume)
+        return self.nodes[node_id]
+
+    def remove_node(self, node: Node) -> None:
+        node.kill_process()
+        shutil.rmtree(node.data_directory)
+        if node.volume:
+            node.volume.unmount_volume()
+        del self.nodes[node.node_id]
 
     def start_node(self, node: Node) -> None:
         command = [*self.network.get_command_prefix(node.node_id), str(self.launcher), node.role]
@@ -135,6 +144,10 @@ class Cluster:
         result = self.run_command("status")
         return json.loads(result.stdout) if result.returncode == 0 else None
 
+    def list_primary_ids(self) -> list[str]:
+        status = self.get_status()
+        return [group["primary"] for group in status["groups"]] if status else []
+
     def start_cluster(self, shard_count: int) -> None:
         for node in self.nodes.values():
             self.start_node(node)
@@ -145,7 +158,10 @@ class Cluster:
         self.wait_until_recovered(list(self.nodes.values()))
 
     def run_until_success(self, *arguments: str) -> None:
-        wait_until(lambda: self.run_command(*arguments).returncode == 0, f"{' '.join(arguments)} succeeds")
+        try:
+            wait_until(lambda: self.run_command(*arguments).returncode == 0, f"{' '.join(arguments)} succeeds")
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}; a further attempt printed {self.run_command(*arguments).stderr!r}") from None
 
     def wait_until_recovered(self, nodes: list[Node]) -> None:
         """Waits until all `nodes` are ready, and every group that contains one of them is healthy."""
@@ -155,13 +171,13 @@ class Cluster:
 
         def is_healthy() -> bool:
             status = self.get_status()
-            return bool(status) and all(group["healthy"] for group in status["groups"] if group["id"] in group_ids)
+            return bool(status) and set(group_ids) <= {group["id"] for group in status["groups"] if group["healthy"]}
 
         if group_ids:
             wait_until(is_healthy, f"groups {group_ids} are healthy")
 
     def kill_processes(self) -> None:
-        for node in self.nodes.values():
+        for node in list(self.nodes.values()):
             node.kill_process()
             if node.volume:
                 node.volume.unmount_volume()

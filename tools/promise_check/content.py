@@ -78,6 +78,10 @@ def select_small_content(generator: random.Random) -> Content:
     )
 
 
+# About 260 KB, in a string and in a hash that is stored by field.
+COLD_CONTENT = Content("recreate", 130_000, 100, 1300)
+
+
 def select_large_content(generator: random.Random) -> Content:
     """Includes the largest value, and nearly the largest request and step count."""
     return generator.choice(

@@ -1,7 +1,7 @@
 """Moves, lag and faults for a local cluster. Each group, the coordinators and the routers fail concurrently.
 
 The faults stay within the documented limits: a set of three recovers completely before its next fault, so it never has
-two old or empty disks at once.
+two old or empty disks at once, unless all three coordinators lose theirs.
 """
 
 import json
@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
-from .cluster import Cluster, Node
+from .cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, Node
 
 MOVE_TIMEOUT_SECONDS = 180
 PROCESS_FAULTS = ["kill", "terminate", "pause", "isolate", "cut one way", "cut random links"]
@@ -23,9 +23,11 @@ STATE_FAULTS = ["kill two", "kill three", "old disk", "old disk", "empty disk"]
 VOLUME_FAULTS = ["full disk", "full disk", "three full disks"]
 FAULTS_BY_ROLE = {
     "router": PROCESS_FAULTS,
-    "coordinator": [*PROCESS_FAULTS, *STATE_FAULTS],
-    "storage": [*PROCESS_FAULTS, *STATE_FAULTS, "isolate with router", "switchover"],
+    "coordinator": [*PROCESS_FAULTS, *STATE_FAULTS, "three empty disks"],
+    "storage": [*PROCESS_FAULTS, *STATE_FAULTS, "isolate with router", "cut from group", "switchover", "replace"],
 }
+
+Action = Callable[[random.Random], None]
 
 
 class FaultDriver:
@@ -37,10 +39,8 @@ class FaultDriver:
         self.failures: list[str] = []
         # The load's clock starts slightly later than this one.
         fault_delay = fault_free_seconds + 1
-        loops: list[tuple[Callable[[random.Random], None], float]] = [(self.move_shard, 0), (self.move_shard, 0)]
-        loops.append((self.inject_lag, fault_delay))
-        for nodes in (*cluster.groups, cluster.coordinators, cluster.routers):
-            loops.append((partial(self.inject_fault, nodes, []), fault_delay))
+        loops = [(action, 0.0) for action in self.list_move_actions()]
+        loops += [(action, fault_delay) for action in self.list_fault_actions()]
         self.threads = [
             threading.Thread(target=self.run_loop, args=(action, delay, random.Random(f"{seed}/{index}")), daemon=True)
             for index, (action, delay) in enumerate(loops)
@@ -48,7 +48,15 @@ class FaultDriver:
         for thread in self.threads:
             thread.start()
 
-    def run_loop(self, action: Callable[[random.Random], None], delay: float, generator: random.Random) -> None:
+    def list_move_actions(self) -> list[Action]:
+        """Each action of this list and of the next is repeated on a thread of its own."""
+        return [self.move_random_shard, self.move_random_shard]
+
+    def list_fault_actions(self) -> list[Action]:
+        node_sets = (*self.cluster.groups, self.cluster.coordinators, self.cluster.routers)
+        return [self.inject_lag, *(partial(self.inject_random_fault, nodes, []) for nodes in node_sets)]
+
+    def run_loop(self, action: Action, delay: float, generator: random.Random) -> None:
         time.sleep(delay)
         try:
             while time.monotonic() < self.end_time:
@@ -70,14 +78,17 @@ class FaultDriver:
         except (TimeoutError, RuntimeError) as error:
             self.failures.append(repr(error))
 
-    def move_shard(self, generator: random.Random) -> None:
+    def move_random_shard(self, generator: random.Random) -> None:
         status = self.cluster.get_status()
-        if not status:
+        # Coordinators that have lost their disks list only what the groups have reported so far.
+        if not status or not status["shards"] or len(status["groups"]) < len(self.cluster.groups):
             return
         # Half of the moves use three shards, so that those return to groups that held them before.
         shard = generator.choice(status["shards"][: generator.choice([3, None])])
         target = generator.choice([group["id"] for group in status["groups"] if group["id"] != shard["group"]])
-        arguments = [f"--shard={shard['id']}", f"--to-group={target}"]
+        self.move_shard(f"--shard={shard['id']}", f"--to-group={target}")
+
+    def move_shard(self, *arguments: str) -> None:
         start_time = time.monotonic()
         result = self.cluster.run_command("move", *arguments, f"--timeout={MOVE_TIMEOUT_SECONDS}s")
         detail = f"{' '.join(arguments)} after {time.monotonic() - start_time:.1f} s {result.stderr.strip()}"
@@ -96,12 +107,11 @@ class FaultDriver:
 
     def select_node(self, nodes: list[Node], generator: random.Random) -> Node:
         """Selects a group's primary in two of three calls."""
-        status = self.cluster.get_status() if nodes[0].role == "storage" else None
-        primary_ids = [group["primary"] for group in status["groups"]] if status else []
+        primary_ids = self.cluster.list_primary_ids() if nodes[0].role == "storage" else []
         primaries = [node for node in nodes if node.node_id in primary_ids]
         return generator.choice(primaries if primaries and generator.random() < 0.5 else nodes)
 
-    def inject_fault(self, nodes: list[Node], remaining_faults: list[str], generator: random.Random) -> None:
+    def inject_random_fault(self, nodes: list[Node], remaining_faults: list[str], generator: random.Random) -> None:
         role = nodes[0].role
         time.sleep(generator.uniform(1, 6) if role == "storage" else generator.uniform(4, 14))
         node = self.select_node(nodes, generator)
@@ -109,8 +119,13 @@ class FaultDriver:
         if not remaining_faults:
             remaining_faults += FAULTS_BY_ROLE[role] + (VOLUME_FAULTS if node.volume else [])
         fault = remaining_faults.pop(generator.randrange(len(remaining_faults)))
-        duration = generator.choice([0.2, 1, 2, 4, 7, 12])
-        self.log_event(f"{role} {fault}", f"{node.node_id} for {duration} s")
+        self.inject_fault(fault, node, nodes, generator.choice([0.2, 1, 2, 4, 7, 12]), generator)
+
+    def inject_fault(
+        self, fault: str, node: Node, nodes: list[Node], duration: float, generator: random.Random
+    ) -> None:
+        """Returns when `nodes`, the set that contains `node`, has recovered."""
+        self.log_event(f"{node.role} {fault}", f"{node.node_id} for {duration} s")
         match fault:
             case "pause":
                 node.send_signal(signal.SIGSTOP)
@@ -118,9 +133,11 @@ class FaultDriver:
                 node.send_signal(signal.SIGCONT)
             case "switchover":
                 self.cluster.run_command("group", "switchover", f"--group={self.cluster.groups.index(nodes)}")
-            case "isolate" | "isolate with router" | "cut one way" | "cut random links":
-                with self.cluster.network.cut_links(self.select_links(fault, node, generator)):
+            case "isolate" | "isolate with router" | "cut one way" | "cut random links" | "cut from group":
+                with self.cluster.network.cut_links(self.select_links(fault, node, nodes, generator)):
                     time.sleep(duration)
+            case "replace":
+                self.replace_member(node, nodes, duration, generator)
             case "full disk" | "three full disks":
                 self.fill_disks([node] if fault == "full disk" else nodes, duration + 8)
             case _:
@@ -154,11 +171,33 @@ class FaultDriver:
             node.kill_process()
             self.cluster.start_node(node)
 
-    def select_links(self, fault: str, node: Node, generator: random.Random) -> list[tuple[str, str]]:
+    def replace_member(self, node: Node, nodes: list[Node], duration: float, generator: random.Random) -> None:
+        """The replaced member then runs for `duration` with its data: after a restart, or after a pause."""
+        new_node = self.cluster.create_node("storage", f"{node.node_id}r")
+        self.cluster.start_node(new_node)
+        is_paused = generator.random() < 0.5
+        if is_paused:
+            node.send_signal(signal.SIGSTOP)
+        else:
+            node.kill_process()
+        arguments = [node.node_id, f"--with={new_node.node_id}", f"--timeout={RECOVERY_TIMEOUT_SECONDS}s"]
+        self.cluster.run_until_success("node", "replace", *arguments)
+        nodes[nodes.index(node)] = new_node
+        if is_paused:
+            node.send_signal(signal.SIGCONT)
+        else:
+            self.cluster.start_node(node)
+        time.sleep(duration + 2)
+        self.cluster.remove_node(node)
+
+    def select_links(
+        self, fault: str, node: Node, nodes: list[Node], generator: random.Random
+    ) -> list[tuple[str, str]]:
         side = [node.node_id]
         if fault == "isolate with router":
             side.append(generator.choice(self.cluster.routers).node_id)
-        others = [node_id for node_id in self.cluster.nodes if node_id not in side]
+        peers = nodes if fault == "cut from group" else list(self.cluster.nodes.values())
+        others = [peer.node_id for peer in peers if peer.node_id not in side]
         if fault == "cut random links":
             others = generator.sample(others, len(others) // 2)
         outgoing = [(source, destination) for source in side for destination in others]
@@ -177,12 +216,12 @@ class FaultDriver:
             process.terminate()
             if (exit_code := process.wait(60)) != 0:
                 self.failures.append(f"{node.node_id} exited with code {exit_code} after SIGTERM")
-        kill_count = {"kill two": 2, "kill three": 3}.get(fault, 1)
+        kill_count = {"kill two": 2, "kill three": 3, "three empty disks": 3}.get(fault, 1)
         killed_nodes = [node, *(other for other in nodes if other is not node)][:kill_count]
         for killed_node in killed_nodes:
             killed_node.kill_process()
-        if fault in ("old disk", "empty disk"):
-            shutil.rmtree(node.data_directory)
+            if fault in ("old disk", "empty disk", "three empty disks"):
+                shutil.rmtree(killed_node.data_directory)
         if fault == "old disk":
             old_directory.rename(node.data_directory)
         time.sleep(min(duration, 4))

@@ -19,6 +19,7 @@ Kind = Literal[
     "key_scan",
     "final_ledger",
     "merge",
+    "data_loss",
 ]
 
 

@@ -32,13 +32,14 @@ class Network:
         )
 
     def add_host(self, node_id: str) -> str:
-        index = len(self.addresses) + 2
+        with self.lock:
+            index = len(self.addresses) + 2
+            self.addresses[node_id] = f"192.168.200.{index}"
         # cat exits when this process closes the pipe.
         holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
         while Path(f"/proc/{holder.pid}/ns/net").readlink() == Path("/proc/self/ns/net").readlink():
             time.sleep(0.01)
         self.namespace_holders[node_id] = holder
-        self.addresses[node_id] = f"192.168.200.{index}"
         run_ip_commands(
             [],
             f"link add name veth{index} type veth peer name eth0 netns {holder.pid}",

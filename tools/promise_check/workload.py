@@ -21,7 +21,12 @@ from .client import (
     create_uuid7,
     parse_write_steps,
 )
-from .content import format_key, select_large_content, select_small_content
+from .content import (
+    COLD_CONTENT,
+    format_key,
+    select_large_content,
+    select_small_content,
+)
 from .history import Attempt, RunSettings
 from .resp import CONNECTION_ERRORS, Command, ErrorReply, Router, describe_disconnection
 
@@ -30,7 +35,7 @@ HOT_PLAYER_COUNT = 8
 # Two hot players and two others have large content.
 LARGE_PLAYER_RANGE = slice(HOT_PLAYER_COUNT - 2, HOT_PLAYER_COUNT + 2)
 WORKER_COUNT = 48
-LARGE_WORKER_COUNT = 2
+COLD_WORKER_COUNT = 4
 RETRYABLE_STATUSES = ("TRYAGAIN", "TIMEOUT", "DISCONNECTED")
 FINAL_READ_TIMEOUT_SECONDS = 180
 
@@ -45,6 +50,8 @@ class LoadSettings:
     operations_per_second: float
     retention_seconds: float
     fault_free_seconds: float
+    large_worker_count: int
+    cold_player_count: int
 
 
 class Workload:
@@ -53,7 +60,9 @@ class Workload:
         self.settings = settings
         self.generator = client.generator
         # The prefix keeps the keys of several runs on one cluster apart.
-        self.players = [f"{time.time_ns() // 10**9:x}-{settings.seed}-{index}" for index in range(PLAYER_COUNT)]
+        prefix = f"{time.time_ns() // 10**9:x}-{settings.seed}"
+        self.players = [f"{prefix}-{index}" for index in range(PLAYER_COUNT)]
+        self.cold_players = [f"{prefix}-cold-{index}" for index in range(settings.cold_player_count)]
         self.large_players = self.players[LARGE_PLAYER_RANGE]
         self.identifiers = itertools.count()
         self.idle_sessions: deque[tuple[Session, list[str]]] = deque()
@@ -284,6 +293,23 @@ class Workload:
                 await self.client.send_read(read_player, session, includes_content=True)
                 await asyncio.sleep(self.generator.uniform(0, 2))
 
+    async def run_cold_worker(self, players: list[str]) -> None:
+        """Creates the content of `players`, and then reads and changes it after the caches have dropped it."""
+        uncreated_players = players.copy()
+        while players and self.client.get_time() < self.settings.duration_seconds:
+            session = self.create_session()
+            if uncreated_players:
+                write = self.create_write(uncreated_players.pop(), has_request_id=True)
+                write.content = COLD_CONTENT
+                await self.write_with_retries(write, session)
+                continue
+            write = replace(self.create_write(self.generator.choice(players), has_request_id=True), content=None)
+            await self.write_with_retries(write, session)
+            for player in (write.player, self.generator.choice(players)):
+                session.finish_step()
+                await self.client.send_read(player, session, includes_content=True)
+            await asyncio.sleep(0.02)
+
     async def run_worker(self) -> None:
         """Sessions rotate through a queue, so that each token is handed to other workers and routers."""
         weights: dict[Callable[[Session, str], Awaitable[None]], int] = {
@@ -322,10 +348,18 @@ class Workload:
                 await self.client.send_scan("ledger_scan", player, 10)
             await asyncio.sleep(1)
 
+    async def run_load(self) -> None:
+        await asyncio.gather(
+            self.run_scanner(),
+            *(self.run_worker() for _ in range(WORKER_COUNT)),
+            *(self.run_large_worker() for _ in range(self.settings.large_worker_count)),
+            *(self.run_cold_worker(self.cold_players[index::COLD_WORKER_COUNT]) for index in range(COLD_WORKER_COUNT)),
+        )
+
     async def read_final_state(self) -> None:
         """Records each player's ledger between two equal reads, since a write with an unknown outcome can apply late."""
         deadline = time.monotonic() + FINAL_READ_TIMEOUT_SECONDS
-        for player in self.players:
+        for player in self.players + self.cold_players:
             while time.monotonic() < deadline:
                 first_read = await self.client.send_read(player, None)
                 ledger = await self.client.send_scan("final_ledger", player, 1000)
@@ -335,7 +369,12 @@ class Workload:
                 await asyncio.sleep(0.2)
 
 
-async def record_load(settings: LoadSettings, history_path: Path, wait_for_recovery: Callable[[], None]) -> None:
+async def record_load(
+    settings: LoadSettings,
+    history_path: Path,
+    wait_for_recovery: Callable[[], None],
+    create_workload: Callable[[RecordingClient, LoadSettings], Workload] = Workload,
+) -> None:
     """Runs the load, calls wait_for_recovery on another thread, and reads the final state."""
     tls_context = ssl.create_default_context(cafile=settings.tls_ca_path) if settings.tls_ca_path else None
     routers = [Router(address, settings.password, tls_context) for address in settings.router_addresses]
@@ -347,11 +386,7 @@ async def record_load(settings: LoadSettings, history_path: Path, wait_for_recov
     with history_path.open("w") as history_file:
         history_file.write(json.dumps(asdict(run_settings)) + "\n")
         client = RecordingClient(routers, run_settings, random.Random(settings.seed), history_file)
-        workload = Workload(client, settings)
-        await asyncio.gather(
-            workload.run_scanner(),
-            *(workload.run_worker() for _ in range(WORKER_COUNT)),
-            *(workload.run_large_worker() for _ in range(LARGE_WORKER_COUNT)),
-        )
+        workload = create_workload(client, settings)
+        await workload.run_load()
         await asyncio.to_thread(wait_for_recovery)
         await workload.read_final_state()

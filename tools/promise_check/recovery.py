@@ -1,0 +1,87 @@
+"""Forced recoveries that lose acknowledged writes, and a load that reads with the token of every write."""
+
+import asyncio
+import random
+import shutil
+import time
+from dataclasses import replace
+
+from .client import RecordingClient, Session
+from .cluster import Cluster
+from .faults import Action, FaultDriver
+from .history import Attempt
+from .workload import WORKER_COUNT, LoadSettings, Workload
+
+# The surviving member, which has no injected lag, must hold every write that is older than this when it is isolated.
+MAX_REPLICATION_LAG_SECONDS = 3
+
+
+class RecoveryDriver(FaultDriver):
+    def __init__(self, cluster: Cluster, seed: int, duration_seconds: float, fault_free_seconds: float) -> None:
+        # The intervals, in time.monotonic(), whose acknowledged writes may be lost.
+        self.loss_intervals: list[tuple[float, float]] = []
+        super().__init__(cluster, seed, duration_seconds, fault_free_seconds)
+
+    def list_fault_actions(self) -> list[Action]:
+        return [self.force_recovery]
+
+    def force_recovery(self, generator: random.Random) -> None:
+        """Isolates one member, lets the other two acknowledge writes, and deletes their disks."""
+        nodes = generator.choice(self.cluster.groups)
+        survivor, *lost_nodes = generator.sample(nodes, 3)
+        self.log_event("forced recovery", f"from {survivor.node_id}")
+        start_time = time.monotonic() - MAX_REPLICATION_LAG_SECONDS
+        with self.cluster.network.cut_links(self.select_links("isolate", survivor, nodes, generator)):
+            time.sleep(generator.uniform(1, 6))
+            for node in lost_nodes:
+                node.kill_process()
+                shutil.rmtree(node.data_directory)
+        if generator.random() < 0.5:
+            survivor.kill_process()
+            self.cluster.start_node(survivor)
+        for node in lost_nodes:
+            self.cluster.start_node(node)
+        group_option = f"--group={self.cluster.groups.index(nodes)}"
+        self.cluster.run_until_success("group", "recover", group_option, "--accept-data-loss")
+        self.loss_intervals.append((start_time, time.monotonic()))
+        self.cluster.wait_until_recovered(nodes)
+        time.sleep(MAX_REPLICATION_LAG_SECONDS + generator.uniform(1, 5))
+        # A restarted member must still know the lost sequences.
+        self.inject_fault(generator.choice(["kill", "kill three", "empty disk"]), survivor, nodes, 0.2, generator)
+        time.sleep(MAX_REPLICATION_LAG_SECONDS + generator.uniform(1, 5))
+
+
+class RecoveryWorkload(Workload):
+    """Each write has a session of its own, which is named after the write and keeps the write's token."""
+
+    def __init__(self, driver: RecoveryDriver, client: RecordingClient, settings: LoadSettings) -> None:
+        super().__init__(client, settings)
+        self.driver = driver
+        self.write_sessions: list[tuple[str, Session]] = []
+
+    async def read_with_token(self, player: str, session: Session) -> Attempt:
+        return await self.client.send_read(player, replace(session, entries=session.entries.copy()))
+
+    async def run_worker(self) -> None:
+        while self.client.get_time() < self.settings.duration_seconds:
+            write = self.create_write(self.select_player(), has_request_id=True)
+            session = replace(self.create_session(), name=write.write_id)
+            attempt = await self.client.send_write(write, session)
+            if attempt.outcome == "OK" and not session.unknown_shards:
+                self.write_sessions.append((write.player, session))
+            if self.write_sessions:
+                await self.read_with_token(*self.generator.choice(self.write_sessions))
+            await asyncio.sleep(self.generator.expovariate(self.settings.operations_per_second / WORKER_COUNT / 2))
+
+    async def run_load(self) -> None:
+        await asyncio.gather(*(self.run_worker() for _ in range(WORKER_COUNT)))
+
+    async def read_final_state(self) -> None:
+        for start_time, end_time in self.driver.loss_intervals:
+            interval = Attempt(
+                "data_loss", "", start_time - self.client.time_origin, end_time - self.client.time_origin
+            )
+            self.client.history_file.write(interval.format_json() + "\n")
+        await super().read_final_state()
+        for player, session in self.write_sessions:
+            await self.read_with_token(player, session)
