@@ -17,6 +17,7 @@ from functools import partial
 from .cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, Node
 
 MOVE_TIMEOUT_SECONDS = 180
+ENDED_PHASES = ("completed", "aborted")
 PROCESS_FAULTS = ["kill", "terminate", "pause", "isolate", "cut one way", "cut random links"]
 # "old disk" is drawn twice as often as each other fault.
 STATE_FAULTS = ["kill two", "kill three", "old disk", "old disk", "empty disk"]
@@ -54,7 +55,11 @@ class FaultDriver:
 
     def list_fault_actions(self) -> list[Action]:
         node_sets = (*self.cluster.groups, self.cluster.coordinators, self.cluster.routers)
-        return [self.inject_lag, *(partial(self.inject_random_fault, nodes, []) for nodes in node_sets)]
+        return [
+            self.inject_lag,
+            self.run_operator_command,
+            *(partial(self.inject_random_fault, nodes, []) for nodes in node_sets),
+        ]
 
     def run_loop(self, action: Action, delay: float, generator: random.Random) -> None:
         time.sleep(delay)
@@ -95,6 +100,25 @@ class FaultDriver:
         self.log_event("move completed" if result.returncode == 0 else "move refused or aborted", detail)
         if time.monotonic() - start_time > MOVE_TIMEOUT_SECONDS:
             raise TimeoutError(f"move did not end: {detail}")
+
+    def abort_move(self, generator: random.Random) -> None:
+        status = self.cluster.get_status()
+        move_ids = [move["id"] for move in status["moves"] if move["phase"] not in ENDED_PHASES] if status else []
+        if move_ids:
+            move_id = str(generator.choice(move_ids))
+            result = self.cluster.run_command("move", "abort", move_id, "--timeout=10s")
+            self.log_event("abort succeeded" if result.returncode == 0 else "abort failed", result.stderr.strip())
+
+    def run_operator_command(self, generator: random.Random) -> None:
+        time.sleep(generator.uniform(10, 20))
+        drain = ["group", "drain", f"--group={generator.randrange(len(self.cluster.groups))}"]
+        command, undo_command = generator.choice(
+            [(["balancer", "on"], ["balancer", "off"]), ([*drain, "--timeout=3s"], [*drain, "--cancel"])]
+        )
+        self.log_event(" ".join(command[:2]), self.cluster.run_command(*command).stderr.strip())
+        self.abort_move(generator)
+        time.sleep(generator.uniform(0, 8))
+        self.cluster.run_until_success(*undo_command)
 
     def inject_lag(self, generator: random.Random) -> None:
         node = generator.choice(generator.choice(self.cluster.groups))

@@ -26,10 +26,17 @@ class HandoffDriver(FaultDriver):
 
     def list_fault_actions(self) -> list[Action]:
         actions = (self.delay_commits, self.inject_short_fault)
-        return [partial(action, nodes) for nodes in self.cluster.groups for action in actions]
+        return [
+            self.abort_move_after_delay,
+            *(partial(action, nodes) for nodes in self.cluster.groups for action in actions),
+        ]
 
     def move_to_next_group(self, shard: int, group_ids: Iterator[int], _: random.Random) -> None:
         self.move_shard(f"--shard={shard}", f"--to-group={next(group_ids)}", "--max-freeze=5s")
+
+    def abort_move_after_delay(self, generator: random.Random) -> None:
+        time.sleep(generator.uniform(2, 6))
+        self.abort_move(generator)
 
     def delay_commits(self, nodes: list[Node], generator: random.Random) -> None:
         delay_option = f"--receive-delay={generator.choice([0, 20, 100, 100, 200])}ms"
