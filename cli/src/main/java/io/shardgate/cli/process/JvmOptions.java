@@ -57,7 +57,9 @@ public final class JvmOptions {
 
     /** Returns the options of a load generator, whose pauses would count as server latency. */
     public static List<String> listBenchOptions() {
-        return completeOptions(List.of("-Xms256m"), "ZGC", readOptions("SHARDGATE_BENCH_JVM_OPTIONS"));
+        // Without the timer, the heap grows by gigabytes between collections, and each new page stalls a thread.
+        List<String> options = List.of("-Xms256m", "-XX:ZCollectionIntervalMinor=2");
+        return completeOptions(options, "ZGC", readOptions("SHARDGATE_BENCH_JVM_OPTIONS"));
     }
 
     private static List<String> completeOptions(List<String> specificOptions, String collector, List<String> extras) {
