@@ -37,8 +37,10 @@ public final class WorkloadOptions {
     @Option(names = "--stop-file", paramLabel = "FILE", description = "End a phase before --duration once FILE exists.")
     private @Nullable Path stopFile;
 
-    @Option(names = "--warm-up", description = "Load before the first phase; checked, but not measured. Default: 3s.")
-    private Duration warmUp = Duration.ofSeconds(3);
+    @Option(
+            names = "--warm-up",
+            description = "Load before the first phase; checked, but not measured. Default: 3s; failover: 30s.")
+    private @Nullable Duration warmUp;
 
     @Option(names = "--players", paramLabel = "N", description = "Default: 10000.")
     private int playerCount = 10_000;
@@ -114,8 +116,8 @@ public final class WorkloadOptions {
         return duration;
     }
 
-    public Duration getWarmUp() {
-        return warmUp;
+    public Duration getWarmUp(Duration defaultWarmUp) {
+        return requireNonNullElse(warmUp, defaultWarmUp);
     }
 
     public int getPlayerCount() {

@@ -197,7 +197,7 @@ public final class BenchRun {
 
     private void runLoad(Scenario scenario) throws IOException, InterruptedException {
         activity = "warm-up";
-        Thread.sleep(workloadOptions.getWarmUp());
+        Thread.sleep(workloadOptions.getWarmUp(scenario.getDefaultWarmUp()));
         if (workloadOptions.getGeneratorIndex() == 0) {
             scenario.runPhases(this);
         } else {

@@ -32,6 +32,8 @@ final class FailoverScenario implements Scenario {
     private static final double MAX_P99_RATIO = 1.2;
 
     private enum Fault {
+        /** The control: how much the figures differ between two phases on this machine anyway. */
+        NONE("no fault", Double.POSITIVE_INFINITY, false),
         SWITCHOVER("switchover", 50, false),
         PAUSED_FOLLOWER("paused follower", 300, true),
         PAUSED_PRIMARY("paused primary", 1_500, true),
@@ -49,6 +51,12 @@ final class FailoverScenario implements Scenario {
     }
 
     private int groupId;
+
+    /** While the servers still compile, the phases before a fault are slow, which would hide its effect. */
+    @Override
+    public Duration getDefaultWarmUp() {
+        return Duration.ofSeconds(30);
+    }
 
     @Override
     public List<LoadStream> createStreams(BenchRun run) throws IOException {
@@ -89,22 +97,11 @@ final class FailoverScenario implements Scenario {
         for (Fault fault : Fault.values()) {
             List<PhaseReport> trials = listPhases(report, fault.phaseName);
             List<PhaseReport> baselines = listPhases(report, BASELINE_PREFIX + fault.phaseName);
-            double gapMillis = trials.stream()
-                    .mapToDouble(
-                            trial -> trial.longestWriteGapMillisByGroup().getOrDefault(groupId, trial.seconds() * 1e3))
-                    .max()
-                    .orElseThrow();
-            String name = fault.phaseName + ": longest write gap (ms)";
-            checks.add(new Check(
-                    name, fault.isLimitRequired, gapMillis, fault.maxGapMillis, gapMillis <= fault.maxGapMillis));
-            checks.add(createTarget(
-                    fault.phaseName + ": other groups' worst read p99 (ms)",
-                    findWorstP99(trials, StreamReport::reads),
-                    MAX_P99_RATIO * findWorstP99(baselines, StreamReport::reads)));
-            checks.add(createTarget(
-                    fault.phaseName + ": other groups' worst write p99 (ms)",
-                    findWorstP99(trials, StreamReport::writes),
-                    MAX_P99_RATIO * findWorstP99(baselines, StreamReport::writes)));
+            if (fault != Fault.NONE) {
+                checks.add(checkWriteGap(fault, trials));
+            }
+            checks.addAll(compareP99(fault, "read", StreamReport::reads, trials, baselines));
+            checks.addAll(compareP99(fault, "write", StreamReport::writes, trials, baselines));
         }
         return checks;
     }
@@ -118,6 +115,7 @@ final class FailoverScenario implements Scenario {
 
     private void runTrial(BenchRun run, Fault fault, Group group) throws IOException, InterruptedException {
         switch (fault) {
+            case NONE -> finishPhase(run);
             case SWITCHOVER -> {
                 run.getCluster().switchPrimary(groupId);
                 finishPhase(run);
@@ -169,11 +167,41 @@ final class FailoverScenario implements Scenario {
                 .toList();
     }
 
-    private static double findWorstP99(List<PhaseReport> phases, Function<StreamReport, Latency> selector) {
+    private Check checkWriteGap(Fault fault, List<PhaseReport> trials) {
+        double gapMillis = trials.stream()
+                .mapToDouble(trial -> trial.longestWriteGapMillisByGroup().getOrDefault(groupId, trial.seconds() * 1e3))
+                .max()
+                .orElseThrow();
+        String name = fault.phaseName + ": longest write gap (ms)";
+        return new Check(name, fault.isLimitRequired, gapMillis, fault.maxGapMillis, gapMillis <= fault.maxGapMillis);
+    }
+
+    private static List<Check> compareP99(
+            Fault fault,
+            String kind,
+            Function<StreamReport, Latency> selector,
+            List<PhaseReport> trials,
+            List<PhaseReport> baselines) {
+        double[] trialMillis = listSortedP99(trials, selector);
+        double[] baselineMillis = listSortedP99(baselines, selector);
+        int worstIndex = trials.size() - 1;
+        int medianIndex = trials.size() / 2;
+        return List.of(
+                createTarget(
+                        fault.phaseName + ": other groups' worst " + kind + " p99 (ms)",
+                        trialMillis[worstIndex],
+                        MAX_P99_RATIO * baselineMillis[worstIndex]),
+                createTarget(
+                        fault.phaseName + ": other groups' median " + kind + " p99 (ms)",
+                        trialMillis[medianIndex],
+                        MAX_P99_RATIO * baselineMillis[medianIndex]));
+    }
+
+    private static double[] listSortedP99(List<PhaseReport> phases, Function<StreamReport, Latency> selector) {
         return phases.stream()
                 .mapToDouble(
                         phase -> selector.apply(phase.findStream(OTHER_STREAM)).p99Millis())
-                .max()
-                .orElseThrow();
+                .sorted()
+                .toArray();
     }
 }

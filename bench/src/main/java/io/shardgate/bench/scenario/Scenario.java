@@ -4,6 +4,7 @@ import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** A named load with the actions on the cluster that accompany it. An instance serves one run. */
@@ -11,6 +12,10 @@ public interface Scenario {
     /** Returns the routers that get the streams' load. */
     default List<String> selectRouters(List<String> routers) {
         return routers;
+    }
+
+    default Duration getDefaultWarmUp() {
+        return Duration.ofSeconds(3);
     }
 
     /** Also refuses a cluster that the scenario cannot use, before any data is written. */
