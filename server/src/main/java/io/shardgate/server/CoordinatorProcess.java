@@ -4,6 +4,7 @@ import io.shardgate.coordinator.Coordinator;
 import io.shardgate.coordinator.CoordinatorSettings;
 import io.shardgate.coordinator.zookeeper.ZooKeeperMetadataStore;
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings;
+import io.shardgate.disk.file.DataDirectory;
 import io.shardgate.transport.ConnectionRole;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.http.HttpServer;
@@ -11,6 +12,8 @@ import io.shardgate.transport.security.PemFiles;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.TlsContext;
 import io.shardgate.transport.security.TlsSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ public final class CoordinatorProcess extends ServerProcess {
     @Override
     void startComponents(HttpServer httpServer) {
         ProcessSettings process = settings.process();
+        addResource(lockDataDirectory());
         NettyEnvironment environment = createEnvironment("coordinator");
         ZooKeeperMetadataStore store = addResource(
                 new ZooKeeperMetadataStore(createZooKeeperSettings(), environment, environment::reportFailure));
@@ -49,6 +53,15 @@ public final class CoordinatorProcess extends ServerProcess {
     /** Closing the store ends its ZooKeeper session, so another coordinator is elected without a timeout. */
     @Override
     void drainComponents() {}
+
+    /** ZooKeeper takes no lock, so two coordinators with one directory would overwrite each other's log. */
+    private DataDirectory lockDataDirectory() {
+        try {
+            return DataDirectory.lockDirectory(settings.dataDirectory());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open dataDirectory=" + settings.dataDirectory() + ": " + e, e);
+        }
+    }
 
     private ZooKeeperSettings createZooKeeperSettings() {
         ProcessSettings process = settings.process();

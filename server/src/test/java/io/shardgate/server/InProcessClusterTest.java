@@ -130,6 +130,15 @@ class InProcessClusterTest {
         assertThat(storageProcesses.get(nodeId).getFailure()).isCompletedWithValue(failure);
     }
 
+    @Test
+    void refusesSecondCoordinatorOnTheSameDirectory() {
+        router.close();
+        CoordinatorProcessSettings settings =
+                new CoordinatorProcessSettings(createSettings("router"), directory.resolve("coordinator"), null);
+
+        assertThatThrownBy(() -> CoordinatorProcess.startProcess(settings)).hasMessageContaining("is in use");
+    }
+
     private void startStorage(String nodeId) {
         storageProcesses.put(
                 nodeId,

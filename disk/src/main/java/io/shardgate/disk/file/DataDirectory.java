@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The locked data directory of a storage node. All live files are in one subdirectory, so one rename removes them. */
+/** A locked data directory. A storage node's live files are in one subdirectory, so one rename removes them. */
 public final class DataDirectory implements AutoCloseable {
     private static final String QUARANTINE_PREFIX = "quarantine-";
 
@@ -28,7 +28,7 @@ public final class DataDirectory implements AutoCloseable {
     public static DataDirectory lockDirectory(Path directory) throws IOException {
         Path root = DurableFiles.createDirectories(directory).toRealPath();
         if (!LOCKED_ROOTS.add(root)) {
-            throw new IOException("dataDirectory=" + root + " is in use by another storage node in this process");
+            throw new IOException("dataDirectory=" + root + " is in use by another node in this process");
         }
         FileChannel channel = null;
         try {
