@@ -1,8 +1,8 @@
 package io.shardgate.commands;
 
-import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
@@ -115,10 +115,7 @@ public final class CommandEngine {
 
     /** Returns the key of the request's record, or refuses the ID. Either may change the {@link RetentionState}. */
     private byte[] admitRequestId(RowBuffer rows, byte[] requestId, DataCommand command, long agreedTimeMillis) {
-        if (requestId.length == 0 || requestId.length > Limits.MAX_REQUEST_ID_BYTES) {
-            throw new CommandException("ERR request ID of " + requestId.length + " bytes must have 1 to "
-                    + Limits.MAX_REQUEST_ID_BYTES + " bytes");
-        }
+        Arguments.checkRequestId(requestId);
         long scopeHash = SipHash.computeHash(Slots.getHashTag(Objects.requireNonNull(command.findFirstKey())));
         UuidV7 uuid = UuidV7.parseText(requestId);
         if (uuid == null) {

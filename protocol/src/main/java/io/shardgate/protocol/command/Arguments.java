@@ -2,6 +2,8 @@ package io.shardgate.protocol.command;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.shardgate.protocol.Limits;
+
 /** Reads keywords and numbers from arguments by Redis's rules. */
 public final class Arguments {
     public static final String SYNTAX_ERROR = "ERR syntax error";
@@ -79,5 +81,12 @@ public final class Arguments {
 
     private static String quoteArgument(byte[] argument, int maxBytes) {
         return "'" + new String(argument, 0, Math.min(argument.length, maxBytes), ISO_8859_1) + "'";
+    }
+
+    public static void checkRequestId(byte[] requestId) {
+        if (requestId.length == 0 || requestId.length > Limits.MAX_REQUEST_ID_BYTES) {
+            throw new CommandException("ERR request ID of " + requestId.length + " bytes must have 1 to "
+                    + Limits.MAX_REQUEST_ID_BYTES + " bytes");
+        }
     }
 }

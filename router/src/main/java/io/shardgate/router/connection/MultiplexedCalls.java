@@ -117,7 +117,7 @@ final class MultiplexedCalls {
         }
         byte[] requestId = arguments[4].length == 0 ? null : arguments[4];
         if (requestId != null) {
-            SessionOptions.checkRequestId(requestId);
+            Arguments.checkRequestId(requestId);
         }
         DataCommand command = CommandTable.parseCommand(Arrays.copyOfRange(arguments, COMMAND_INDEX, arguments.length));
         List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getShardCount());

@@ -1,6 +1,5 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
@@ -25,18 +24,11 @@ record SessionOptions(SessionToken token, byte @Nullable [] requestId, boolean i
                 index++;
             } else {
                 if (requestId != null) {
-                    checkRequestId(requestId);
+                    Arguments.checkRequestId(requestId);
                 }
                 return new SessionOptions(SessionToken.parseToken(arguments[1], clusterId), requestId, isFresh, index);
             }
         }
         throw new CommandException(Arguments.formatArityError("session"));
-    }
-
-    static void checkRequestId(byte[] requestId) {
-        if (requestId.length < 1 || requestId.length > Limits.MAX_REQUEST_ID_BYTES) {
-            throw new CommandException("ERR request ID of " + requestId.length + " bytes must have 1 to "
-                    + Limits.MAX_REQUEST_ID_BYTES + " bytes");
-        }
     }
 }
