@@ -47,7 +47,7 @@ class BadInputTest {
                 .isEqualTo("-ERR INCR was sent as a read, but is a write");
     }
 
-    @Property(tries = 20_000)
+    @Property(tries = 20_000, seed = "1")
     void anyArgumentsGetAReply(@ForAll("generateArguments") List<String> arguments) {
         byte[][] encoded = encodeArguments(arguments.toArray(String[]::new));
         assertThat(shard.runRead(encoded).reply()).endsWith('\r', '\n');

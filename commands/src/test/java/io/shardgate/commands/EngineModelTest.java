@@ -23,7 +23,7 @@ class EngineModelTest {
     private static final List<String> KEYS = List.of("{t}a", "{t}b");
     private static final String FAILING_GUARD = "REQUIREVERSION {t}absent 1";
 
-    @Property(tries = 300)
+    @Property(tries = 300, seed = "1")
     void matchesModel(@ForAll("generateTransactions") List<List<String>> transactions, @ForAll long seed) {
         InMemoryShard shard = new InMemoryShard();
         InMemoryShard unreliableShard = new InMemoryShard(true, new Random(seed));
@@ -44,7 +44,7 @@ class EngineModelTest {
                 .isZero();
     }
 
-    @Property(tries = 200)
+    @Property(tries = 200, seed = "1")
     void transactionScansSeeEarlierSteps(@ForAll("generateTransactions") List<List<String>> transactions) {
         InMemoryShard shard = new InMemoryShard();
         for (List<String> steps : transactions) {

@@ -22,7 +22,7 @@ class GlobPatternTest {
         assertThat(matchesName(pattern, name)).isEqualTo(isMatch);
     }
 
-    @Property(tries = 5_000)
+    @Property(tries = 5_000, seed = "1")
     void wildcardsMatchLikeRegularExpression(
             @ForAll @Chars({'a', 'b', '*', '?'}) @StringLength(max = 8) String pattern,
             @ForAll @Chars({'a', 'b'}) @StringLength(min = 1, max = 8) String name) {

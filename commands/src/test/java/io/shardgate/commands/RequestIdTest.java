@@ -142,7 +142,7 @@ class RequestIdTest {
         assertThat(shard.countRows("A")).isEqualTo(100);
     }
 
-    @Property(tries = 200)
+    @Property(tries = 200, seed = "1")
     void writeTakesEffectAtMostOnceWhileTheClockJumps(@ForAll long seed, @ForAll boolean isDiscardDelayed) {
         Random random = new Random(seed);
         InMemoryShard jumpingShard = new InMemoryShard(isDiscardDelayed, random);

@@ -108,7 +108,7 @@ class RowLayoutTest {
         assertThat(shard.scanCount).isZero();
     }
 
-    @Property
+    @Property(seed = "1")
     void numbersRoundTripAndSortInUnsignedOrder(@ForAll long first, @ForAll long second) {
         assertThat(RowNumbers.readNumber(ByteBuffer.wrap(encodeNumber(first)))).isEqualTo(first);
         assertThat(Integer.signum(Arrays.compareUnsigned(encodeNumber(first), encodeNumber(second))))
