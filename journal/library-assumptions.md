@@ -13,6 +13,9 @@ about them. Each assumption below was compared with the library's source or manu
 | With the WAL off, a flush that waits makes every earlier write durable, even if another flush has already taken the memtable | `DBImpl::FlushMemTable` also waits for the immutable memtables. `FlushJob` syncs the table's directory, and `VersionSet` the manifest. | `RocksShardStoreTest.keepsExactlyFlushedBatchesInCrashImage` |
 | A checkpoint contains the writes before it, with the WAL off | `checkpoint.h`: `log_size_for_flush` of 0 always flushes, and the Java binding passes that default | `reportsExactSequenceOfCheckpointDuringWrites` |
 | Paced deletion never truncates a table that a checkpoint links to | `DeleteScheduler` truncates in steps only if the link count is 1 | None. `FileDeleterTest.preservesContentOfLinkedFiles` covers the same rule in Shardgate's deleter. |
+| Staged rows are part of a flush and of a checkpoint | RocksDB does not know them. `flushStore` and `createCheckpoint` first write them, with their sequence, as one batch. | The first two tests above |
+| A hand-encoded `WriteBatch` is valid | `write_batch.cc` gives the grammar, and `dbformat.h` the three type codes | `RocksShardStoreTest.matchesSortedMapModel` |
+| `keyMayExist` reads no file, and false means absent | `DBImpl::KeyMayExist` sets `kBlockCacheTier`. **It also returns false for any error**, which this code accepts because a read without I/O sees only verified blocks. It can report an empty value as found, so the store treats that as not cached. | `returnsOnlyCorrectRowsFromPartialCache` |
 | After a failed write, the store takes no more writes | `options.h`: `paranoid_checks` enters a read-only mode, and `max_bgerror_resume_count` of 0 turns off the resumption after retryable errors. The node exits on the first error. | The simulator's failed writes, on the model only |
 | Damage to the manifest is reported | **Not at its end.** `log::Reader` ignores an incomplete last record, so the store opens at an earlier flush. `MemberData` then replays the log, or reports corruption if the log no longer reaches back that far. | `StoreCatalogTest.reportsCorruptionOrEarlierSequenceAfterManifestTruncation`, for the store only |
 
@@ -23,6 +26,9 @@ about them. Each assumption below was compared with the library's source or manu
 | An acknowledged transaction is durable on a quorum | **Only its bytes.** `FileTxnLog.commit` syncs the log file, and nothing syncs the directory after a log file is created or an epoch file is renamed. `DurableSnapshotLog.commit` now does. | None: it needs a power loss on a file system that does not sync a new file's name with the file |
 | A member with an empty disk receives the whole tree | `FileTxnSnapLog.restore` gives it the zxid -1, and `ZKDatabase.getProposalsFromTxnLog` refuses a log that starts after that | `ZooKeeperMetadataStoreTest.memberWithEmptySnapshotFilesIsRestoredByTheOthers` |
 | Shutting down a peer is safe at any time | **No.** `QuorumPeer.shutdown` interrupts the thread that may be writing a snapshot, the interrupt fails `FileChannel.force`, and `ZooKeeperServer.takeSnapshot` then exits the JVM, as in 1 of 200 runs of the restore tests. `DurableSnapshotLog.save` now writes on another thread. The shutdown also closes the files under that snapshot, which the first fix made fatal, so `close` now waits for it. | `DurableSnapshotLogTest` |
+| A transaction of checks alone is a linearizable read | `Op.Check` has the kind `TRANSACTION`. `FollowerRequestProcessor` forwards it to the leader, and `CommitProcessor` waits for its commit. | The last test of this table |
+| The watch on the candidates reports every change | **Not those during a disconnection**: `DataTree.setWatches` only registers a persistent watch again. `CuratorCacheImpl` rebuilds its cache after each reconnection. | None |
+| ZooKeeper locks its data directory | **No.** `CoordinatorProcess` now takes the same lock as a storage node. | `InProcessClusterTest.refusesSecondCoordinatorOnTheSameDirectory` |
 | The latch may report leadership after the session has expired | `LeaderLatch.handleStateChange` acts only on the client's connection events. The latch therefore decides only who tries to write. | `ZooKeeperMetadataStoreTest.laterSessionFencesWritesAndReadsOfAnEarlierOne` |
 
 An epoch file's new name is durable only from the next commit. A power loss before that leaves the member an old disk,
@@ -46,7 +52,8 @@ With these and the shutdown fixes in the table, both restore tests passed in 220
 
 ## Netty
 
-The transport module's source was read at 4.2.21, and the TLS handler, epoll and the codecs at 4.2.7.
+The transport module's source was read at 4.2.21, and the TLS handler, epoll and the codecs at 4.2.7. The rows from
+fragments onward are from a snapshot of 4.2.8.
 
 | Assumption | Source | Test |
 |---|---|---|
@@ -56,6 +63,12 @@ The transport module's source was read at 4.2.21, and the TLS handler, epoll and
 | `setAutoRead(false)` stops input | **With two exceptions.** `SslHandler` reads until it has one whole record, and epoll reads everything that the kernel holds once the peer has shut down its output. Both are bounded, and both handlers accept input while paused. | `RespServerTest.answersPipelineOfHalfClosedConnection` |
 | A write releases its buffer, also on a closed channel | `AbstractChannel.AbstractUnsafe.write` | `LeakCheck`, in the transport tests |
 | A failed write with the void promise is reported | `VoidChannelPromise` fires `exceptionCaught`, which closes the connection | None |
+| A large message's fragments may refer to a heap buffer that grows later | `UnpooledHeapByteBuf.capacity` copies to a new array and leaves the old one intact. A pooled buffer would reuse it, so `LargeMessage` is unpooled under every allocator. | `ConnectionTest.deliversLargeAndSmallAppendsInOrder` |
+| Joining fragments copies nothing, and releasing the result releases them | `CompositeByteBuf` consolidates only above its component limit, which is the fragment count | `FrameDecoderTest`, with `LeakCheck` |
+| BoringSSL verifies the host name, and its native memory is freed with the channel | `ReferenceCountedOpenSslClientContext` passes the engine to the JDK's extended trust manager; `SslHandler.handlerRemoved0` releases the engine | `AuthenticationTest.refusesUntrustedCertificateOtherHostAndPlainText` |
+| `close` drops unsent data | **Not with TLS**: `SslHandler` first flushes, for up to 3 s. The kernel also delivers after a close, so a router already treats such a write's outcome as unknown. | The simulator's late delivery |
+| `connect` does not block | **It does for a host name**: `DefaultNameResolver` calls the JDK on the event loop. The servers already resolved on other threads, and the Java client now does. | `ShardgateClientTest.answersCallsWhileTheLookupOfAnotherRouterBlocks` |
+| A periodic task survives an exception | **No**: `ScheduledFutureTask.run` ends it silently. The Java client's timer ran callbacks and caught only `RuntimeException`; it now catches `Error` too. | `failsTheOtherCallsAfterACallbackThrowsAnError` |
 
 ## fsync
 
