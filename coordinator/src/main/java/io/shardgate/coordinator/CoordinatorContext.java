@@ -14,6 +14,7 @@ final class CoordinatorContext {
     final CoordinatorSettings settings;
     final CoordinatorMetrics metrics;
     final MetadataWriter writer;
+    final int quorumSize;
     private final Environment environment;
     private final long electedAtNanos;
     private boolean isStopped;
@@ -24,6 +25,7 @@ final class CoordinatorContext {
         this.settings = settings;
         this.metrics = metrics;
         this.electedAtNanos = environment.getNanoTime();
+        this.quorumSize = store.getQuorumSize();
         this.writer = new MetadataWriter(store, this::createCoalescedTask);
     }
 

@@ -43,7 +43,7 @@ final class ElectedCoordinator {
         adminService = new AdminService(
                 context,
                 new TopologyCommands(context, state, supervisors),
-                new MaintenanceCommands(state, supervisors, tracker, coordinatorIds),
+                new MaintenanceCommands(state, supervisors, tracker, coordinatorIds, context.quorumSize),
                 new MoveCommands(state, tracker, scheduler, balancer),
                 statusBuilder);
         tracker.setEndListener(() -> {

@@ -21,16 +21,19 @@ final class MaintenanceCommands {
     private final GroupSupervisors supervisors;
     private final MoveTracker tracker;
     private final Supplier<List<String>> coordinatorIds;
+    private final int quorumSize;
 
     MaintenanceCommands(
             ClusterState state,
             GroupSupervisors supervisors,
             MoveTracker tracker,
-            Supplier<List<String>> coordinatorIds) {
+            Supplier<List<String>> coordinatorIds,
+            int quorumSize) {
         this.state = state;
         this.supervisors = supervisors;
         this.tracker = tracker;
         this.coordinatorIds = coordinatorIds;
+        this.quorumSize = quorumSize;
     }
 
     AdminResult switchPrimary(long requestId, SwitchPrimary command) throws CommandException {
@@ -101,9 +104,9 @@ final class MaintenanceCommands {
                         + (isAnotherStopping ? "another member is shutting down" : group.describeProblem()));
             }
         } else if (coordinatorIds.get().contains(nodeId)) {
-            if (new TreeSet<>(coordinatorIds.get()).size() < 3) {
-                throw new CommandException("stopping " + nodeId
-                        + " would leave fewer than two coordinators; the running ones are " + coordinatorIds.get());
+            if (new TreeSet<>(coordinatorIds.get()).size() <= quorumSize) {
+                throw new CommandException("stopping " + nodeId + " would leave fewer than quorumSize=" + quorumSize
+                        + " coordinators; the running ones are " + coordinatorIds.get());
             }
         } else if (!state.nodes.containsKey(nodeId)) {
             throw new CommandException("nodeId=" + nodeId + " is not a storage node or a running coordinator");

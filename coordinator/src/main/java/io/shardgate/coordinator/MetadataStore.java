@@ -20,6 +20,9 @@ public interface MetadataStore {
         void handleCandidates(List<String> candidateIds);
     }
 
+    /** Returns how many coordinators must run for the store to work. */
+    int getQuorumSize();
+
     /** Joins the election, and joins it again after each deposition. */
     void joinElection(Listener listener);
 

@@ -27,6 +27,8 @@ final class FakeEnvironment implements Environment, Metrics, MetadataStore {
     /** While set, no write completes, as on a coordinator that was deposed and does not know it yet. */
     boolean isStoreBlocked;
 
+    int quorumSize = 2;
+
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
     private final RandomGenerator random = new SplittableRandom(1);
@@ -60,6 +62,11 @@ final class FakeEnvironment implements Environment, Metrics, MetadataStore {
 
     void setCandidates(String... candidateIds) {
         listener.handleCandidates(List.of(candidateIds));
+    }
+
+    @Override
+    public int getQuorumSize() {
+        return quorumSize;
     }
 
     @Override

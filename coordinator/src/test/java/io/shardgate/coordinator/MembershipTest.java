@@ -157,7 +157,20 @@ class MembershipTest {
 
         assertFails(cluster.executeCommand(new CheckStop("b0")), "c0 sends no heartbeats");
         assertThat(cluster.executeCommand(new CheckStop("c0"))).isInstanceOf(Done.class);
-        assertFails(cluster.executeCommand(new CheckStop("x")), "fewer than two coordinators");
+        assertFails(cluster.executeCommand(new CheckStop("x")), "fewer than quorumSize=2 coordinators");
+    }
+
+    @Test
+    void checkStopKeepsAQuorumOfFiveCoordinators() {
+        FakeCluster cluster = FakeCluster.createRunning(1, 4);
+        cluster.environment.quorumSize = 3;
+        cluster.environment.reelectCoordinator();
+        cluster.environment.setCandidates("w", "x", "y", "z");
+        assertThat(cluster.executeCommand(new CheckStop("x"))).isInstanceOf(Done.class);
+
+        cluster.environment.setCandidates("x", "y", "z");
+
+        assertFails(cluster.executeCommand(new CheckStop("x")), "quorumSize=3");
     }
 
     private static void assertRepaired(FakeCluster cluster, Map<String, byte[]> oldContents) {

@@ -56,6 +56,13 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     }
 
     @Override
+    public int getQuorumSize() {
+        return settings.externalConnectString() == null
+                ? settings.coordinatorAddresses().size() / 2 + 1
+                : 1;
+    }
+
+    @Override
     public void joinElection(Listener listener) {
         worker = Thread.ofPlatform().daemon().name("metadata-store").start(() -> runWorker(listener));
     }

@@ -107,6 +107,11 @@ public final class MetadataEnsemble {
         }
 
         @Override
+        public int getQuorumSize() {
+            return 2;
+        }
+
+        @Override
         public void joinElection(Listener newListener) {
             listener = newListener;
             candidates.add(this);
