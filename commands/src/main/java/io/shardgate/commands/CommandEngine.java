@@ -48,32 +48,57 @@ public final class CommandEngine {
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */
     public WriteResult executeWrite(RowReader reader, byte[] requestId, byte[][] arguments, long agreedTimeMillis) {
-        return executeWrite(reader, new WriteRequest(requestId, arguments), List.of(), agreedTimeMillis);
+        return executeWrite(reader, new WriteRequest(requestId, arguments), agreedTimeMillis);
     }
 
-    /** {@code reader} has every chunk of {@code stagedValues}. The changes refer to those rows instead of holding the values. */
-    public WriteResult executeWrite(
-            RowReader reader, WriteRequest request, List<StagedValue> stagedValues, long agreedTimeMillis) {
+    /** {@code reader} has every chunk of the staged values of {@code request}. */
+    public WriteResult executeWrite(RowReader reader, WriteRequest request, long agreedTimeMillis) {
         RowBuffer rows = new RowBuffer(reader, true);
         try {
-            DataCommand command = request.command;
-            if (command == null) {
-                command = parseCommand(request.arguments, true);
-                request.command = command;
-                request.digest = RequestRecord.computeDigest(command);
-            }
+            DataCommand command = request.getCommand();
             byte[] recordKey = admitRequestId(rows, request.requestId, command, agreedTimeMillis);
-            long digest = request.digest;
             byte[] storedRecord = rows.getRow(recordKey);
             if (storedRecord != null) {
-                return answerDuplicate(RequestRecord.decodeRow(storedRecord), digest);
+                return answerDuplicate(RequestRecord.decodeRow(storedRecord), request.getDigest());
             }
-            byte[] reply = new CommandExecution(rows, stagedValues).executeCommand(command);
-            rows.putUncachedRow(recordKey, new RequestRecord(digest, rows.getSequence() + 1, reply).encodeRow());
-            return createResult(rows, reply);
+            Speculation speculation = request.speculation;
+            if (speculation != null && !speculation.validateOutcome(rows, reader)) {
+                speculation = null;
+            }
+            byte[] reply = speculation != null
+                    ? speculation.getReply()
+                    : new CommandExecution(rows, request.stagedValues).executeCommand(command);
+            long sequence = rows.getSequence() + 1;
+            rows.putUncachedRow(recordKey, new RequestRecord(request.getDigest(), sequence, reply).encodeRow());
+            return speculation == null
+                    ? createResult(rows, reply)
+                    : new WriteResult(
+                            reply, speculation.rebaseChanges(sequence, rows.collectChanges()), sequence, false);
         } catch (CommandException refusal) {
             return createResult(rows, RespWriter.encodeError(refusal.getMessage()));
         }
+    }
+
+    /**
+     * Runs a large write on rows that may be outdated by the time of {@link #executeWrite}, and stores in {@code request}
+     * what shortens that call: the values to stage in chunks of {@code chunkBytes}, or else the outcome.
+     */
+    public void prepareWrite(RowReader reader, WriteRequest request, int chunkBytes, long agreedTimeMillis) {
+        RowBuffer rows = new RowBuffer(reader, true);
+        DataCommand command;
+        try {
+            command = request.getCommand();
+            if (rows.getRow(admitRequestId(rows, request.requestId, command, agreedTimeMillis)) != null) {
+                return;
+            }
+        } catch (CommandException reportedByExecuteWrite) {
+            return;
+        }
+        Speculation speculation = new Speculation(reader, command);
+        if (request.stagedValues.isEmpty()) {
+            request.stagedValues = StagedValue.selectValues(command.arguments(), speculation.getChanges(), chunkBytes);
+        }
+        request.speculation = request.stagedValues.isEmpty() ? speculation : null;
     }
 
     /** Returns whether {@code rowKey} is in the contiguous range of the rows that hold one hash field or string chunk. */
@@ -149,7 +174,7 @@ public final class CommandEngine {
         return new WriteResult(reply, changes, rows.getSequence() + (changes.isEmpty() ? 0 : 1), false);
     }
 
-    private static DataCommand parseCommand(byte[][] arguments, boolean isWriteExpected) {
+    static DataCommand parseCommand(byte[][] arguments, boolean isWriteExpected) {
         DataCommand command = CommandTable.parseRouterCommand(arguments);
         if (command.isWrite() != isWriteExpected) {
             throw new CommandException("ERR " + command.type() + " was sent as a "

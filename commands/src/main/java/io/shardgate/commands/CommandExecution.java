@@ -18,8 +18,12 @@ final class CommandExecution {
     private @Nullable StoredHash openHash;
 
     CommandExecution(RowBuffer rows, List<StagedValue> stagedValues) {
-        this.rows = rows;
-        keyspace = new Keyspace(rows, stagedValues);
+        this(new Keyspace(rows, stagedValues, 0));
+    }
+
+    CommandExecution(Keyspace keyspace) {
+        this.keyspace = keyspace;
+        rows = keyspace.getRows();
         reply = new Reply(rows.getBudget());
     }
 
@@ -115,7 +119,7 @@ final class CommandExecution {
             reply.writeOk();
             return step.type() == CommandType.REQUIRE
                     ? HashCommands.evaluateGuard(arguments, loadHash(arguments[1]))
-                    : getSavedKeyspace().loadKey(arguments[1]).getVersion() == Arguments.parseInteger(arguments[2]);
+                    : getSavedKeyspace().loadVersion(arguments[1]) == Arguments.parseInteger(arguments[2]);
         } catch (CommandException error) {
             throw new CommandException("TXNABORT " + index + " " + error.getMessage());
         }

@@ -33,7 +33,7 @@ final class KeyCommands {
                 KeyHead head = keyspace.loadKey(arguments[1]).head();
                 reply.getWriter().writeSimpleString(head == null ? "none" : head.getTypeName());
             }
-            case KEYVERSION -> reply.writeInteger(keyspace.loadKey(arguments[1]).getVersion());
+            case KEYVERSION -> reply.writeInteger(keyspace.loadVersion(arguments[1]));
             case SHARDWATCH -> {
                 keyspace.observeShard();
                 reply.writeInteger(keyspace.getRows().getSequence());

@@ -62,6 +62,10 @@ record KeyHead(Encoding encoding, long version, ObjectId objectId, long fieldCou
         return RowNumbers.copyWrittenBytes(output.put(payload));
     }
 
+    KeyHead replaceVersion(long newVersion) {
+        return new KeyHead(encoding, newVersion, objectId, fieldCount, payload);
+    }
+
     /** Returns the reply of {@code TYPE}. */
     String getTypeName() {
         return encoding.isHash() ? "hash" : "string";

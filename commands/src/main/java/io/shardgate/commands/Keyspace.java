@@ -14,7 +14,8 @@ final class Keyspace {
     private final RowBuffer rows;
     private final List<StagedValue> stagedValues;
     private long observedSequence;
-    private int allocatedObjectCount;
+    private int nextObjectIndex;
+    private boolean hasExposedWriteSequence;
 
     /**
      * A key as it was when it was loaded.
@@ -27,8 +28,9 @@ final class Keyspace {
         }
     }
 
-    Keyspace(RowBuffer rows, List<StagedValue> stagedValues) {
+    Keyspace(RowBuffer rows, List<StagedValue> stagedValues, int firstObjectIndex) {
         this.stagedValues = stagedValues;
+        nextObjectIndex = firstObjectIndex;
         this.rows = rows;
     }
 
@@ -47,7 +49,7 @@ final class Keyspace {
     }
 
     KeyEntry loadKey(byte[] key) {
-        byte[] headKey = RowKeys.createHeadKey(RowKeys.computeKeyPosition(key), key);
+        byte[] headKey = RowKeys.createHeadKey(key);
         byte[] row = rows.getRow(headKey);
         if (row == null) {
             observeShard();
@@ -56,6 +58,21 @@ final class Keyspace {
         KeyHead head = KeyHead.decodeRow(row);
         observedSequence = Math.max(observedSequence, head.version());
         return new KeyEntry(headKey, head);
+    }
+
+    long loadVersion(byte[] key) {
+        long version = loadKey(key).getVersion();
+        hasExposedWriteSequence |= version == getWriteSequence();
+        return version;
+    }
+
+    /** Returns whether the reply or a guard depends on the sequence that the write gets. */
+    boolean hasExposedWriteSequence() {
+        return hasExposedWriteSequence;
+    }
+
+    int getNextObjectIndex() {
+        return nextObjectIndex;
     }
 
     /** Throws {@code WRONGTYPE} if the key exists and is of the other type. */
@@ -111,7 +128,7 @@ final class Keyspace {
     }
 
     ObjectId allocateObjectId() {
-        return new ObjectId(getWriteSequence(), allocatedObjectCount++);
+        return new ObjectId(getWriteSequence(), nextObjectIndex++);
     }
 
     /** Writes the head with a new version, and frees the rows of the previous object ID if it differs. */

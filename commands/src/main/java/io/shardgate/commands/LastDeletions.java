@@ -1,6 +1,7 @@
 package io.shardgate.commands;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets {@code WATCH} on an absent key notice that it was created and deleted again, in bounded space. Each slot has 64
@@ -16,11 +17,16 @@ record LastDeletions(long position, long sequence, long otherKeysSequence) {
     static void recordDeletion(RowBuffer rows, long position, long sequence) {
         LastDeletions previous = loadBucket(rows, position);
         long otherKeysSequence = previous.position == position ? previous.otherKeysSequence : previous.sequence;
-        ByteBuffer row = ByteBuffer.allocate(ROW_BYTES)
-                .putLong(position)
-                .putLong(sequence)
-                .putLong(otherKeysSequence);
-        rows.putRow(RowKeys.createDeletionKey(position), row.array());
+        rows.putRow(
+                RowKeys.createDeletionKey(position),
+                new LastDeletions(position, sequence, otherKeysSequence).encodeRow());
+    }
+
+    /** Returns {@code row} with its deletions at {@code oldSequence}, which are its newest, at {@code newSequence}. */
+    static byte[] replaceSequence(byte[] row, long oldSequence, long newSequence) {
+        LastDeletions bucket = decodeRow(row);
+        long otherKeysSequence = bucket.otherKeysSequence == oldSequence ? newSequence : bucket.otherKeysSequence;
+        return new LastDeletions(bucket.position, newSequence, otherKeysSequence).encodeRow();
     }
 
     /** Returns a sequence that is at least that of the last deletion of the key at {@code position}. */
@@ -30,7 +36,18 @@ record LastDeletions(long position, long sequence, long otherKeysSequence) {
     }
 
     private static LastDeletions loadBucket(RowReader rows, long position) {
-        byte[] row = rows.getRow(RowKeys.createDeletionKey(position));
+        return decodeRow(rows.getRow(RowKeys.createDeletionKey(position)));
+    }
+
+    private byte[] encodeRow() {
+        return ByteBuffer.allocate(ROW_BYTES)
+                .putLong(position)
+                .putLong(sequence)
+                .putLong(otherKeysSequence)
+                .array();
+    }
+
+    private static LastDeletions decodeRow(byte @Nullable [] row) {
         ByteBuffer input = ByteBuffer.wrap(row == null ? new byte[ROW_BYTES] : row);
         return new LastDeletions(input.getLong(), input.getLong(), input.getLong());
     }

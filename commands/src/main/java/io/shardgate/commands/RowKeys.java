@@ -15,6 +15,7 @@ import java.util.Arrays;
  * F object ID, field hash, name    field of a large hash
  * F object ID, chunk index         chunk of a staged string
  * K position, key                  head of a key
+ * O                                sequence in the newest object IDs of a speculation
  * P scope hash, request ID         permanent request record
  * R                                retention state
  * S                                staged strings to which no key refers
@@ -26,7 +27,9 @@ import java.util.Arrays;
 final class RowKeys {
     static final byte[] RETENTION_KEY = {'R'};
     static final byte[] STAGED_OBJECTS_KEY = {'S'};
+    static final byte[] SPECULATION_SEQUENCE_KEY = {'O'};
     static final char BODY_TABLE = 'B';
+    static final char DELETION_TABLE = 'D';
     static final char PERMANENT_REQUEST_TABLE = 'P';
     static final char FIELD_TABLE = 'F';
     static final char HEAD_TABLE = 'K';
@@ -38,7 +41,7 @@ final class RowKeys {
     /**
      * Names the rows of one value. It is never reused, so a key that is created again does not see its discarded rows.
      *
-     * @param sequence the write that allocated the ID
+     * @param sequence follows that of the rows on which the write that allocated the ID executed
      * @param index distinguishes the IDs of one write
      */
     record ObjectId(long sequence, int index) {}
@@ -48,6 +51,10 @@ final class RowKeys {
     /** Returns the position of {@code key} in scan order. */
     static long computeKeyPosition(byte[] key) {
         return ScanCursors.computePosition(Slots.computeSlot(key), SipHash.computeHash(key));
+    }
+
+    static byte[] createHeadKey(byte[] key) {
+        return createHeadKey(computeKeyPosition(key), key);
     }
 
     static byte[] createHeadKey(long position, byte[] key) {
@@ -116,7 +123,7 @@ final class RowKeys {
     }
 
     static byte[] createDeletionKey(long position) {
-        return allocateKey('D', Integer.BYTES)
+        return allocateKey(DELETION_TABLE, Integer.BYTES)
                 .putInt((int) (position >>> (Long.SIZE - DELETION_BUCKET_BITS)))
                 .array();
     }

@@ -16,7 +16,7 @@ public final class RowPredictions {
         if (arguments.length < 2) {
             return;
         } else if (!Arguments.isKeyword(arguments[0], "TXN")) {
-            visitor.accept(createHeadKey(arguments[1]));
+            visitor.accept(RowKeys.createHeadKey(arguments[1]));
             return;
         }
         byte[] previousKey = null;
@@ -24,7 +24,7 @@ public final class RowPredictions {
         for (int step = 0; step < MAX_STEP_COUNT && countIndex + 2 < arguments.length; step++) {
             byte[] key = arguments[countIndex + 2];
             if (!Arrays.equals(key, previousKey)) {
-                visitor.accept(createHeadKey(key));
+                visitor.accept(RowKeys.createHeadKey(key));
             }
             previousKey = key;
             byte[] countText = arguments[countIndex];
@@ -43,9 +43,5 @@ public final class RowPredictions {
         return change.kind() == RowChange.Kind.PUT && change.key()[0] == RowKeys.HEAD_TABLE
                 ? findBodyKey(change.value())
                 : null;
-    }
-
-    private static byte[] createHeadKey(byte[] key) {
-        return RowKeys.createHeadKey(RowKeys.computeKeyPosition(key), key);
     }
 }

@@ -26,7 +26,7 @@ public final class StagedValue {
     }
 
     /** Returns the long strings among {@code arguments} that the {@code changes} of a trial run store. */
-    public static List<StagedValue> selectValues(byte[][] arguments, List<RowChange> changes, int chunkBytes) {
+    static List<StagedValue> selectValues(byte[][] arguments, List<RowChange> changes, int chunkBytes) {
         List<StagedValue> values = new ArrayList<>();
         for (RowChange change : changes) {
             if (change.key()[0] == RowKeys.BODY_TABLE

@@ -101,8 +101,8 @@ class StagedValueTest {
     private StagedWrite stageWrite(String... command) {
         byte[][] arguments = encodeArguments(command);
         WriteRequest request = new WriteRequest(encodeArguments("id-" + shard.sequence)[0], arguments);
-        WriteResult trial = shard.engine.executeWrite(shard, request, List.of(), shard.timeMillis);
-        List<StagedValue> values = StagedValue.selectValues(arguments, trial.changes(), CHUNK_BYTES);
+        shard.engine.prepareWrite(shard, request, CHUNK_BYTES, shard.timeMillis);
+        List<StagedValue> values = request.getStagedValues();
         for (StagedValue value : values) {
             while (!value.isComplete()) {
                 shard.applyEntry(value.stageNextChunk(shard));
@@ -112,7 +112,7 @@ class StagedValueTest {
     }
 
     private String executeWrite(StagedWrite write) {
-        WriteResult result = shard.engine.executeWrite(shard, write.request(), write.values(), shard.timeMillis);
+        WriteResult result = shard.engine.executeWrite(shard, write.request(), shard.timeMillis);
         shard.applyEntry(result.changes());
         return formatReply(result.reply());
     }

@@ -13,14 +13,15 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.Future;
-import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.WorkerLane;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * iteration, or after the handshake. An accepted connection stops reading while its replies are not being read; a dialed
  * one always reads, so the two ends cannot wait for each other.
  *
- * <p>A large request or reply is written a few fragments in each iteration, and later small messages overtake it. All other
+ * <p>A large request or reply is written a few fragments in each iteration, is decoded on a worker thread, and later small messages overtake it. All other
  * messages keep their order.
  */
 final class Connection extends ChannelInboundHandlerAdapter implements Peer {
@@ -44,17 +45,19 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
 
     private static final int FRAGMENTS_PER_FLUSH = 3;
 
-    /** Bounds the heap that the unsent large messages of an event loop retain. Further ones are copied out of it at once. */
-    private static final int MAX_RETAINED_BYTES = 24 << 20;
+    /** A connection stops reading while more than one large message, and more than this, waits to be decoded. */
+    private static final int MAX_DECODING_BYTES = 8 << 20;
 
     private static final int HANDSHAKE_TIMEOUT_SECONDS = 5;
 
     private final NettyEnvironment environment;
     private final BatchingEventLoop eventLoop;
     private final @Nullable OutboundPeer outboundPeer;
-    private final FrameDecoder decoder = new FrameDecoder();
+    private final FrameDecoder decoder = new FrameDecoder(this::decodeOnWorker);
     private final ArrayDeque<LargeMessage> largeMessages = new ArrayDeque<>();
     private long largeMessageBytes;
+    private long decodingBytes;
+    private int decodingCount;
     private boolean isWaitingForSocket;
     private @Nullable Channel channel;
     private @Nullable Future<?> handshakeTimeout;
@@ -98,10 +101,23 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
                     new IOException("unsentBytes=" + getUnsentBytes() + " exceeds sendBufferLimitBytes=" + limitBytes));
             return;
         }
+        if (LargeMessage.hasManyArguments(message)) {
+            environment.runBlocking(
+                    WorkerLane.CODEC, () -> new LargeMessage(message), encoded -> writeMessage(message, encoded));
+        } else {
+            writeMessage(message, LargeMessage.isLarge(message) ? new LargeMessage(message) : null);
+        }
+    }
+
+    /** {@code largeMessage} is the encoded {@code message}, or null for a small one. */
+    private void writeMessage(Message message, @Nullable LargeMessage largeMessage) {
+        if (isClosed) {
+            return;
+        }
         long payloadBytes;
         try {
-            payloadBytes = LargeMessage.isLarge(message)
-                    ? addLargeMessage(message)
+            payloadBytes = largeMessage != null
+                    ? addLargeMessage(largeMessage)
                     : MessageFrames.writeFrame(getOutput(), message);
         } catch (OutOfMemoryError e) {
             // The direct memory of all connections together is exhausted; closing this one frees its share.
@@ -118,12 +134,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     /** Returns the length of the payload. */
-    private long addLargeMessage(Message message) {
-        LargeMessage largeMessage = new LargeMessage(message);
+    private long addLargeMessage(LargeMessage largeMessage) {
         long payloadBytes = largeMessage.getPayloadBytes();
         largeMessages.add(largeMessage);
         largeMessageBytes += payloadBytes;
-        if (eventLoop.addRetainedBytes(payloadBytes) > MAX_RETAINED_BYTES || !(message instanceof DataMessage)) {
+        if (eventLoop.addRetainedBytes(payloadBytes) > environment.getSettings().retainedLimitBytes()
+                || !largeMessage.isUnordered()) {
             writeFragments(Integer.MAX_VALUE);
         }
         return payloadBytes;
@@ -235,28 +251,63 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     private void deliverMessages() {
-        Peer sender = outboundPeer == null ? this : outboundPeer;
         try {
             while (!isClosed && !isReadPaused) {
                 Message message = decoder.readMessage();
                 if (message == null) {
                     return;
-                } else if (!requireNonNull(role).permitsMessage(message)) {
-                    throw new CorruptedFrameException(
-                            message.getClass().getSimpleName() + " is not permitted with role=" + role);
                 }
-                environment.deliverMessage(sender, message);
+                deliverMessage(message);
             }
         } catch (CorruptedFrameException e) {
             closeConnection(e);
         }
     }
 
+    private void deliverMessage(Message message) {
+        if (requireNonNull(role).permitsMessage(message)) {
+            environment.deliverMessage(outboundPeer == null ? this : outboundPeer, message);
+        } else {
+            closeConnection(new CorruptedFrameException(
+                    message.getClass().getSimpleName() + " is not permitted with role=" + role));
+        }
+    }
+
+    private void decodeOnWorker(ByteBuf payload) {
+        int payloadBytes = payload.readableBytes();
+        decodingBytes += payloadBytes;
+        decodingCount++;
+        updateReadPause();
+        Callable<Runnable> decoding = () -> {
+            try {
+                Message message = FrameDecoder.decodePayload(payload);
+                return () -> deliverMessage(message);
+            } catch (CorruptedFrameException e) {
+                return () -> closeConnection(e);
+            }
+        };
+        environment.runBlocking(WorkerLane.CODEC, decoding, delivery -> {
+            decodingBytes -= payloadBytes;
+            decodingCount--;
+            if (!isClosed) {
+                updateReadPause();
+                delivery.run();
+            }
+        });
+    }
+
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (outboundPeer == null) {
-            isReadPaused = !context.channel().isWritable();
-            context.channel().config().setAutoRead(!isReadPaused);
+        updateReadPause();
+    }
+
+    private void updateReadPause() {
+        Channel openChannel = requireNonNull(channel);
+        boolean shouldPause = (outboundPeer == null && !openChannel.isWritable())
+                || (decodingCount > 1 && decodingBytes > MAX_DECODING_BYTES);
+        if (shouldPause != isReadPaused) {
+            isReadPaused = shouldPause;
+            openChannel.config().setAutoRead(!isReadPaused);
             if (!isReadPaused) {
                 environment.deferTask(this::deliverMessages);
             }

@@ -6,6 +6,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.shardgate.core.message.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameDecoder {
     private final List<ByteBuf> fragments = new ArrayList<>();
+    private final Consumer<ByteBuf> unorderedPayloadHandler;
     private @Nullable ByteBuf input;
+
+    /** {@code unorderedPayloadHandler} takes ownership of each large payload that need not be decoded in order. */
+    FrameDecoder(Consumer<ByteBuf> unorderedPayloadHandler) {
+        this.unorderedPayloadHandler = unorderedPayloadHandler;
+    }
 
     /** Takes ownership of {@code bytes}. */
     void appendBytes(ByteBuf bytes) {
@@ -55,11 +62,12 @@ final class FrameDecoder {
         return message;
     }
 
-    /** Consumes nothing if the fragment is incomplete. Returns the message after its last fragment, otherwise null. */
+    /** Consumes nothing if the fragment is incomplete. Returns an ordered message after its last fragment, otherwise null. */
     private @Nullable Message readFragment(ByteBuf frames) {
         int header = frames.getInt(frames.readerIndex());
         boolean isLast = (header & MessageFrames.LAST_FRAGMENT_FLAG) != 0;
-        int length = header & ~(MessageFrames.FRAGMENT_FLAG | MessageFrames.LAST_FRAGMENT_FLAG);
+        int length = header
+                & ~(MessageFrames.FRAGMENT_FLAG | MessageFrames.LAST_FRAGMENT_FLAG | MessageFrames.UNORDERED_FLAG);
         if (length < (isLast ? 1 : MessageFrames.FRAGMENT_BYTES)
                 || length > MessageFrames.FRAGMENT_BYTES
                 || fragments.size() == MessageFrames.MAXIMUM_PAYLOAD_BYTES / MessageFrames.FRAGMENT_BYTES) {
@@ -73,6 +81,15 @@ final class FrameDecoder {
         }
         ByteBuf payload = Unpooled.wrappedBuffer(fragments.size(), fragments.toArray(ByteBuf[]::new));
         fragments.clear();
+        if ((header & MessageFrames.UNORDERED_FLAG) != 0) {
+            unorderedPayloadHandler.accept(payload);
+            return null;
+        }
+        return decodePayload(payload);
+    }
+
+    /** Releases {@code payload}. Callable from any thread. */
+    static Message decodePayload(ByteBuf payload) {
         try {
             return MessageFrames.readPayload(payload);
         } finally {

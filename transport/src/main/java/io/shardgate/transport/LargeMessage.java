@@ -3,6 +3,7 @@ package io.shardgate.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
+import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.Message;
@@ -20,10 +21,12 @@ final class LargeMessage {
     /** Above an ordinary full batch. */
     private static final int MIN_APPEND_BYTES = 512 << 10;
 
+    private static final int MAX_INLINE_ARGUMENT_COUNT = 4096;
     private static final int MIN_UNCOPIED_BYTES = 16 << 10;
 
     private final ArrayDeque<ByteBuffer> segments = new ArrayDeque<>();
     private final long payloadBytes;
+    private final boolean isUnordered;
     private long remainingBytes;
 
     LargeMessage(Message message) {
@@ -31,6 +34,7 @@ final class LargeMessage {
         MessageFrames.writePayload(collector, message);
         collector.endSegment();
         payloadBytes = remainingBytes;
+        isUnordered = message instanceof DataMessage;
     }
 
     static boolean isLarge(Message message) {
@@ -50,6 +54,16 @@ final class LargeMessage {
         return byteCount > MIN_DATA_BYTES;
     }
 
+    /** Returns whether encoding {@code message} would occupy the event loop for too long. */
+    static boolean hasManyArguments(Message message) {
+        return message instanceof DataRequest request && request.arguments().length > MAX_INLINE_ARGUMENT_COUNT;
+    }
+
+    /** Returns whether later messages may overtake this one. */
+    boolean isUnordered() {
+        return isUnordered;
+    }
+
     long getPayloadBytes() {
         return payloadBytes;
     }
@@ -63,7 +77,7 @@ final class LargeMessage {
         int fragmentBytes = (int) Math.min(remainingBytes, MessageFrames.FRAGMENT_BYTES);
         remainingBytes -= fragmentBytes;
         output.ensureWritable(MessageFrames.HEADER_BYTES + fragmentBytes);
-        MessageFrames.writeFragmentHeader(output, fragmentBytes, remainingBytes == 0);
+        MessageFrames.writeFragmentHeader(output, fragmentBytes, remainingBytes == 0, isUnordered);
         for (int missingBytes = fragmentBytes; missingBytes > 0; ) {
             ByteBuffer segment = segments.element();
             int length = Math.min(missingBytes, segment.remaining());

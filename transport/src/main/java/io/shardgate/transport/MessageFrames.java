@@ -20,6 +20,9 @@ final class MessageFrames {
     static final int FRAGMENT_FLAG = 1 << 30;
     static final int LAST_FRAGMENT_FLAG = 1 << 29;
 
+    /** Later whole messages may be delivered before the message of this fragment. */
+    static final int UNORDERED_FLAG = 1 << 28;
+
     private static final RecordCodec<Message> CODEC = new RecordCodec<>(Message.class);
 
     private MessageFrames() {}
@@ -38,8 +41,9 @@ final class MessageFrames {
         CODEC.writeRecord(output, message);
     }
 
-    static void writeFragmentHeader(ByteBuf output, int fragmentBytes, boolean isLast) {
-        output.writeInt(fragmentBytes | FRAGMENT_FLAG | (isLast ? LAST_FRAGMENT_FLAG : 0));
+    static void writeFragmentHeader(ByteBuf output, int fragmentBytes, boolean isLast, boolean isUnordered) {
+        output.writeInt(
+                fragmentBytes | FRAGMENT_FLAG | (isLast ? LAST_FRAGMENT_FLAG : 0) | (isUnordered ? UNORDERED_FLAG : 0));
     }
 
     /** Consumes one frame, or returns null and consumes nothing if it is incomplete. */

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -66,6 +67,16 @@ class ConnectionTest {
         assertSameRequests(sortSmallFirst(echoRequests(ioBackend, requests)), sortSmallFirst(requests));
     }
 
+    @Test
+    void deliversRequestWithManyArgumentsAfterSmallOne() throws Exception {
+        byte[][] arguments = IntStream.range(0, 50_000)
+                .mapToObj(index -> ("argument" + index).getBytes(StandardCharsets.US_ASCII))
+                .toArray(byte[][]::new);
+        DataRequest large = new DataRequest(1, 2, 3, 4, 5, 6, false, null, arguments);
+        DataRequest small = createRequest(2, 10);
+        assertSameRequests(echoRequests(IoBackend.NIO, List.of(large, small)), List.of(small, large));
+    }
+
     private static List<DataRequest> createMixedRequests(int largeBytes) {
         return IntStream.range(0, 300)
                 .mapToObj(index -> createRequest(index, index % 100 == 50 ? largeBytes : index * 7))
@@ -75,7 +86,8 @@ class ConnectionTest {
     /** Sends {@code requests} in one event, and returns their echoes in the order of arrival. */
     private static List<DataRequest> echoRequests(IoBackend ioBackend, List<DataRequest> requests) throws Exception {
         assumeTrue(ioBackend != IoBackend.EPOLL || Epoll.isAvailable());
-        TransportSettings settings = new TransportSettings(SecuritySettings.NONE, ioBackend, 128 * MEBIBYTE);
+        TransportSettings settings = new TransportSettings(
+                SecuritySettings.NONE, ioBackend, 128 * MEBIBYTE, TransportSettings.MIN_RETAINED_LIMIT_BYTES);
         try (TestNode server = new TestNode(settings);
                 TestNode client = new TestNode(settings)) {
             String address = server.startEchoServer();

@@ -36,7 +36,7 @@ class FrameDecoderTest {
     @ValueSource(ints = {1, 3, 64, 1 << 20})
     void decodesEveryMessageTypeFromFragments(int fragmentBytes) {
         byte[] stream = encodeFrames(SAMPLES);
-        FrameDecoder decoder = new FrameDecoder();
+        FrameDecoder decoder = new FrameDecoder(ByteBuf::release);
         List<Message> decoded = new ArrayList<>();
         for (int offset = 0; offset < stream.length; offset += fragmentBytes) {
             int length = Math.min(fragmentBytes, stream.length - offset);
@@ -68,7 +68,7 @@ class FrameDecoderTest {
     @ParameterizedTest
     @ValueSource(ints = {1, MessageFrames.FRAGMENT_BYTES + 1, MessageFrames.LAST_FRAGMENT_FLAG, Integer.MIN_VALUE})
     void refusesFragmentLengthFromHeader(int headerBits) {
-        FrameDecoder decoder = new FrameDecoder();
+        FrameDecoder decoder = new FrameDecoder(ByteBuf::release);
         decoder.appendBytes(Unpooled.buffer().writeInt(MessageFrames.FRAGMENT_FLAG | headerBits));
         assertThatThrownBy(decoder::readMessage).isInstanceOf(CorruptedFrameException.class);
         decoder.releaseInput();
@@ -77,7 +77,7 @@ class FrameDecoderTest {
     @Test
     void doesNotAllocateDeclaredLength() {
         UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
-        FrameDecoder decoder = new FrameDecoder();
+        FrameDecoder decoder = new FrameDecoder(ByteBuf::release);
         decoder.appendBytes(allocator.ioBuffer().writeInt(MessageFrames.MAXIMUM_PAYLOAD_BYTES));
         for (int i = 0; i < 100; i++) {
             decoder.appendBytes(allocator.ioBuffer().writeZero(1000));
@@ -126,7 +126,7 @@ class FrameDecoderTest {
 
     @Test
     void leakCheckReportsUnreleasedBuffer() throws InterruptedException {
-        new FrameDecoder().appendBytes(ByteBufAllocator.DEFAULT.ioBuffer());
+        new FrameDecoder(ByteBuf::release).appendBytes(ByteBufAllocator.DEFAULT.ioBuffer());
         assertThat(LeakCheck.collectLeaks()).hasSize(1);
     }
 }

@@ -11,7 +11,9 @@ public enum WorkerLane {
     /** Reads that miss the caches. */
     READ(false),
     /** Large writes, which must not queue behind disk reads because their shards wait for them. */
-    WRITE(false);
+    WRITE(false),
+    /** Encoding, decoding and parsing of large messages. */
+    CODEC(true);
 
     private final boolean isSerial;
 

@@ -7,6 +7,7 @@ import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.router.Router;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,11 +85,21 @@ public final class ClientConnection {
 
     /** Handles one command; {@code arguments} starts with its name and is not empty. */
     public void handleCommand(byte[][] arguments) {
+        handleCommand(arguments, CommandParser.INLINE);
+    }
+
+    /** Returns a task for any thread, whose result saves {@link #handleCommand} the parsing of {@code arguments}. */
+    public Callable<CommandParser> createParseTask(byte[][] arguments) {
+        long clusterId = router.getClusterId();
+        return () -> CommandParser.parseInAdvance(arguments, clusterId);
+    }
+
+    public void handleCommand(byte[][] arguments, CommandParser parser) {
         if (isInputEnded) {
             return;
         }
         try {
-            dispatchCommand(arguments);
+            dispatchCommand(arguments, parser);
         } catch (CommandException error) {
             addError(error.getMessage());
         } catch (InvalidTokenException error) {
@@ -160,7 +171,7 @@ public final class ClientConnection {
         }
     }
 
-    private void dispatchCommand(byte[][] arguments) {
+    private void dispatchCommand(byte[][] arguments, CommandParser parser) {
         RouterCommand command = RouterCommand.findCommand(arguments[0]);
         if (!state.isAuthenticated()
                 && command != RouterCommand.AUTH
@@ -172,7 +183,7 @@ public final class ClientConnection {
             if (transaction.isQueuing()) {
                 addReply(transaction.queueCommand(arguments));
             } else {
-                dataCommands.addPlainCommand(arguments, state.isResp3());
+                dataCommands.addPlainCommand(parser.parseCommand(arguments, 0), state.isResp3());
             }
             return;
         }
@@ -198,21 +209,21 @@ public final class ClientConnection {
             case COMMAND -> addOrQueueReply(ServerDescription.executeCommand(arguments));
             case CONFIG -> addOrQueueReply(ServerDescription.executeConfig(arguments));
             case TOKENMERGE -> addOrQueueReply(dataCommands.mergeTokens(arguments));
-            default -> dispatchOutsideTransaction(command, arguments);
+            default -> dispatchOutsideTransaction(command, arguments, parser);
         }
     }
 
-    private void dispatchOutsideTransaction(RouterCommand command, byte[][] arguments) {
+    private void dispatchOutsideTransaction(RouterCommand command, byte[][] arguments, CommandParser parser) {
         if (transaction.isQueuing()) {
             throw new CommandException("ERR " + command + " inside MULTI is not allowed");
         }
         switch (command) {
-            case SESSION -> dataCommands.addSessionCommand(arguments, state.isResp3());
+            case SESSION -> dataCommands.addSessionCommand(arguments, parser, state.isResp3());
             case CALL -> {
                 if (multiplexedCalls == null) {
                     throw new CommandException("ERR CALL needs MULTIPLEX first");
                 }
-                multiplexedCalls.startCall(arguments);
+                multiplexedCalls.startCall(arguments, parser);
             }
             case HELLO -> addReply(state.executeHello(arguments));
             case AUTH -> addReply(state.executeAuth(arguments));

@@ -3,7 +3,7 @@ package io.shardgate.router.connection;
 import io.shardgate.router.CallResult;
 
 /** Counts the request and reply bytes that one connection holds, and predicts the size of its outstanding replies. */
-final class ConnectionMemory {
+public final class ConnectionMemory {
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
     private static final int ARGUMENT_OVERHEAD_BYTES = 24;
 
@@ -18,7 +18,7 @@ final class ConnectionMemory {
     }
 
     /** Returns the approximate heap size of {@code arguments}. */
-    static long estimateBytes(byte[][] arguments) {
+    public static long estimateBytes(byte[][] arguments) {
         long byteCount = 0;
         for (byte[] argument : arguments) {
             byteCount += argument.length + ARGUMENT_OVERHEAD_BYTES;

@@ -6,7 +6,6 @@ import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.CommandException;
-import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
@@ -51,17 +50,15 @@ final class DataCommands {
         }
     }
 
-    void addPlainCommand(byte[][] arguments, boolean isResp3) {
-        DataCommand command = CommandTable.parseCommand(arguments);
+    void addPlainCommand(DataCommand command, boolean isResp3) {
         checkReady(router);
         addCommand(command, null, isResp3);
     }
 
-    void addSessionCommand(byte[][] arguments, boolean isResp3) {
+    void addSessionCommand(byte[][] arguments, CommandParser parser, boolean isResp3) {
         checkReady(router);
         SessionOptions session = SessionOptions.parseOptions(arguments, router.getClusterId());
-        DataCommand command =
-                CommandTable.parseCommand(Arrays.copyOfRange(arguments, session.commandIndex(), arguments.length));
+        DataCommand command = parser.parseCommand(arguments, session.commandIndex());
         if (command.isWrite() && session.requestId() == null) {
             throw new CommandException("REQIDREQUIRED a write inside SESSION needs REQID <request-id>");
         }

@@ -5,12 +5,10 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
-import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.CallResult;
 import io.shardgate.router.Router;
 import io.shardgate.router.ShardRequest;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -18,7 +16,7 @@ import java.util.List;
  * as it completes, with {@code [call-id, new-sequence, reply]}.
  */
 final class MultiplexedCalls {
-    private static final int COMMAND_INDEX = 5;
+    static final int COMMAND_INDEX = 5;
     private static final int MAX_PENDING_COUNT = 32_768;
 
     private final Router router;
@@ -68,11 +66,11 @@ final class MultiplexedCalls {
     }
 
     /** Throws only if the call ID is not an integer; every other error is the call's reply. */
-    void startCall(byte[][] arguments) {
+    void startCall(byte[][] arguments, CommandParser parser) {
         long callId = Arguments.parseInteger(arguments[1], "ERR call-id must be a 64-bit integer");
         ShardRequest request;
         try {
-            request = parseRequest(arguments);
+            request = parseRequest(arguments, parser);
         } catch (CommandException error) {
             writeReply(callId, NO_SEQUENCE, RespWriter.encodeError(error.getMessage()));
             return;
@@ -105,7 +103,7 @@ final class MultiplexedCalls {
         }
     }
 
-    private ShardRequest parseRequest(byte[][] arguments) {
+    private ShardRequest parseRequest(byte[][] arguments, CommandParser parser) {
         if (arguments.length <= COMMAND_INDEX) {
             throw new CommandException(Arguments.formatArityError("call"));
         }
@@ -119,7 +117,7 @@ final class MultiplexedCalls {
         if (requestId != null) {
             Arguments.checkRequestId(requestId);
         }
-        DataCommand command = CommandTable.parseCommand(Arrays.copyOfRange(arguments, COMMAND_INDEX, arguments.length));
+        DataCommand command = parser.parseCommand(arguments, COMMAND_INDEX);
         List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getShardCount());
         if (parts.size() > 1) {
             throw new CommandException("CROSSSLOT the keys of a CALL must be in one shard, not in " + parts.size());

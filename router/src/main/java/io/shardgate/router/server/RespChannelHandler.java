@@ -7,10 +7,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.connection.ClientChannel;
 import io.shardgate.router.connection.ClientConnection;
+import io.shardgate.router.connection.ConnectionMemory;
 import io.shardgate.transport.NettyEnvironment;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,6 +29,12 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     /** A blocking client writes its whole pipeline before it reads, and deadlocks unless the router keeps reading. */
     private static final long MAX_INPUT_BYTES_WHILE_UNWRITABLE = 16 << 20;
+
+    /** A request with more arguments is checked on a worker thread. */
+    private static final int MAX_INLINE_ARGUMENT_COUNT = 4096;
+
+    /** A request that has taken this much input in one iteration of the event loop continues in the next. */
+    private static final long MAX_PARSED_BYTES_PER_ITERATION = 128 << 10;
 
     private static final long REPORT_GRANULARITY_BYTES = 8 << 10;
     private static final long LINGER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -48,6 +56,10 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private long inputBytes;
     private long receivedBytes;
     private long reportedBytes;
+    private long unfinishedRequestBytes;
+    /** The size of the request that a worker thread is parsing, or 0. */
+    private long workerRequestBytes;
+
     private boolean isWaitingForOutput;
     private boolean isServiceDeferred;
     private boolean wasUnwritable;
@@ -205,7 +217,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
             connection.handleWritable();
         }
         parseInput();
-        if (isInputEnded && inputBuffers.isEmpty()) {
+        unfinishedRequestBytes = 0;
+        if (isInputEnded && inputBuffers.isEmpty() && workerRequestBytes == 0) {
             connection.endInput();
         }
         if (canWriteFragment()) {
@@ -233,7 +246,11 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         if (isReading != channel.config().isAutoRead()) {
             channel.config().setAutoRead(isReading);
         }
-        reportBytes(inputBytes + parser.getBufferedBytes() + connection.getBufferedBytes() + outputBytes);
+        reportBytes(inputBytes
+                + workerRequestBytes
+                + parser.getBufferedBytes()
+                + connection.getBufferedBytes()
+                + outputBytes);
     }
 
     /** Ensures a later service of the connection if output remains, or if the flush has released enough of it. */
@@ -274,7 +291,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     /** While the budget is exhausted, a connection must complete its commands and deliver their replies first. */
     private boolean canParseInput() {
-        return connection.isAcceptingCommands()
+        return workerRequestBytes == 0
+                && connection.isAcceptingCommands()
                 && !(budget.isExhausted() && (connection.hasPendingCommands() || output.getBufferedBytes() > 0));
     }
 
@@ -296,22 +314,36 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     private void parseInput() {
-        while (!inputBuffers.isEmpty() && canParseInput()) {
+        while (!inputBuffers.isEmpty() && unfinishedRequestBytes < MAX_PARSED_BYTES_PER_ITERATION && canParseInput()) {
             ByteBuf input = inputBuffers.element();
             parser.setRestricted(!connection.isAuthenticated());
             try {
+                int readableBytes = input.readableBytes();
                 byte[][] arguments = parser.parseRequest(input);
                 if (!input.isReadable()) {
                     inputBytes -= input.capacity();
                     inputBuffers.remove().release();
                 }
-                if (arguments != null) {
+                unfinishedRequestBytes = arguments == null ? unfinishedRequestBytes + readableBytes : 0;
+                if (arguments != null && arguments.length > MAX_INLINE_ARGUMENT_COUNT) {
+                    parseOnWorker(arguments);
+                } else if (arguments != null) {
                     connection.handleCommand(arguments);
                 }
             } catch (RespRequestException error) {
                 connection.handleRefusedFrame(error);
             }
         }
+    }
+
+    /** The connection's later commands wait, so they keep their order. */
+    private void parseOnWorker(byte[][] arguments) {
+        workerRequestBytes = ConnectionMemory.estimateBytes(arguments);
+        environment.runBlocking(WorkerLane.CODEC, connection.createParseTask(arguments), commandParser -> {
+            workerRequestBytes = 0;
+            connection.handleCommand(arguments, commandParser);
+            deferService();
+        });
     }
 
     private void reportBytes(long bufferedBytes) {

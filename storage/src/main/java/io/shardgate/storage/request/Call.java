@@ -1,11 +1,11 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.commands.StagedValue;
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.commands.WriteRequest;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Peer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A router's request, while the node works on it. */
@@ -25,12 +25,7 @@ public final class Call {
     /** Set while a large write repeats its checks after its execution. */
     LargeWrites.@Nullable PreparedWrite preparedWrite;
 
-    /** Set by the first execution of a write. */
-    @Nullable
-    WriteRequest writeRequest;
-
-    /** The strings that the write logs in chunks before it executes. A trial run selects them. */
-    List<StagedValue> stagedValues = List.of();
+    private @Nullable WriteRequest writeRequest;
 
     /** Runs when the request is answered or refused. */
     @Nullable
@@ -46,6 +41,13 @@ public final class Call {
 
     boolean isWrite() {
         return request.requestId() != null;
+    }
+
+    WriteRequest getWriteRequest() {
+        if (writeRequest == null) {
+            writeRequest = new WriteRequest(requireNonNull(request.requestId()), request.arguments());
+        }
+        return writeRequest;
     }
 
     boolean isFresh() {

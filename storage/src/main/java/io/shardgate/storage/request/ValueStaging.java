@@ -3,7 +3,6 @@ package io.shardgate.storage.request;
 import static io.shardgate.storage.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.StagedValue;
-import io.shardgate.commands.WriteResult;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.shard.PrefetchedRows;
 import java.util.LinkedHashSet;
@@ -21,28 +20,24 @@ final class ValueStaging {
     private static final long CHUNK_INTERVAL_NANOS = MILLISECOND;
 
     private final NodeContext context;
-    private final int chunkBytes;
 
     /** The unanswered calls that have logged a chunk. */
     private final Set<Call> stagingCalls = new LinkedHashSet<>();
 
     ValueStaging(NodeContext context) {
         this.context = context;
-        this.chunkBytes = context.settings().getChunkBytes();
     }
 
-    /** Runs on the thread of the trial run that returned {@code result}. A call keeps its first selection. */
-    void selectValues(Call call, WriteResult result) {
-        if (call.requestBytes > chunkBytes && call.stagedValues.isEmpty()) {
-            call.stagedValues = StagedValue.selectValues(call.request.arguments(), result.changes(), chunkBytes);
-        }
+    int getChunkBytes() {
+        return context.settings().getChunkBytes();
     }
 
     @Nullable
     StagedValue findIncompleteValue(Call call) {
-        for (int i = 0; i < call.stagedValues.size(); i++) {
-            if (!call.stagedValues.get(i).isComplete()) {
-                return call.stagedValues.get(i);
+        List<StagedValue> values = call.getWriteRequest().getStagedValues();
+        for (int i = 0; i < values.size(); i++) {
+            if (!values.get(i).isComplete()) {
+                return values.get(i);
             }
         }
         return null;
@@ -61,7 +56,7 @@ final class ValueStaging {
     List<Long> listUsedSequences(int shardId) {
         return stagingCalls.stream()
                 .filter(call -> call.request.shardId() == shardId)
-                .flatMap(call -> call.stagedValues.stream())
+                .flatMap(call -> call.getWriteRequest().getStagedValues().stream())
                 .map(StagedValue::getSequence)
                 .toList();
     }

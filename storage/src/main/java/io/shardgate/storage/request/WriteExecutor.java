@@ -6,7 +6,6 @@ import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowReader;
 import io.shardgate.commands.StagedValue;
-import io.shardgate.commands.WriteRequest;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.storage.log.ShardWrite;
@@ -95,15 +94,11 @@ final class WriteExecutor {
             staging.scheduleNextStep(call, retry);
         } else if (isLarge) {
             metrics.workerWriteCounter().accept(1);
-            largeWrites.startWrite(
-                    call,
-                    requireNonNull(rows),
-                    reader -> runEngine(reader, call, call.stagedValues, timeMillis),
-                    retry);
+            largeWrites.startWrite(call, requireNonNull(rows), reader -> runEngine(reader, call, timeMillis), retry);
         } else {
             WriteResult result;
             try {
-                result = runEngine(replica.createAppendedReader(rows), call, call.stagedValues, timeMillis);
+                result = runEngine(replica.createAppendedReader(rows), call, timeMillis);
             } catch (RowsNotCached miss) {
                 fetchAndRetry(call, replica, rows, miss, timeMillis, retry);
                 return;
@@ -120,11 +115,8 @@ final class WriteExecutor {
         fetchAndRetry(call, replica, null, null, primary.getAgreedTimeMillis(), (_, _) -> {});
     }
 
-    private WriteResult runEngine(RowReader reader, Call call, List<StagedValue> stagedValues, long timeMillis) {
-        if (call.writeRequest == null) {
-            call.writeRequest = new WriteRequest(requireNonNull(call.request.requestId()), call.request.arguments());
-        }
-        return engine.executeWrite(reader, call.writeRequest, stagedValues, timeMillis);
+    private WriteResult runEngine(RowReader reader, Call call, long timeMillis) {
+        return engine.executeWrite(reader, call.getWriteRequest(), timeMillis);
     }
 
     private void fetchAndRetry(
@@ -134,9 +126,9 @@ final class WriteExecutor {
             @Nullable RowsNotCached miss,
             long timeMillis,
             BiConsumer<Call, PrefetchedRows> retry) {
-        // A trial run reads committed rows, which may lack the call's last chunks.
-        Consumer<RowReader> trialRun =
-                reader -> staging.selectValues(call, runEngine(reader, call, List.of(), timeMillis));
+        Consumer<RowReader> trialRun = largeWrites.isLarge(call, null)
+                ? reader -> engine.prepareWrite(reader, call.getWriteRequest(), staging.getChunkBytes(), timeMillis)
+                : reader -> runEngine(reader, call, timeMillis);
         Consumer<PrefetchedRows> callback = fetched -> retry.accept(call, fetched);
         if (rows == null) {
             submitPrefetch(
@@ -218,7 +210,10 @@ final class WriteExecutor {
                     trialRun,
                     () -> {
                         callback.accept(rows);
-                        rows.runWhenReleased(() -> workers.finishTask(sizeClass));
+                        rows.runWhenReleased(() -> {
+                            call.getWriteRequest().discardSpeculation();
+                            workers.finishTask(sizeClass);
+                        });
                     },
                     readBytes -> {
                         submitPrefetch(call, replica, miss, readBytes, trialRun, callback);

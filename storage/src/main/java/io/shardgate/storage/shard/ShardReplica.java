@@ -260,7 +260,7 @@ public final class ShardReplica {
     public void applyBlocking() {
         for (ApplyBatch batch = collectBatch(); batch != null && !isApplying; batch = collectBatch()) {
             store.applyBatch(batch.changes(), batch.lastSequence());
-            finishBatch(batch);
+            finishBatch(batch, 0);
         }
     }
 
@@ -271,7 +271,7 @@ public final class ShardReplica {
         if (batch != null
                 && batch.sizeBytes() <= MAX_EVENT_LOOP_BATCH_BYTES
                 && store.tryApplyBatch(batch.changes(), batch.lastSequence())) {
-            finishBatch(batch);
+            finishBatch(batch, 0);
             continueApply();
         } else if (batch != null) {
             startApply();
@@ -289,12 +289,24 @@ public final class ShardReplica {
         isApplying = true;
         retainStore();
         getContext()
-                .runBlocking(WorkerLane.APPLY, () -> store.applyBatch(batch.changes(), batch.lastSequence()), () -> {
-                    isApplying = false;
-                    finishBatch(batch);
-                    continueApply();
-                    releaseStore();
-                });
+                .runBlocking(
+                        WorkerLane.APPLY,
+                        () -> store.applyBatch(batch.changes(), batch.lastSequence()),
+                        () -> finishApply(batch, 0));
+    }
+
+    /** Updates the row cache over several iterations of the event loop. The tail hides the batch's rows until the last. */
+    private void finishApply(ApplyBatch batch, int cachedCount) {
+        int endIndex = cachedCount + 2 * getContext().settings().getLargeWriteRowCount();
+        if (endIndex < batch.changes().size()) {
+            owner.getRowCache().applyChanges(replicaId, batch.changes().subList(cachedCount, endIndex));
+            getContext().environment().scheduleTask(0, () -> finishApply(batch, endIndex));
+            return;
+        }
+        isApplying = false;
+        finishBatch(batch, cachedCount);
+        continueApply();
+        releaseStore();
     }
 
     private void continueApply() {
@@ -335,7 +347,8 @@ public final class ShardReplica {
         return writeCount == 0 ? null : new ApplyBatch(changes, writeCount, byteCount, lastSequence);
     }
 
-    private void finishBatch(ApplyBatch batch) {
+    /** The row cache has the first {@code cachedCount} changes already. */
+    private void finishBatch(ApplyBatch batch, int cachedCount) {
         appliedSequence = batch.lastSequence();
         unflushedIndex = Math.min(unflushedIndex, tailWrites.element().logIndex());
         for (int i = 0; i < batch.writeCount(); i++) {
@@ -348,7 +361,10 @@ public final class ShardReplica {
                 unindexedWrites.remove();
             }
         }
-        owner.getRowCache().applyChanges(replicaId, batch.changes());
+        owner.getRowCache()
+                .applyChanges(
+                        replicaId,
+                        batch.changes().subList(cachedCount, batch.changes().size()));
         if (hotRowLoader != null && !isRetired && !hotRowLoader.loadBodies(batch.changes())) {
             hotRowLoader = null;
         }
