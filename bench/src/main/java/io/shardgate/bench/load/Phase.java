@@ -8,10 +8,20 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Phase {
     private final Map<Worker, Measurements> measurementsByWorker = new ConcurrentHashMap<>();
     private final WriteWindow allWrites;
-    private final Map<Integer, WriteWindow> writesByGroup = new ConcurrentHashMap<>();
+    private final Map<Integer, WriteWindow> writesByGroup;
 
     public Phase() {
-        allWrites = new WriteWindow(System.nanoTime());
+        this(new WriteWindow(System.nanoTime()), new ConcurrentHashMap<>());
+    }
+
+    private Phase(WriteWindow allWrites, Map<Integer, WriteWindow> writesByGroup) {
+        this.allWrites = allWrites;
+        this.writesByGroup = writesByGroup;
+    }
+
+    /** Returns a phase for parts of this one's interval. It has its own latencies, and shares the gaps between writes. */
+    public Phase createControlPhase() {
+        return new Phase(allWrites, writesByGroup);
     }
 
     /** Ends the last gap of each group that had a write, and of all groups together. */

@@ -13,17 +13,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the samples at both ends of a measured phase. */
 final class PhaseRecorder {
+    static final String CONTROL_SUFFIX = " (control)";
+
     final String name;
 
     private final BenchRun run;
     private final Map<String, Measurements> extraMeasurements = new LinkedHashMap<>();
     private final Sample start;
     private final Phase phase;
+    private @Nullable Phase controlPhase;
     private @Nullable Sample end;
 
     private record Sample(ServerSample servers, Map<String, Long> retryCounts, double generatorCpuSeconds) {}
@@ -42,6 +46,16 @@ final class PhaseRecorder {
         return extraMeasurements.computeIfAbsent(streamName, _ -> new Measurements());
     }
 
+    /** Waits, and reports the streams' requests of that time separately, under names with {@link #CONTROL_SUFFIX}. */
+    void runControlInterval(long durationNanos) throws InterruptedException {
+        if (controlPhase == null) {
+            controlPhase = phase.createControlPhase();
+        }
+        run.getContext().setPhase(controlPhase);
+        TimeUnit.NANOSECONDS.sleep(durationNanos);
+        run.getContext().setPhase(phase);
+    }
+
     void endPhase() {
         run.getContext().setPhase(new Phase());
         phase.endPhase();
@@ -54,6 +68,12 @@ final class PhaseRecorder {
         List<StreamReport> streamReports = streams.stream()
                 .map(stream -> StreamReport.summarizeStream(stream.name(), phase.sumMeasurements(stream.name())))
                 .collect(Collectors.toCollection(ArrayList::new));
+        if (controlPhase != null) {
+            for (LoadStream stream : streams) {
+                streamReports.add(StreamReport.summarizeStream(
+                        stream.name() + CONTROL_SUFFIX, controlPhase.sumMeasurements(stream.name())));
+            }
+        }
         extraMeasurements.forEach((streamName, measurements) ->
                 streamReports.add(StreamReport.summarizeStream(streamName, measurements)));
         long operationCount = streamReports.stream()

@@ -9,7 +9,6 @@ import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Measurements;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
-import io.shardgate.bench.report.PhaseReport;
 import io.shardgate.bench.wide.Step;
 import io.shardgate.bench.wide.WideCase;
 import io.shardgate.bench.wide.WideCase.Script;
@@ -22,10 +21,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WideScenario implements Scenario {
     private static final double MAX_P99_RATIO = 2;
+
+    private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private List<String> routers = List.of();
 
@@ -71,11 +75,13 @@ final class WideScenario implements Scenario {
 
     @Override
     public List<Check> evaluateChecks(BenchRun run, BenchReport report) {
-        PhaseReport baseline = report.phases().getFirst();
         return report.phases().stream()
                 .skip(1)
                 .flatMap(phase -> Check.compareP99(
-                        "beside " + phase.name(), phase.findStream("game"), baseline.findStream("game"), MAX_P99_RATIO)
+                        "beside " + phase.name(),
+                        phase.findStream("game"),
+                        phase.findStream("game" + PhaseRecorder.CONTROL_SUFFIX),
+                        MAX_P99_RATIO)
                         .stream())
                 .toList();
     }
@@ -87,7 +93,7 @@ final class WideScenario implements Scenario {
         throw new IllegalArgumentException("wide uses both clients by itself, and needs --driver multiplex");
     }
 
-    /** The first third of the rounds is a warm-up. */
+    /** After a warm-up, intervals with and without rounds alternate, so that both see the same noise of the machine. */
     private static void runCase(BenchRun run, WideCase wideCase, boolean isResp, StepExecutor executor)
             throws IOException, InterruptedException {
         Script script = wideCase.createScript(UUID.randomUUID().toString());
@@ -95,22 +101,36 @@ final class WideScenario implements Scenario {
             step.checkReplies(executor.executeCommands(step.commands()));
         }
         long durationNanos = run.workloadOptions.getDuration().toNanos();
-        int roundIndex = 0;
-        for (boolean isMeasured : List.of(false, true)) {
-            PhaseRecorder phase =
-                    isMeasured ? run.beginPhase(wideCase.getName() + (isResp ? ", RESP" : ", Java")) : null;
-            long endNanos = System.nanoTime() + (isMeasured ? durationNanos : durationNanos / 2);
-            while (System.nanoTime() - endNanos < 0) {
-                long nextRoundNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1) / wideCase.getRoundsPerSecond();
-                for (Step step : script.rounds().apply(roundIndex++)) {
-                    if (isResp || !step.isRespOnly()) {
-                        runStep(step, executor, phase);
-                    }
-                }
-                TimeUnit.NANOSECONDS.sleep(nextRoundNanos - System.nanoTime());
-            }
+        PrimitiveIterator.OfInt roundIndexes =
+                IntStream.iterate(0, index -> index + 1).iterator();
+        Supplier<List<Step>> rounds = () -> script.rounds().apply(roundIndexes.nextInt()).stream()
+                .filter(step -> isResp || !step.isRespOnly())
+                .toList();
+        runRounds(wideCase, rounds, durationNanos / 2, executor, null);
+        PhaseRecorder phase = run.beginPhase(wideCase.getName() + (isResp ? ", RESP" : ", Java"));
+        long intervalCount = Math.ceilDiv(durationNanos, MAX_INTERVAL_NANOS);
+        for (long index = 0; index < intervalCount; index++) {
+            runRounds(wideCase, rounds, durationNanos / intervalCount, executor, phase);
+            phase.runControlInterval(durationNanos / intervalCount);
         }
         run.endPhase();
+    }
+
+    private static void runRounds(
+            WideCase wideCase,
+            Supplier<List<Step>> rounds,
+            long durationNanos,
+            StepExecutor executor,
+            @Nullable PhaseRecorder phase)
+            throws IOException, InterruptedException {
+        long endNanos = System.nanoTime() + durationNanos;
+        while (System.nanoTime() - endNanos < 0) {
+            long nextRoundNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1) / wideCase.getRoundsPerSecond();
+            for (Step step : rounds.get()) {
+                runStep(step, executor, phase);
+            }
+            TimeUnit.NANOSECONDS.sleep(nextRoundNanos - System.nanoTime());
+        }
     }
 
     private static void runStep(Step step, StepExecutor executor, @Nullable PhaseRecorder phase)
