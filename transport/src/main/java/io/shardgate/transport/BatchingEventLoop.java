@@ -33,6 +33,7 @@ final class BatchingEventLoop extends SingleThreadIoEventLoop {
     private long windowStartNanos = System.nanoTime();
     private long windowIdleNanos;
     private long retainedBytes;
+    private long oversizedBytes;
     private volatile double utilization;
     private volatile long iterationStartNanos = System.nanoTime();
 
@@ -54,6 +55,12 @@ final class BatchingEventLoop extends SingleThreadIoEventLoop {
     long addRetainedBytes(long deltaBytes) {
         retainedBytes += deltaBytes;
         return retainedBytes;
+    }
+
+    /** Like {@link #addRetainedBytes}, for the messages that have a limit of their own. */
+    long addOversizedBytes(long deltaBytes) {
+        oversizedBytes += deltaBytes;
+        return oversizedBytes;
     }
 
     PollPacer getPacer() {

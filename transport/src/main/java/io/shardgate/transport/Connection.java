@@ -45,6 +45,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
 
     private static final int FRAGMENTS_PER_FLUSH = 3;
 
+    /** Bounds the heap that the unsent large messages of an event loop retain. Further ones are copied out of it at once. */
+    private static final int MAX_RETAINED_BYTES = 24 << 20;
+
+    /** The same bound for the messages that each exceed {@link #MAX_RETAINED_BYTES}. A small heap retains none. */
+    static final long MAX_OVERSIZED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
     /** A connection stops reading while more than one large message, and more than this, waits to be decoded. */
     private static final int MAX_DECODING_BYTES = 8 << 20;
 
@@ -138,18 +144,25 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         long payloadBytes = largeMessage.getPayloadBytes();
         largeMessages.add(largeMessage);
         largeMessageBytes += payloadBytes;
-        if (eventLoop.addRetainedBytes(payloadBytes) > environment.getSettings().retainedLimitBytes()
-                || !largeMessage.isUnordered()) {
+        if (!countRetainedBytes(largeMessage, 1) || !largeMessage.isUnordered()) {
             writeFragments(Integer.MAX_VALUE);
         }
         return payloadBytes;
+    }
+
+    /** Adds or, with {@code sign} -1, removes {@code message}. Returns whether the total is within its limit. */
+    private boolean countRetainedBytes(LargeMessage message, int sign) {
+        long payloadBytes = message.getPayloadBytes();
+        return payloadBytes > MAX_RETAINED_BYTES
+                ? eventLoop.addOversizedBytes(sign * payloadBytes) <= MAX_OVERSIZED_BYTES
+                : eventLoop.addRetainedBytes(sign * payloadBytes) <= MAX_RETAINED_BYTES;
     }
 
     private void writeFragments(int maxCount) {
         for (int count = 0; count < maxCount && !largeMessages.isEmpty(); count++) {
             largeMessageBytes -= largeMessages.element().writeFragment(getOutput());
             if (largeMessages.element().getRemainingBytes() == 0) {
-                eventLoop.addRetainedBytes(-largeMessages.remove().getPayloadBytes());
+                countRetainedBytes(largeMessages.remove(), -1);
             }
             writeFullOutput();
         }
@@ -341,7 +354,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         }
         isClosed = true;
         decoder.releaseInput();
-        largeMessages.forEach(message -> eventLoop.addRetainedBytes(-message.getPayloadBytes()));
+        largeMessages.forEach(message -> countRetainedBytes(message, -1));
         largeMessages.clear();
         if (output != null) {
             output.release();

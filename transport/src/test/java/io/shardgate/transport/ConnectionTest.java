@@ -77,6 +77,13 @@ class ConnectionTest {
         assertSameRequests(echoRequests(IoBackend.NIO, List.of(large, small)), List.of(small, large));
     }
 
+    @Test
+    void deliversSmallRequestAheadOfOneAboveTheLimitOfRetainedBytes() throws Exception {
+        assumeTrue(Connection.MAX_OVERSIZED_BYTES > 26 * MEBIBYTE);
+        List<DataRequest> requests = List.of(createRequest(1, 25 * MEBIBYTE), createRequest(2, 10));
+        assertSameRequests(echoRequests(IoBackend.NIO, requests), requests.reversed());
+    }
+
     private static List<DataRequest> createMixedRequests(int largeBytes) {
         return IntStream.range(0, 300)
                 .mapToObj(index -> createRequest(index, index % 100 == 50 ? largeBytes : index * 7))
@@ -86,8 +93,7 @@ class ConnectionTest {
     /** Sends {@code requests} in one event, and returns their echoes in the order of arrival. */
     private static List<DataRequest> echoRequests(IoBackend ioBackend, List<DataRequest> requests) throws Exception {
         assumeTrue(ioBackend != IoBackend.EPOLL || Epoll.isAvailable());
-        TransportSettings settings = new TransportSettings(
-                SecuritySettings.NONE, ioBackend, 128 * MEBIBYTE, TransportSettings.MIN_RETAINED_LIMIT_BYTES);
+        TransportSettings settings = new TransportSettings(SecuritySettings.NONE, ioBackend, 128 * MEBIBYTE);
         try (TestNode server = new TestNode(settings);
                 TestNode client = new TestNode(settings)) {
             String address = server.startEchoServer();
