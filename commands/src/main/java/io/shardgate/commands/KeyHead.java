@@ -27,7 +27,7 @@ record KeyHead(Encoding encoding, long version, ObjectId objectId, long fieldCou
         INLINE_HASH,
         /** The payload is a {@link BodyPatch} that turns the body row into the {@link PackedFields}. */
         BODY_HASH,
-        /** Each field has a row. */
+        /** Each field has a row. The payload is the {@link ChunkedFields}. */
         ROW_HASH,
         /** The chunk rows of a {@link StagedValue} are the value. */
         CHUNKED_STRING;

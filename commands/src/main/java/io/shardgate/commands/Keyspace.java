@@ -83,38 +83,33 @@ final class Keyspace {
     }
 
     byte[] loadBody(KeyHead head) {
-        return loadObjectRow(head, RowKeys.createBodyKey(head.objectId()));
+        return loadObjectRow(head.objectId(), RowKeys.createBodyKey(head.objectId()));
     }
 
-    List<byte[]> loadChunks(KeyHead head) {
+    List<byte[]> loadChunks(ObjectId objectId, long chunkCount) {
         List<byte[]> chunks = new ArrayList<>();
-        for (int index = 0; index < head.fieldCount(); index++) {
-            chunks.add(loadObjectRow(head, RowKeys.createChunkKey(head.objectId(), index)));
+        for (int index = 0; index < chunkCount; index++) {
+            chunks.add(loadObjectRow(objectId, RowKeys.createChunkKey(objectId, index)));
         }
         return chunks;
     }
 
-    /** Makes the chunks of {@code value} the key's string. Returns false, without a change, if it was not staged. */
-    boolean saveStagedValue(KeyEntry entry, byte[] value) {
+    /** Returns the chunks of the argument {@code value}, to which the caller must make a key refer; or null. */
+    @Nullable
+    StagedValue claimStagedValue(byte[] value) {
         for (StagedValue staged : stagedValues) {
             if (staged.hasArgument(value) && StagedObjects.removeObject(rows, staged.getObjectId())) {
-                saveHead(
-                        entry,
-                        Encoding.CHUNKED_STRING,
-                        staged.getObjectId(),
-                        staged.getChunkCount(),
-                        KeyHead.NO_PAYLOAD);
-                return true;
+                return staged;
             }
         }
-        return false;
+        return null;
     }
 
-    private byte[] loadObjectRow(KeyHead head, byte[] rowKey) {
+    private byte[] loadObjectRow(ObjectId objectId, byte[] rowKey) {
         byte[] row = rows.getRow(rowKey);
         if (row == null) {
-            throw new IllegalStateException("a row of objectId=" + head.objectId() + " with version=" + head.version()
-                    + " is missing at sequence=" + rows.getSequence());
+            throw new IllegalStateException(
+                    "a row of objectId=" + objectId + " is missing at sequence=" + rows.getSequence());
         }
         return row;
     }
@@ -165,6 +160,7 @@ final class Keyspace {
             rows.deleteRow(RowKeys.createBodyKey(objectId));
         } else if (head.encoding() == Encoding.ROW_HASH || head.encoding() == Encoding.CHUNKED_STRING) {
             rows.discardObjectRows(objectId);
+            new ChunkedFields(this, head.payload()).discardAllChunks();
         }
     }
 

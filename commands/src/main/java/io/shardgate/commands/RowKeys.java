@@ -13,12 +13,12 @@ import java.util.Arrays;
  * B object ID                      body of a long string or a packed hash
  * D slot, 6 bits of the key hash   last deletions
  * F object ID, field hash, name    field of a large hash
- * F object ID, chunk index         chunk of a staged string
+ * F object ID, chunk index         chunk of a staged value
  * K position, key                  head of a key
  * O                                sequence in the newest object IDs of a speculation
  * P scope hash, request ID         permanent request record
  * R                                retention state
- * S                                staged strings to which no key refers
+ * S                                staged values to which no key refers
  * </pre>
  *
  * <p>The expiring records come first and ascend with time. So the key range of newly flushed rows starts after the old

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A long string argument that is logged as chunk rows, one for each entry, before its write executes. No key refers to
+ * A long string or field value that is logged as chunk rows, one for each entry, before its write executes. No key refers to
  * the rows until then, so the write's own entry is small and still takes effect atomically.
  */
 public final class StagedValue {
@@ -25,11 +25,11 @@ public final class StagedValue {
         this.chunkBytes = chunkBytes;
     }
 
-    /** Returns the long strings among {@code arguments} that the {@code changes} of a trial run store. */
+    /** Returns the long values among {@code arguments} that the {@code changes} of a trial run store. */
     static List<StagedValue> selectValues(byte[][] arguments, List<RowChange> changes, int chunkBytes) {
         List<StagedValue> values = new ArrayList<>();
         for (RowChange change : changes) {
-            if (change.key()[0] == RowKeys.BODY_TABLE
+            if ((change.key()[0] == RowKeys.BODY_TABLE || change.key()[0] == RowKeys.FIELD_TABLE)
                     && Math.ceilDiv(change.value().length, chunkBytes) >= MIN_CHUNK_COUNT
                     && Arrays.asList(arguments).contains(change.value())) {
                 values.add(new StagedValue(change.value(), chunkBytes));

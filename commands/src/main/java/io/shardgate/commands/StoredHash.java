@@ -34,6 +34,7 @@ final class StoredHash {
     /** Names the field rows; null while the hash is packed. */
     private @Nullable ObjectId fieldRowsId;
 
+    private @Nullable ChunkedFields loadedChunkedFields;
     private byte @Nullable [] loadedBody;
     private byte @Nullable [] loadedPackedFields;
     private boolean isModified;
@@ -61,7 +62,8 @@ final class StoredHash {
 
     byte @Nullable [] getField(byte[] name) {
         if (fieldRowsId != null) {
-            return rows.getRow(createFieldKey(fieldRowsId, name));
+            byte[] rowValue = rows.getRow(createFieldKey(fieldRowsId, name));
+            return rowValue == null ? null : getChunkedFields().loadValue(name, rowValue);
         }
         PackedFields fields = new PackedFields(getPackedFields());
         return fields.findField(name) ? fields.copyValue() : null;
@@ -78,7 +80,7 @@ final class StoredHash {
         if (fieldRowsId != null) {
             byte[] fieldKey = createFieldKey(fieldRowsId, name);
             isNew = rows.getRow(fieldKey) == null;
-            rows.putRow(fieldKey, value);
+            rows.putRow(fieldKey, getChunkedFields().saveValue(name, value));
         } else {
             PackedFields fields = new PackedFields(getPackedFields());
             isNew = !fields.findField(name);
@@ -102,6 +104,7 @@ final class StoredHash {
                 return false;
             }
             rows.deleteRow(fieldKey);
+            getChunkedFields().removeField(name);
         } else {
             PackedFields fields = new PackedFields(getPackedFields());
             if (!fields.findField(name)) {
@@ -149,7 +152,7 @@ final class StoredHash {
         }
         rows.scanRows(
                 RowKeys.createFieldRangeStart(objectId), RowKeys.createFieldRangeEnd(objectId), (fieldKey, value) -> {
-                    visitor.accept(RowKeys.copyFieldName(objectId, fieldKey), value);
+                    visitFieldRow(objectId, fieldKey, value, visitor);
                     return true;
                 });
     }
@@ -165,10 +168,26 @@ final class StoredHash {
                 if (!page.admitPosition(RowKeys.getFieldPosition(objectId, fieldKey))) {
                     return false;
                 }
-                page.addEntry(RowKeys.copyFieldName(objectId, fieldKey), value);
+                visitFieldRow(objectId, fieldKey, value, page::addEntry);
                 return true;
             });
         }
+    }
+
+    private void visitFieldRow(
+            ObjectId objectId, byte[] fieldKey, byte[] rowValue, BiConsumer<byte[], byte[]> visitor) {
+        byte[] name = RowKeys.copyFieldName(objectId, fieldKey);
+        visitor.accept(name, getChunkedFields().loadValue(name, rowValue));
+    }
+
+    private ChunkedFields getChunkedFields() {
+        if (loadedChunkedFields == null) {
+            KeyHead head = entry.head();
+            loadedChunkedFields = new ChunkedFields(
+                    keyspace,
+                    head != null && head.encoding() == Encoding.ROW_HASH ? head.payload() : KeyHead.NO_PAYLOAD);
+        }
+        return loadedChunkedFields;
     }
 
     private void savePackedFields(byte[] fields) {
@@ -194,7 +213,12 @@ final class StoredHash {
     }
 
     private void saveRowHashHead(ObjectId objectId) {
-        keyspace.saveHead(entry, Encoding.ROW_HASH, objectId, fieldCount, KeyHead.NO_PAYLOAD);
+        keyspace.saveHead(
+                entry,
+                Encoding.ROW_HASH,
+                objectId,
+                fieldCount,
+                getChunkedFields().encodePayload());
     }
 
     private ObjectId convertToRows() {

@@ -78,16 +78,20 @@ final class StringCommands {
         if (head == null) {
             reply.writeValue(null);
         } else if (head.encoding() == Encoding.CHUNKED_STRING) {
-            reply.writeChunks(keyspace.loadChunks(head));
+            reply.writeChunks(keyspace.loadChunks(head.objectId(), head.fieldCount()));
         } else {
             reply.writeValue(head.encoding().hasBody() ? keyspace.loadBody(head) : head.payload());
         }
     }
 
     private static void saveValue(Keyspace keyspace, KeyEntry entry, byte[] value) {
-        if (value.length <= MAX_INLINE_BYTES) {
+        StagedValue staged = keyspace.claimStagedValue(value);
+        if (staged != null) {
+            keyspace.saveHead(
+                    entry, Encoding.CHUNKED_STRING, staged.getObjectId(), staged.getChunkCount(), KeyHead.NO_PAYLOAD);
+        } else if (value.length <= MAX_INLINE_BYTES) {
             keyspace.saveHead(entry, Encoding.INLINE_STRING, KeyHead.NO_OBJECT, 0, value);
-        } else if (!keyspace.saveStagedValue(entry, value)) {
+        } else {
             keyspace.saveHead(entry, Encoding.BODY_STRING, keyspace.saveBody(entry, value), 0, KeyHead.NO_PAYLOAD);
         }
     }

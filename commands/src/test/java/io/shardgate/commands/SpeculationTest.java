@@ -27,8 +27,9 @@ class SpeculationTest {
     @Test
     void writeIsNotExecutedAgainAfterWritesToOtherKeys() {
         shard.runLine("HSET {p}h " + MANY_FIELDS);
-        PreparedWrite write = prepareWrite(createTxn(
-                IntStream.range(0, 100).mapToObj(i -> "HINCRBY {p}h f" + i + " 1").toArray(String[]::new)));
+        PreparedWrite write = prepareWrite(createTxn(IntStream.range(0, 100)
+                .mapToObj(i -> "HINCRBY {p}h f" + i + " 1")
+                .toArray(String[]::new)));
         shard.runLine("SET {p}other 1");
         shard.lookupCount = 0;
 
@@ -61,7 +62,9 @@ class SpeculationTest {
             while (random.nextInt(3) < pendingWrites.size()) {
                 PreparedWrite write = pendingWrites.remove(random.nextInt(pendingWrites.size()));
                 assertThat(executeWrite(write))
-                        .isEqualTo(formatReply(expectedShard.runWrite(write.requestId(), write.arguments()).reply()));
+                        .isEqualTo(formatReply(expectedShard
+                                .runWrite(write.requestId(), write.arguments())
+                                .reply()));
                 assertThat(listState(shard)).isEqualTo(listState(expectedShard));
             }
         }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StagedValueTest {
     private static final int CHUNK_BYTES = 512;
@@ -51,6 +53,47 @@ class StagedValueTest {
         assertThat(shard.countRows("BS")).isZero();
         shard.runLine("DEL k");
         assertThat(shard.countRows("BFKS")).isZero();
+    }
+
+    @Test
+    void everyHashCommandSeesAStagedFieldValue() {
+        createHashWithFieldRows();
+        assertThat(executeWrite(stageWrite("HSET", "h", "save", VALUE, "empty", "")))
+                .isEqualTo(":2");
+        assertThat(shard.lastEntryBytes).isLessThan(CHUNK_BYTES);
+        shard.runLine("HINCRBY h gold 1");
+
+        assertThat(shard.runLine("HMGET h save empty")).isEqualTo("*2 " + VALUE_REPLY + " $0 ");
+        for (String command : List.of("HGETALL h", "HVALS h", "HSCAN h 0 COUNT 100")) {
+            assertThat(shard.runLine(command)).as(command).contains(VALUE_REPLY);
+        }
+        assertThat(shard.runLine("HLEN h")).isEqualTo(":4");
+        assertThat(shard.runLine("HINCRBY h save 1")).isEqualTo("-ERR hash value is not an integer");
+        assertThat(shard.runCommand("HDELIFEQ", "h", "save", VALUE)).isEqualTo(":1");
+        assertThat(shard.countRows("FS")).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HSET h save 1, 2", "HDEL h save, 1", "HDEL h save padding, 0", "DEL h, 0", "SET h 1, 0"})
+    void replacingOrDeletingAFieldFreesItsChunks(String command, int expectedRowCount) {
+        createHashWithFieldRows();
+        executeWrite(stageWrite("HSET", "h", "save", VALUE));
+        executeWrite(stageWrite("HSET", "h", "save", VALUE));
+        assertThat(shard.countRows("FS")).isEqualTo(2 + CHUNK_COUNT);
+        shard.runLine(command);
+        assertThat(shard.countRows("FS")).isEqualTo(expectedRowCount);
+    }
+
+    @Test
+    void headListsABoundedNumberOfChunkedFields() {
+        createHashWithFieldRows();
+        for (int index = 0; index < 400; index++) {
+            executeWrite(stageWrite("HSET", "h", "save" + index, VALUE));
+            discardValues();
+        }
+        shard.runLine("HINCRBY h gold 1");
+        assertThat(shard.lastEntryBytes).isLessThan(4096);
+        assertThat(shard.runLine("HMGET h save0 save399")).isEqualTo("*2 " + VALUE_REPLY + " " + VALUE_REPLY);
     }
 
     @Test
@@ -96,6 +139,10 @@ class StagedValueTest {
         StagedWrite oversized = stageWrite(createTxn(steps));
         assertThat(oversized.values()).isEmpty();
         assertThat(executeWrite(oversized)).startsWith("-TOOLARGE");
+    }
+
+    private void createHashWithFieldRows() {
+        shard.runCommand("HSET", "h", "padding", "x".repeat(StoredHash.MAX_PACKED_BYTES));
     }
 
     private StagedWrite stageWrite(String... command) {

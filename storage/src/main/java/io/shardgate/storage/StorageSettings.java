@@ -31,7 +31,7 @@ public record StorageSettings(
         return Math.min(32 << 10, logCacheBytes / 8);
     }
 
-    /** Returns the size of the chunks in which a long string is logged. Only a simulation has smaller ones. */
+    /** Returns the size of the chunks in which a long value is logged. Only a simulation has smaller ones. */
     public int getChunkBytes() {
         return Math.clamp(logCacheBytes / 32, 256, 128 << 10);
     }

@@ -126,6 +126,7 @@ public final class Player {
             expectedSavedGame = write.getSavedGame();
             for (int index = 0; index < write.amount; index++) {
                 expectedBag.put("f" + index, write.getBagValue());
+                expectedBag.put("saved", expectedSavedGame);
             }
         }
         if (profile.containsKey("label")) {

@@ -13,7 +13,7 @@ public final class Write {
         DEPOSIT,
         /** Exchanges {@code amount} gold for an item, if there is enough. */
         PURCHASE,
-        /** Deletes the bag, creates it again with {@code amount} fields, and replaces the saved game. */
+        /** Deletes the bag, creates it again with {@code amount} fields, and replaces the saved game and its copy in the bag. */
         REPLACE_BAG,
         /** Sets one field in the profile and in the bag, or deletes it from both if {@code amount} is 0. */
         UPDATE_LABEL
@@ -79,6 +79,7 @@ public final class Write {
                 steps.add(List.of("SET", player.savedGameKey, getSavedGame()));
                 if (amount > 0) {
                     steps.add(createFillCommand());
+                    steps.add(List.of("HSET", player.bagKey, "saved", getSavedGame()));
                 }
             }
             case UPDATE_LABEL -> {

@@ -21,7 +21,7 @@ record WriteMetrics(
                 metrics.createCounter("shardgate_duplicate_writes_total", "Retries answered with a stored reply"),
                 metrics.createCounter("shardgate_write_prefetches_total", "Row fetches that writes waited for"),
                 metrics.createCounter("shardgate_worker_writes_total", "Large writes that ran on a worker thread"),
-                metrics.createCounter("shardgate_staged_chunks_total", "Chunks of long strings logged as primary"),
+                metrics.createCounter("shardgate_staged_chunks_total", "Chunks of long values logged as primary"),
                 metrics.createCounter("shardgate_logged_bytes_total", "Bytes of the writes logged as primary"),
                 createRecordByteCounter(metrics, "expiring"),
                 createRecordByteCounter(metrics, "permanent"));
