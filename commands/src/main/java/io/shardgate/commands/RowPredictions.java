@@ -1,6 +1,7 @@
 package io.shardgate.commands;
 
 import io.shardgate.protocol.command.Arguments;
+import io.shardgate.protocol.command.CommandTable;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +22,13 @@ public final class RowPredictions {
         }
         byte[] previousKey = null;
         int countIndex = 1;
-        for (int step = 0; step < MAX_STEP_COUNT && countIndex + 2 < arguments.length; step++) {
+        for (int step = 0; step < MAX_STEP_COUNT && countIndex > 0 && countIndex + 2 < arguments.length; step++) {
             byte[] key = arguments[countIndex + 2];
             if (!Arrays.equals(key, previousKey)) {
                 visitor.accept(RowKeys.createHeadKey(key));
             }
             previousKey = key;
-            byte[] countText = arguments[countIndex];
-            countIndex += countText.length == 1 ? 1 + (countText[0] & 0xF) : arguments.length;
+            countIndex = CommandTable.findStepEnd(arguments, countIndex);
         }
     }
 

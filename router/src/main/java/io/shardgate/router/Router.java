@@ -11,8 +11,10 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,6 +77,11 @@ public final class Router implements StateMachine {
     /** Routes {@code request}, and calls {@code callback} exactly once, possibly before returning. */
     public void submitRequest(ShardRequest request, Consumer<CallResult> callback) {
         dispatcher.submitRequest(request, callback);
+    }
+
+    /** Runs {@code task}, which would occupy the event loop for too long, on a worker thread. */
+    public <T> void runOnWorker(Callable<T> task, Consumer<T> callback) {
+        environment.runBlocking(WorkerLane.CODEC, task, callback);
     }
 
     /** Fault injection: while set, a router that has a shard map learns routes only from storage nodes. */

@@ -1,5 +1,8 @@
 package io.shardgate.router;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
@@ -123,7 +126,10 @@ public final class FakeEnvironment implements Environment, Metrics {
 
     @Override
     public <T> void runBlocking(WorkerLane lane, Callable<T> task, Consumer<T> callback) {
-        throw new AssertionError("a router must not run a blocking task on lane=" + lane);
+        assertThat(lane).isEqualTo(WorkerLane.CODEC);
+        scheduleTask(
+                TimeUnit.MILLISECONDS.toNanos(1),
+                () -> assertThatCode(() -> callback.accept(task.call())).doesNotThrowAnyException());
     }
 
     @Override

@@ -139,20 +139,27 @@ public final class CommandTable {
         return new DataCommand(type, arguments, slot, isWrite, steps);
     }
 
-    private static byte[][] copyStepArguments(byte[][] arguments, int countIndex, int stepIndex) {
-        int remainingCount = arguments.length - countIndex - 1;
-        long argumentCount;
+    /** Returns the exclusive end of the transaction step whose argument count is at {@code countIndex}, or -1. */
+    public static int findStepEnd(byte[][] arguments, int countIndex) {
         try {
-            argumentCount = Arguments.parseInteger(arguments[countIndex]);
+            long argumentCount = Arguments.parseInteger(arguments[countIndex]);
+            return argumentCount >= 1 && argumentCount < arguments.length - countIndex
+                    ? countIndex + 1 + (int) argumentCount
+                    : -1;
         } catch (CommandException notInteger) {
-            argumentCount = 0;
+            return -1;
         }
-        if (argumentCount < 1 || argumentCount > remainingCount) {
+    }
+
+    private static byte[][] copyStepArguments(byte[][] arguments, int countIndex, int stepIndex) {
+        int endIndex = findStepEnd(arguments, countIndex);
+        if (endIndex < 0) {
+            int remainingCount = arguments.length - countIndex - 1;
             throw new CommandException("ERR TXN step " + stepIndex + ": argument count "
                     + Arguments.quoteArgument(arguments[countIndex])
                     + " must be a positive integer of at most the " + remainingCount + " remaining arguments");
         }
-        return Arrays.copyOfRange(arguments, countIndex + 1, countIndex + 1 + (int) argumentCount);
+        return Arrays.copyOfRange(arguments, countIndex + 1, endIndex);
     }
 
     private static DataCommand parseTxnStep(byte[][] arguments, int stepIndex) {

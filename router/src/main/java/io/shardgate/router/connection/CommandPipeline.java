@@ -32,6 +32,8 @@ final class CommandPipeline {
     /** After a larger reply, the next command on the key starts alone, because its reply may be as large. */
     private static final int MAX_BATCHED_REPLY_BYTES = 16 << 10;
 
+    private static final int MAX_INLINE_CONVERSION_BYTES = 256 << 10;
+
     private static final byte[] PREDECESSOR_TIMEOUT_ERROR =
             RespWriter.encodeError("TRYAGAIN an earlier pipelined write on the same key has an unknown outcome");
 
@@ -119,7 +121,11 @@ final class CommandPipeline {
         command.action = null;
         command.batchableCommand = null;
         command.replyPrefix = replyPrefix;
-        command.reply = command.isResp3 ? reply : RespValues.convertToResp2(reply);
+        command.isConverting = !command.isResp3 && reply.length > MAX_INLINE_CONVERSION_BYTES && reply[0] != '$';
+        command.reply = command.isResp3 || command.isConverting ? reply : RespValues.convertToResp2(reply);
+        if (command.isConverting) {
+            convertOnWorker(command, reply);
+        }
         memory.addBytes(reply.length - command.bufferedBytes);
         command.bufferedBytes = reply.length;
         if (command.equals(barrier)) {
@@ -190,6 +196,15 @@ final class CommandPipeline {
         lastCommandsByKeyId.clear();
     }
 
+    private void convertOnWorker(PendingCommand command, byte[] reply) {
+        router.runOnWorker(() -> RespValues.convertToResp2(reply), converted -> {
+            command.reply = converted;
+            command.isConverting = false;
+            writeCompletedReplies();
+            progressListener.run();
+        });
+    }
+
     private static void addDependency(PendingCommand predecessor, PendingCommand command) {
         if (predecessor.reply == null) {
             predecessor.addSuccessor(command);
@@ -218,7 +233,7 @@ final class CommandPipeline {
 
     private void writeCompletedReplies() {
         for (PendingCommand command = pendingCommands.peek();
-                command != null && command.reply != null;
+                command != null && command.reply != null && !command.isConverting;
                 command = pendingCommands.peek()) {
             pendingCommands.remove();
             memory.addBytes(-command.bufferedBytes);

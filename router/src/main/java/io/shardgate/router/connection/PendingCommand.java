@@ -35,6 +35,9 @@ final class PendingCommand {
     byte @Nullable [] replyPrefix;
     byte @Nullable [] reply;
 
+    /** Whether {@link #reply} is still RESP3, while a worker thread converts it. */
+    boolean isConverting;
+
     void addSuccessor(PendingCommand successor) {
         if (successors == null) {
             successors = new ArrayList<>(2);

@@ -28,6 +28,18 @@ class PipelineOrderTest {
     }
 
     @Test
+    void keepsTheOrderOfRepliesWhileAWorkerConvertsALargeOne() {
+        String pair = "$1\r\nf\r\n$300000\r\n" + "x".repeat(300_000) + "\r\n";
+        client.sendCommands("HGETALL b", "PING");
+        fixture.sendReply(fixture.takeOnlyRequest(), "%1\r\n" + pair, 1);
+        assertThat(client.sendCommands("PING")).isEmpty();
+        fixture.environment.advanceMillis(1);
+        assertThat(client.takeOutput().equals("*2\r\n" + pair + "+PONG\r\n+PONG\r\n"))
+                .isTrue();
+        assertThat(client.connection.getBufferedBytes()).isZero();
+    }
+
+    @Test
     void keepsTheOrderOfOneKeyAcrossARetry() {
         client.sendCommands("SET b 1", "SET b 2", "GET b");
         fixture.sendRefusal(fixture.takeOnlyRequest(), STALE_ROUTE, new ShardRoute(0, 2, 1), null);

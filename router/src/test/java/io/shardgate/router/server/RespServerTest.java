@@ -54,6 +54,22 @@ class RespServerTest {
     }
 
     @Test
+    void answersRequestsThatAWorkerParsesInOrder() throws IOException {
+        startServer(RespServerSettings.createDefault(), null);
+        Socket client = connectClient();
+        String keys = encodeValue(20).repeat(10_000);
+        String validRequest = "*10001\r\n$4\r\nMGET\r\n" + keys;
+        String invalidRequest = "*10001\r\n$4\r\nHSET\r\n" + keys;
+        writeText(client, validRequest + "PING\r\n" + invalidRequest);
+        client.shutdownOutput();
+        assertThat(readUntilClosed(client).lines())
+                .containsExactly(
+                        "-TRYAGAIN the router has not received the shard map yet",
+                        "+PONG",
+                        "-ERR wrong number of arguments for 'hset' command");
+    }
+
+    @Test
     void deliversProtocolErrorAlthoughInputRemains() throws IOException {
         startServer(RespServerSettings.createDefault(), null);
         Socket client = connectClient();
