@@ -243,7 +243,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         boolean isReading = inputBytes == 0
                 || (!budget.isExhausted()
                         && inputBytes < (isWritable() ? MAX_INPUT_BYTES : MAX_INPUT_BYTES_WHILE_UNWRITABLE));
-        if (isReading != channel.config().isAutoRead()) {
+        // Netty's epoll channel fails if reading resumes after the end of the input.
+        if (!isPeerOutputShutDown && isReading != channel.config().isAutoRead()) {
             channel.config().setAutoRead(isReading);
         }
         reportBytes(inputBytes
