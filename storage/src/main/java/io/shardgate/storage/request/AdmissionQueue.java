@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /**
  * Limits the requests that one event batch dispatches, so that log entries and acknowledgements never wait behind a
@@ -15,6 +16,8 @@ import java.util.function.Consumer;
  *
  * <p>A burst only waits. Requests are refused if the queue is full, or if it is persistent, long and slow. See
  * journal/lag-spike.md.
+ *
+ * <p>A request whose shard has no backlog overtakes the queue, so a burst on one shard does not delay the others.
  */
 final class AdmissionQueue<T> {
 
@@ -24,6 +27,8 @@ final class AdmissionQueue<T> {
 
     static final long MAX_BURST_NANOS = 300 * MILLISECOND;
 
+    private static final int BACKLOG_BUCKET_COUNT = 256;
+
     private record Entry<T>(T request, long arrivalNanos) {}
 
     private final Environment environment;
@@ -31,6 +36,10 @@ final class AdmissionQueue<T> {
     private final long maxWaitNanos;
     private final Consumer<List<T>> dispatcher;
     private final Consumer<T> refuser;
+    private final ToIntFunction<T> shardIdGetter;
+    /** The number of entries by shard ID, modulo the length. */
+    private final int[] backlogCounts = new int[BACKLOG_BUCKET_COUNT];
+
     private final CoalescedTask endBatchTask;
     private final CoalescedTask drainTask;
     private final ArrayDeque<Entry<T>> entries = new ArrayDeque<>();
@@ -44,7 +53,9 @@ final class AdmissionQueue<T> {
             int batchSize,
             long maxWaitNanos,
             Consumer<List<T>> dispatcher,
-            Consumer<T> refuser) {
+            Consumer<T> refuser,
+            ToIntFunction<T> shardIdGetter) {
+        this.shardIdGetter = shardIdGetter;
         this.environment = environment;
         this.batchSize = batchSize;
         this.maxWaitNanos = maxWaitNanos;
@@ -54,9 +65,13 @@ final class AdmissionQueue<T> {
         this.drainTask = new CoalescedTask(environment, this::drainEntries);
     }
 
-    /** Passes {@code request} to the refuser, or to the dispatcher at the end of an event batch, in arrival order. */
+    /** Passes {@code request} to the refuser, or to the dispatcher at the end of an event batch, in its shard's arrival order. */
     void submitRequest(T request) {
-        if (entries.isEmpty() && admittedRequests.size() < batchSize) {
+        // The queue keeps at least half of each batch.
+        boolean isAdmitted = entries.isEmpty()
+                ? admittedRequests.size() < batchSize
+                : admittedRequests.size() < batchSize / 2 && backlogCounts[getBucket(request)] == 0;
+        if (isAdmitted) {
             admittedRequests.add(request);
             endBatchTask.deferRun();
         } else if (entries.size() >= MAX_SIZE) {
@@ -67,7 +82,18 @@ final class AdmissionQueue<T> {
                 nonEmptySinceNanos = nowNanos;
             }
             entries.add(new Entry<>(request, nowNanos));
+            backlogCounts[getBucket(request)]++;
         }
+    }
+
+    private T removeOldestRequest() {
+        T request = entries.remove().request();
+        backlogCounts[getBucket(request)]--;
+        return request;
+    }
+
+    private int getBucket(T request) {
+        return shardIdGetter.applyAsInt(request) & (BACKLOG_BUCKET_COUNT - 1);
     }
 
     private void endBatch() {
@@ -85,11 +111,11 @@ final class AdmissionQueue<T> {
         while (nowNanos - nonEmptySinceNanos > MAX_BURST_NANOS
                 && entries.size() > MIN_SHEDDING_SIZE
                 && nowNanos - entries.element().arrivalNanos() > maxWaitNanos) {
-            refuser.accept(entries.remove().request());
+            refuser.accept(removeOldestRequest());
         }
         endBatchTask.deferRun();
         while (admittedRequests.size() < batchSize && !entries.isEmpty()) {
-            admittedRequests.add(entries.remove().request());
+            admittedRequests.add(removeOldestRequest());
         }
     }
 }

@@ -39,6 +39,10 @@ public final class Call {
         this.request = request;
     }
 
+    int getShardId() {
+        return request.shardId();
+    }
+
     boolean isWrite() {
         return request.requestId() != null;
     }

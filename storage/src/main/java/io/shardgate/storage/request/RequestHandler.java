@@ -66,9 +66,19 @@ public final class RequestHandler {
         this.responder = new Responder(context, data, roles);
         Consumer<Call> refuser = call -> responder.sendRefusal(call, RefusalReason.OVERLOADED);
         this.readQueue = new AdmissionQueue<>(
-                context.environment(), READ_BATCH_SIZE, MAX_READ_WAIT_NANOS, this::dispatchCalls, refuser);
+                context.environment(),
+                READ_BATCH_SIZE,
+                MAX_READ_WAIT_NANOS,
+                this::dispatchCalls,
+                refuser,
+                Call::getShardId);
         this.writeQueue = new AdmissionQueue<>(
-                context.environment(), WRITE_BATCH_SIZE, MAX_WRITE_WAIT_NANOS, this::dispatchCalls, refuser);
+                context.environment(),
+                WRITE_BATCH_SIZE,
+                MAX_WRITE_WAIT_NANOS,
+                this::dispatchCalls,
+                refuser,
+                Call::getShardId);
         this.heldCalls = new HeldCalls(context, responder, this::dispatchCall);
         this.confirmations = new ReadConfirmations(context, data.state(), roles, responder, this::continueConfirmed);
         this.workers = new WorkerQueues(context);

@@ -11,6 +11,7 @@ import io.shardgate.core.runtime.Environment;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,12 @@ class AdmissionQueueTest {
     private final List<Integer> dispatchedIds = new ArrayList<>();
     private final List<Integer> refusedIds = new ArrayList<>();
     private final AdmissionQueue<Integer> queue = new AdmissionQueue<>(
-            createEnvironment(), BATCH_SIZE, MAX_WAIT_MILLIS * MILLISECOND, dispatchedIds::addAll, refusedIds::add);
+            createEnvironment(),
+            BATCH_SIZE,
+            MAX_WAIT_MILLIS * MILLISECOND,
+            dispatchedIds::addAll,
+            refusedIds::add,
+            id -> id < 0 ? 1 : 0);
     private long nowNanos;
     private int submittedCount;
 
@@ -37,6 +43,21 @@ class AdmissionQueueTest {
         assertThat(dispatchedIds)
                 .isEqualTo(IntStream.range(0, submittedCount).boxed().toList());
         assertThat(timers).isEmpty();
+    }
+
+    @Test
+    void letsAnotherShardOvertakeABurstInHalfOfEachBatch() {
+        runBatch(3 * BATCH_SIZE, 1);
+        IntStream.rangeClosed(1, BATCH_SIZE).forEach(number -> queue.submitRequest(-number));
+        runBatch(0, 1);
+        assertThat(dispatchedIds).hasSize(2 * BATCH_SIZE);
+        assertThat(dispatchedIds).filteredOn(id -> id < 0).hasSize(BATCH_SIZE / 2);
+        runBatch(0, 1);
+        runBatch(0, 1);
+        assertThat(dispatchedIds)
+                .filteredOn(id -> id < 0)
+                .hasSize(BATCH_SIZE)
+                .isSortedAccordingTo(Comparator.reverseOrder());
     }
 
     @Test

@@ -40,7 +40,7 @@ final class LatencyHistogram implements Series.Value {
             bucketIndex++;
         }
         counts.setOpaque(bucketIndex, counts.getPlain(bucketIndex) + 1);
-sumNanos.setOpaque(sumNanos.getPlain() + nanos);
+        sumNanos.setOpaque(sumNanos.getPlain() + nanos);
     }
 
     static double[] getUpperBoundSeconds() {
