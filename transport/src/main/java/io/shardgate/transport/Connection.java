@@ -13,6 +13,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.Future;
+import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * iteration, or after the handshake. An accepted connection stops reading while its replies are not being read; a dialed
  * one always reads, so the two ends cannot wait for each other.
  *
- * <p>A large request or reply is written a few fragments in each iteration, is decoded on a worker thread, and later small messages overtake it. All other
- * messages keep their order.
+ * <p>A large message is written a few fragments in each iteration. Later small messages overtake a large request or reply,
+ * which is decoded on a worker thread. All other messages keep their order.
  */
 final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     static final int HIGH_WATER_MARK_BYTES = 2 << 20;
@@ -43,7 +44,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     /** A larger output buffer is passed to the channel at once, so that growing it never copies much. */
     private static final int OUTPUT_SEGMENT_BYTES = 128 << 10;
 
-    private static final int FRAGMENTS_PER_FLUSH = 3;
+    private static final int BYTES_PER_FLUSH = 3 * MessageFrames.FRAGMENT_BYTES;
 
     /** Bounds the heap that the unsent large messages of an event loop retain. Further ones are copied out of it at once. */
     private static final int MAX_RETAINED_BYTES = 24 << 20;
@@ -62,6 +63,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private final FrameDecoder decoder = new FrameDecoder(this::decodeOnWorker);
     private final ArrayDeque<LargeMessage> largeMessages = new ArrayDeque<>();
     private long largeMessageBytes;
+    /** The {@link #largeMessages} that only requests and replies may overtake. */
+    private int orderedMessageCount;
+
     private long decodingBytes;
     private int decodingCount;
     private boolean isWaitingForSocket;
@@ -111,7 +115,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
             environment.runBlocking(
                     WorkerLane.CODEC, () -> new LargeMessage(message), encoded -> writeMessage(message, encoded));
         } else {
-            writeMessage(message, LargeMessage.isLarge(message) ? new LargeMessage(message) : null);
+            boolean isQueued =
+                    LargeMessage.isLarge(message) || (orderedMessageCount > 0 && !(message instanceof DataMessage));
+            writeMessage(message, isQueued ? new LargeMessage(message) : null);
         }
     }
 
@@ -144,8 +150,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         long payloadBytes = largeMessage.getPayloadBytes();
         largeMessages.add(largeMessage);
         largeMessageBytes += payloadBytes;
-        if (!countRetainedBytes(largeMessage, 1) || !largeMessage.isUnordered()) {
-            writeFragments(Integer.MAX_VALUE);
+        orderedMessageCount += largeMessage.isUnordered() ? 0 : 1;
+        if (!countRetainedBytes(largeMessage, 1)) {
+            writeFragments(largeMessageBytes);
         }
         return payloadBytes;
     }
@@ -158,10 +165,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
                 : eventLoop.addRetainedBytes(sign * payloadBytes) <= MAX_RETAINED_BYTES;
     }
 
-    private void writeFragments(int maxCount) {
-        for (int count = 0; count < maxCount && !largeMessages.isEmpty(); count++) {
+    private void writeFragments(long maxBytes) {
+        long endBytes = largeMessageBytes - maxBytes;
+        while (largeMessageBytes > endBytes && !largeMessages.isEmpty()) {
             largeMessageBytes -= largeMessages.element().writeFragment(getOutput());
             if (largeMessages.element().getRemainingBytes() == 0) {
+                orderedMessageCount -= largeMessages.element().isUnordered() ? 0 : 1;
                 countRetainedBytes(largeMessages.remove(), -1);
             }
             writeFullOutput();
@@ -228,7 +237,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     /** Adds fragments only to an empty channel, so that a small message waits for few of them. */
     private void flushFragments(Channel openChannel) {
         try {
-            writeFragments(getChannelBytes() == 0 ? FRAGMENTS_PER_FLUSH : 0);
+            writeFragments(getChannelBytes() == 0 ? BYTES_PER_FLUSH : 0);
         } catch (OutOfMemoryError e) {
             closeConnection(e);
             return;

@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * length. Netty's ByteToMessageDecoder is unsuitable: it keeps reading while reads are paused, and grows linearly.
  */
 final class FrameDecoder {
+    /**
+     * Holds a value of the maximum size. The buffer pool frees its empty chunks, so each message would otherwise cost the
+     * event loop milliseconds of page faults. Further fragments come from the pool, to spare a small heap.
+     */
+    private static final int MAX_HEAP_FRAGMENT_COUNT = (9 << 20) / MessageFrames.FRAGMENT_BYTES;
+
     private final List<ByteBuf> fragments = new ArrayList<>();
     private final Consumer<ByteBuf> unorderedPayloadHandler;
     private @Nullable ByteBuf input;
@@ -75,7 +81,10 @@ final class FrameDecoder {
         } else if (frames.readableBytes() - MessageFrames.HEADER_BYTES < length) {
             return null;
         }
-        fragments.add(frames.alloc().ioBuffer(length).writeBytes(frames.skipBytes(MessageFrames.HEADER_BYTES), length));
+        ByteBuf fragment = fragments.size() < MAX_HEAP_FRAGMENT_COUNT
+                ? Unpooled.wrappedBuffer(new byte[length]).clear()
+                : frames.alloc().ioBuffer(length);
+        fragments.add(fragment.writeBytes(frames.skipBytes(MessageFrames.HEADER_BYTES), length));
         if (!isLast) {
             return null;
         }
