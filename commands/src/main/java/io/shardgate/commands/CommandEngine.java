@@ -6,6 +6,7 @@ import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.InternalCommands;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -67,7 +68,9 @@ public final class CommandEngine {
             }
             byte[] reply = speculation != null
                     ? speculation.getReply()
-                    : new CommandExecution(rows, request.stagedValues).executeCommand(command);
+                    : RequestBatch.isBatch(command)
+                            ? executeBatch(rows, command, agreedTimeMillis)
+                            : new CommandExecution(rows, request.stagedValues).executeCommand(command);
             long sequence = rows.getSequence() + 1;
             rows.putUncachedRow(recordKey, new RequestRecord(request.getDigest(), sequence, reply).encodeRow());
             return speculation == null
@@ -88,7 +91,8 @@ public final class CommandEngine {
         DataCommand command;
         try {
             command = request.getCommand();
-            if (rows.getRow(admitRequestId(rows, request.requestId, command, agreedTimeMillis)) != null) {
+            if (RequestBatch.isBatch(command)
+                    || rows.getRow(admitRequestId(rows, request.requestId, command, agreedTimeMillis)) != null) {
                 return;
             }
         } catch (CommandException reportedByExecuteWrite) {
@@ -136,6 +140,21 @@ public final class CommandEngine {
         RowBuffer rows = new RowBuffer(reader, true);
         StagedObjects.discardUnusedObjects(rows, usedSequences);
         return rows.collectChanges();
+    }
+
+    private byte[] executeBatch(RowBuffer rows, DataCommand command, long agreedTimeMillis) {
+        RequestBatch batch = RequestBatch.admitBatch(
+                rows, command, (requestId, write) -> admitRequestId(rows, requestId, write, agreedTimeMillis));
+        if (batch != null) {
+            int savepoint = rows.getSavepoint();
+            byte[] reply = new CommandExecution(rows, List.of()).executeCommand(command);
+            if (reply[0] == '*' && reply.length <= RequestBatch.MAX_REPLY_BYTES) {
+                batch.saveRecords(rows, reply);
+                return reply;
+            }
+            rows.rollBack(savepoint);
+        }
+        return RespWriter.encodeError(InternalCommands.UNBATCH_ERROR);
     }
 
     /** Returns the key of the request's record, or refuses the ID. Either may change the {@link RetentionState}. */

@@ -60,7 +60,7 @@ final class CommandExecution {
                 KeyCommands.executeCommand(command, getSavedKeyspace(), reply);
             case TXN -> executeTxn(command.steps());
             case SHARDEXEC -> executeQueuedCommands(command.steps());
-            case REQUIRE, REQUIREVERSION, WATCHED ->
+            case REQUIRE, REQUIREVERSION, WATCHED, REQUESTID ->
                 throw new CommandException("ERR " + type + " is not valid at this position");
         }
         reply.checkSize(0);
@@ -125,19 +125,21 @@ final class CommandExecution {
         }
     }
 
-    /** {@code EXEC}: the watches come first. A command that fails leaves the others in effect. */
+    /** {@code EXEC}: the watches or request IDs come first. A command that fails leaves the others in effect. */
     private void executeQueuedCommands(List<DataCommand> steps) {
         RespWriter writer = reply.getWriter();
-        int watchCount = 0;
-        while (watchCount < steps.size() && steps.get(watchCount).type() == CommandType.WATCHED) {
-            byte[][] arguments = steps.get(watchCount++).arguments();
-            if (keyspace.isChangedAfter(arguments[1], Arguments.parseInteger(arguments[2]))) {
+        int prefixCount = 0;
+        while (prefixCount < steps.size() && !steps.get(prefixCount).type().isClientCommand()) {
+            DataCommand step = steps.get(prefixCount++);
+            byte[][] arguments = step.arguments();
+            if (step.type() == CommandType.WATCHED
+                    && keyspace.isChangedAfter(arguments[1], Arguments.parseInteger(arguments[2]))) {
                 writer.writeNull();
                 return;
             }
         }
-        writer.writeArrayHeader((long) steps.size() - watchCount);
-        for (DataCommand command : steps.subList(watchCount, steps.size())) {
+        writer.writeArrayHeader((long) steps.size() - prefixCount);
+        for (DataCommand command : steps.subList(prefixCount, steps.size())) {
             int savepoint = rows.getSavepoint();
             int replyStart = writer.getSize();
             try {

@@ -61,7 +61,10 @@ public final class CommandTable {
     /** Like {@link #parseCommand}, but also accepts {@link InternalCommands}. Never call it on a client's input. */
     public static DataCommand parseRouterCommand(byte[][] arguments) {
         CommandType type = findType(getName(arguments));
-        if (type == null || type.getCategory() == Category.GUARD || type == CommandType.WATCHED) {
+        if (type == null
+                || type.getCategory() == Category.GUARD
+                || type == CommandType.WATCHED
+                || type == CommandType.REQUESTID) {
             throw new CommandException(Arguments.formatUnknownCommandError(arguments));
         }
         DataCommand command = parseArguments(type, arguments);
@@ -184,8 +187,9 @@ public final class CommandTable {
     }
 
     private static DataCommand parseExecStep(byte[][] arguments) {
-        return findType(arguments[0]) == CommandType.WATCHED
-                ? parseArguments(CommandType.WATCHED, arguments)
+        CommandType type = findType(arguments[0]);
+        return type == CommandType.WATCHED || type == CommandType.REQUESTID
+                ? parseArguments(type, arguments)
                 : parseQueuedCommand(arguments);
     }
 

@@ -37,6 +37,8 @@ public enum CommandType {
     SHARDEXEC(-3, Category.INTERNAL, Layout.NO_KEY),
     /** A step of {@link #SHARDEXEC}: a watched key and the sequence at which it was watched. */
     WATCHED(3, Category.INTERNAL, Layout.KEY),
+    /** A step of {@link #SHARDEXEC}: the first key and the request ID of a write in {@link InternalCommands#createBatch}. */
+    REQUESTID(3, Category.INTERNAL, Layout.KEY),
     /** See {@link InternalCommands#createWatch}. */
     SHARDWATCH(2, Category.INTERNAL, Layout.KEY),
     /** See {@link InternalCommands#createScan}. */

@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /** Builds the commands that only routers send. A client that sends their names gets {@code ERR unknown command}. */
 public final class InternalCommands {
+    /** The reply of a {@link #createBatch} that has changed nothing. Its writes must be sent one at a time. */
+    public static final String UNBATCH_ERROR = "UNBATCH a request ID is not new, or the replies are too large";
+
     /** A key and the integer that {@link #createWatch} replied for it. */
     public record Watch(byte[] key, long sequence) {}
 
@@ -34,10 +38,28 @@ public final class InternalCommands {
      */
     public static DataCommand createExec(List<Watch> watches, List<DataCommand> commands) {
         List<byte[]> arguments = new ArrayList<>();
-        arguments.add(encodeName(CommandType.SHARDEXEC));
         for (Watch watch : watches) {
             addStep(arguments, encodeName(CommandType.WATCHED), watch.key(), Arguments.formatInteger(watch.sequence()));
         }
+        return completeExec(arguments, commands);
+    }
+
+    /**
+     * Returns an {@code EXEC} of {@code writes}, which have one slot. It also records each write under its element of
+     * {@code requestIds}, or else replies {@link #UNBATCH_ERROR}.
+     */
+    public static DataCommand createBatch(List<byte[]> requestIds, List<DataCommand> writes) {
+        List<byte[]> arguments = new ArrayList<>();
+        for (int index = 0; index < writes.size(); index++) {
+            byte[] key = Objects.requireNonNull(writes.get(index).findFirstKey());
+            addStep(arguments, encodeName(CommandType.REQUESTID), key, requestIds.get(index));
+        }
+        return completeExec(arguments, writes);
+    }
+
+    /** {@code arguments} holds the steps that precede {@code commands}. */
+    private static DataCommand completeExec(List<byte[]> arguments, List<DataCommand> commands) {
+        arguments.add(0, encodeName(CommandType.SHARDEXEC));
         for (DataCommand command : commands) {
             addStep(arguments, command.arguments());
         }

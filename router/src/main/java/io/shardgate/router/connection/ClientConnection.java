@@ -2,6 +2,7 @@ package io.shardgate.router.connection;
 
 import io.shardgate.protocol.InvalidTokenException;
 import io.shardgate.protocol.RespRequestException;
+import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.Slots;
 import io.shardgate.router.Router;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Orders the commands of one connection. A command starts only after the earlier commands on its keys have completed,
  * so no retry can reorder them; commands on other keys run concurrently. Replies are written in arrival order.
  *
- * <p>Consecutive plain reads, or consecutive plain writes, that wait on one key start together as one batch.
+ * <p>Consecutive plain reads, plain writes or session writes that wait on one key start together as one batch.
  *
  * <p>A write that ends in {@code TIMEOUT} may still be applied. The commands queued behind it could overtake it, so they
  * get {@code TRYAGAIN} instead.

@@ -3,6 +3,7 @@ package io.shardgate.router.connection;
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.Limits;
+import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.CommandException;
@@ -22,13 +23,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the data commands of one connection, plain or inside {@code SESSION}, through its pipeline. */
 final class DataCommands {
     private static final CallResult REPLY_TOO_LARGE = new CallResult(
             CallResult.Status.EXECUTED, RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR), NO_SEQUENCE);
-    private static final byte[] TOO_LARGE_PREFIX = "-TOOLARGE".getBytes(StandardCharsets.US_ASCII);
+
+    /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
+    private static final List<byte[]> UNBATCH_PREFIXES = Stream.of("-TOOLARGE", "-UNBATCH", "-REQIDEXPIRED")
+            .map(prefix -> prefix.getBytes(StandardCharsets.US_ASCII))
+            .toList();
 
     private static final int MAX_BATCHED_STEP_COUNT = 64;
 
@@ -123,7 +129,11 @@ final class DataCommands {
         long requestBytes = ConnectionMemory.estimateBytes(command.arguments());
         List<byte[]> keys = command.getKeys();
         PendingCommand added = new PendingCommand();
-        added.batchableCommand = session == null && isBatchable(command, keys) ? command : null;
+        added.batchableCommand = (session == null || command.isWrite()) && isBatchable(command, keys) ? command : null;
+        if (session != null) {
+            added.session = session;
+            added.tokenSequence = session.token().getSequence(parts.getFirst().shardId());
+        }
         pipeline.addCommand(added, keys, requestBytes, isResp3, pending -> {
             if (pending.findBatchableSuccessor() != null) {
                 sendBatch(pipeline.collectBatch(pending), parts.getFirst().shardId());
@@ -151,17 +161,16 @@ final class DataCommands {
 
     /** Sends the commands as one {@code EXEC}, in which each succeeds or fails by itself. */
     private void sendBatch(List<PendingCommand> batch, int shardId) {
-        DataCommand exec = InternalCommands.createExec(
-                List.of(),
-                batch.stream()
-                        .map(pending -> Objects.requireNonNull(pending.batchableCommand))
-                        .toList());
-        ShardRequest request =
-                new ShardRequest(shardId, exec, NO_SEQUENCE, false, null, batch.getFirst().deadlineNanos);
+        PendingCommand first = batch.getFirst();
+        DataCommand exec = createExec(batch);
+        long sequence =
+                first.session == null ? NO_SEQUENCE : getFloors().raiseSequence(exec.slot(), first.tokenSequence);
+        ShardRequest request = new ShardRequest(shardId, exec, sequence, false, null, first.deadlineNanos);
         router.submitRequest(request, received -> {
             CallResult result = memory.admitResult(received, exec.isWrite());
             getFloors().recordResult(exec.slot(), result);
-            if (Arrays.mismatch(result.reply(), TOO_LARGE_PREFIX) == TOO_LARGE_PREFIX.length) {
+            if (UNBATCH_PREFIXES.stream()
+                    .anyMatch(prefix -> Arrays.mismatch(result.reply(), prefix) == prefix.length)) {
                 pipeline.cancelBatch(batch);
                 return;
             }
@@ -169,11 +178,32 @@ final class DataCommands {
                     ? Collections.nCopies(batch.size(), result.reply())
                     : RespValues.splitArray(result.reply());
             for (int i = 0; i < batch.size(); i++) {
-                batch.get(i).hasUnknownOutcome |= result.status() == CallResult.Status.TIMEOUT;
-                memory.recordReplySize(replies.get(i).length);
-                pipeline.completeCommand(batch.get(i), null, replies.get(i));
+                PendingCommand pending = batch.get(i);
+                byte[] reply = replies.get(i);
+                pending.hasUnknownOutcome |= result.status() == CallResult.Status.TIMEOUT;
+                memory.recordReplySize(reply.length);
+                SessionOptions session = pending.session;
+                byte[] prefix = session == null || reply[0] == '-'
+                        ? null
+                        : encodeTokenPrefix(
+                                session.token(), List.of(new ShardCommand(shardId, exec)), new CallResult[] {result});
+                pipeline.completeCommand(pending, prefix, reply);
             }
         });
+    }
+
+    private static DataCommand createExec(List<PendingCommand> batch) {
+        List<DataCommand> commands = new ArrayList<>();
+        List<byte[]> requestIds = new ArrayList<>();
+        for (PendingCommand pending : batch) {
+            commands.add(Objects.requireNonNull(pending.batchableCommand));
+            if (pending.session != null) {
+                requestIds.add(Objects.requireNonNull(pending.session.requestId()));
+            }
+        }
+        return requestIds.isEmpty()
+                ? InternalCommands.createExec(List.of(), commands)
+                : InternalCommands.createBatch(requestIds, commands);
     }
 
     private static byte[] encodeTokenPrefix(SessionToken token, List<ShardCommand> parts, CallResult[] results) {

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.core.message.DataMessage;
 import io.shardgate.protocol.command.DataCommand;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +13,16 @@ final class PendingCommand {
     @Nullable
     Consumer<PendingCommand> action;
 
-    /** A plain command on one key, or a short TXN, which may share a round trip with its neighbors; otherwise null. */
+    /** A command on one key, or a short TXN, which may share a round trip with its neighbors; otherwise null. */
     @Nullable
     DataCommand batchableCommand;
+
+    /** The options of a {@code SESSION} command, of which only writes are batchable; otherwise null. */
+    @Nullable
+    SessionOptions session;
+
+    /** The entry of the session's token for the command's shard. A batch has one. */
+    long tokenSequence = DataMessage.NO_SEQUENCE;
 
     /** Whether it has started as part of a batch, before its predecessor completed. */
     boolean isBatched;
@@ -52,7 +60,7 @@ final class PendingCommand {
         return successors == null ? List.of() : successors;
     }
 
-    /** Returns the next command on this one's key, if both are batchable and both read or both write. */
+    /** Returns the next command on this one's key, if both are batchable and of the same kind. */
     @Nullable
     PendingCommand findBatchableSuccessor() {
         if (batchableCommand == null || successors == null) {
@@ -61,6 +69,8 @@ final class PendingCommand {
         PendingCommand next = successors.getFirst();
         return next.batchableCommand != null
                         && next.batchableCommand.isWrite() == batchableCommand.isWrite()
+                        && (next.session == null) == (session == null)
+                        && next.tokenSequence == tokenSequence
                         && next.predecessorCount == 1
                         && !next.hasUnknownOutcome
                 ? next

@@ -2,6 +2,7 @@ package io.shardgate.router.connection;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;

@@ -66,6 +66,33 @@ class PipelineOrderTest {
     }
 
     @Test
+    void batchesSessionWritesAndRepeatsThemSinglyIfTheNodeRefusesThat() {
+        client.sendCommands(
+                "SESSION NEW REQID a INCR b", "SESSION NEW REQID c INCR b", "SESSION NEW REQID d DEL b", "INCR b");
+        fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1);
+        var batch = fixture.takeOnlyRequest();
+        assertThat(formatCommand(batch)).isEqualTo("SHARDEXEC 3 REQUESTID b c 3 REQUESTID b d 2 INCR b 2 DEL b");
+        fixture.sendReply(batch, "-UNBATCH\r\n", 2);
+        for (String expectedRequestId : List.of("c", "d")) {
+            var request = fixture.takeOnlyRequest();
+            assertThat(request.message().requestId()).asString().isEqualTo(expectedRequestId);
+            fixture.sendReply(request, ":1\r\n", 3);
+        }
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("INCR b");
+    }
+
+    @Test
+    void answersBatchedSessionWritesLikeSingleOnes() {
+        client.sendCommands("SESSION NEW REQID a INCR b");
+        var first = fixture.takeOnlyRequest();
+        client.sendCommands("SESSION NEW REQID c HDEL b f", "SESSION NEW REQID d INCR b");
+        fixture.sendReply(first, ":1\r\n", 7);
+        String singleReply = client.takeOutput();
+        fixture.sendReply(fixture.takeOnlyRequest(), "*2\r\n-WRONGTYPE\r\n:1\r\n", 7);
+        assertThat(client.takeOutput()).isEqualTo("-WRONGTYPE\r\n" + singleReply);
+    }
+
+    @Test
     void batchesShortTransactionsUnlessTheyReadAVersion() {
         String transaction = "TXN 2 INCR b 2 INCR {b}c";
         client.sendCommands(transaction, transaction, transaction, "TXN 2 INCR b 2 KEYVERSION b");

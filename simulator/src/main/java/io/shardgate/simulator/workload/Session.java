@@ -76,6 +76,26 @@ public final class Session {
         });
     }
 
+    /** Sends one attempt of each write at once, with one token. Then reads with the token of the last reply. */
+    void sendPipelinedWrites(RouterHost router, List<SessionWrite> requests, Runnable callback) {
+        RouterConnection connection = new RouterConnection(router);
+        int[] remainingCount = {requests.size()};
+        for (SessionWrite request : requests) {
+            Session copy = createCopy();
+            Write write = request.write;
+            write.player.beginAttempt(write);
+            Request command = new Request(
+                    write.player.shardId, false, request.requestId, Commands.createTransaction(write.createSteps()));
+            connection.sendCommand(createSessionArguments(command), reply -> {
+                write.player.endAttempt(write, copy.checkWriteReply(request, copy.takeToken(reply)));
+                if (--remainingCount[0] == 0) {
+                    connection.closeConnection();
+                    copy.sendRead(router, write.player, true, false, _ -> callback.run());
+                }
+            });
+        }
+    }
+
     /** Merges the token of {@code other} into this session's. */
     public void sendMerge(RouterHost router, Session other, Consumer<Reply> callback) {
         Session merged = other.createCopy();
@@ -113,16 +133,25 @@ public final class Session {
             sendCall(router, request, callback);
             return;
         }
+        RouterConnection.sendSingleCommand(
+                router, createSessionArguments(request), reply -> callback.accept(takeToken(reply)));
+    }
+
+    private List<String> createSessionArguments(Request request) {
         List<String> arguments = new ArrayList<>(List.of("SESSION", token));
         arguments.addAll(request.requestId.isEmpty() ? List.of() : List.of("REQID", request.requestId));
         arguments.addAll(request.isFresh ? List.of("FRESH") : List.of());
         arguments.addAll(request.command);
-        RouterConnection.sendSingleCommand(router, arguments, reply -> {
-            if (!reply.isError()) {
-                token = reply.getElement(0).getText();
-            }
-            callback.accept(reply.isError() ? reply : reply.getElement(1));
-        });
+        return arguments;
+    }
+
+    /** Adopts the token in a reply to SESSION, and returns the command's reply. */
+    private Reply takeToken(Reply reply) {
+        if (reply.isError()) {
+            return reply;
+        }
+        token = reply.getElement(0).getText();
+        return reply.getElement(1);
     }
 
     /** Sends the shard's entry in place of the token, and raises it by the reply, as the client library does. */

@@ -120,6 +120,7 @@ public final class Workload {
             case 4, 5 -> plainClient.sendWatchedWrite(chooseRouter(), player, () -> endOperation("watchedWrite"));
             case 6 -> plainClient.scanProfile(this::chooseRouter, player, () -> endOperation("hashScan"));
             case 7 -> plainClient.scanKeys(this::chooseRouter, () -> endOperation("keyScan"));
+            case 8 -> sendPipelinedWrites(takeSession(), player);
             default -> startSessionOperation(takeSession(), player);
         }
     }
@@ -138,6 +139,18 @@ public final class Workload {
         } else {
             sendRead(session, player);
         }
+    }
+
+    /** A few of the writes repeat a recent request ID, which may be of the same pipeline. */
+    private void sendPipelinedWrites(Session session, Player player) {
+        List<SessionWrite> requests = new ArrayList<>();
+        for (int i = random.nextInt(3, 7); i > 0; i--) {
+            if (sentWrites.isEmpty() || random.nextBoolean(0.85)) {
+                sentWrites.add(createWrite(player));
+            }
+            requests.add(sentWrites.getLast());
+        }
+        session.sendPipelinedWrites(chooseRouter(), requests, () -> endOperation("sessionPipeline"));
     }
 
     private SessionWrite createWrite(Player player) {

@@ -1,24 +1,23 @@
-package io.shardgate.router.connection;
+package io.shardgate.protocol;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.shardgate.protocol.RespWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** Operates on well-formed encoded replies without decoding their strings. */
-final class RespValues {
-    static final byte[] OK = "+OK\r\n".getBytes(US_ASCII);
-    static final byte[] EMPTY_ARRAY = "*0\r\n".getBytes(US_ASCII);
-    static final byte[] NULL = "_\r\n".getBytes(US_ASCII);
-    static final byte[] RESP2_NULL_ARRAY = "*-1\r\n".getBytes(US_ASCII);
+public final class RespValues {
+    public static final byte[] OK = "+OK\r\n".getBytes(US_ASCII);
+    public static final byte[] EMPTY_ARRAY = "*0\r\n".getBytes(US_ASCII);
+    public static final byte[] NULL = "_\r\n".getBytes(US_ASCII);
+    public static final byte[] RESP2_NULL_ARRAY = "*-1\r\n".getBytes(US_ASCII);
     private static final byte[] RESP2_NULL_STRING = "$-1\r\n".getBytes(US_ASCII);
 
     private RespValues() {}
 
     /** Turns maps into flat arrays and nulls into null strings. Returns {@code value} itself if it has neither. */
-    static byte[] convertToResp2(byte[] value) {
+    public static byte[] convertToResp2(byte[] value) {
         RespWriter output = null;
         int copiedEnd = 0;
         for (int offset = 0; offset < value.length; ) {
@@ -54,7 +53,7 @@ final class RespValues {
     }
 
     /** Returns the encoded elements of an array. */
-    static List<byte[]> splitArray(byte[] array) {
+    public static List<byte[]> splitArray(byte[] array) {
         List<byte[]> elements = new ArrayList<>();
         for (int start = skipHeaderAndString(array, 0); start < array.length; ) {
             int end = start;
@@ -70,14 +69,14 @@ final class RespValues {
         return elements;
     }
 
-    static byte[] joinArray(List<byte[]> elements) {
+    public static byte[] joinArray(List<byte[]> elements) {
         RespWriter output = new RespWriter().writeArrayHeader(elements.size());
         elements.forEach(output::writeEncoded);
         return output.toByteArray();
     }
 
     /** Returns the integer, length or count in the header at {@code offset}. */
-    static long readInteger(byte[] value, int offset) {
+    public static long readInteger(byte[] value, int offset) {
         boolean isNegative = value[offset + 1] == '-';
         long magnitude = 0;
         for (int index = offset + (isNegative ? 2 : 1); value[index] != '\r'; index++) {
