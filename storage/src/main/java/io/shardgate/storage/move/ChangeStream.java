@@ -22,7 +22,7 @@ final class ChangeStream {
     private static final int READ_BYTES = 256 << 10;
     private static final int MAX_BATCH_WRITES = 64;
     // The window also bounds the work that one commit causes on the target's members, and so the delay of other shards.
-    private static final long MIN_WINDOW_WRITES = 384;
+    private static final long MIN_WINDOW_WRITES = 96;
     private static final long MAX_WINDOW_WRITES = 2048;
     private static final long WINDOW_BYTES = 512 << 10;
     private static final long MAX_FINAL_BYTES = 512 << 10;
