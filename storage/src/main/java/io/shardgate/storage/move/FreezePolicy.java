@@ -4,17 +4,18 @@ import static io.shardgate.storage.NodeContext.MILLISECOND;
 
 /**
  * Decides when a freeze fits its budget. It times one write after another from its append on the source to its commit on
- * the target. A freeze takes the same path, so this drain time predicts it. A throttled write may have spent 20% of the
+ * the target. A freeze is a part of that path, so this drain time bounds it. A throttled write may have spent 20% of the
  * budget before the freeze, the prediction may be 30%, and the rest is a margin.
  *
  * <p>Stalls come in bursts, so the freeze also waits until the slowest recent commits of both groups together fit 30% of the
- * budget; see journal/fleet.md.
+ * budget; see journal/fleet.md. That limit rises with the wait. The target's slowest recent commit must always fit 40%, because
+ * a freeze waits for the target's next one.
  */
 final class FreezePolicy {
     /** The accepted drain time rises to its maximum over this time, so that a freeze starts at a good moment. */
     private static final long RELAXATION_NANOS = 2000 * MILLISECOND;
 
-    /** The accepted peak latency grows without bound towards this time, so that frequent stalls only delay a move. */
+    /** The accepted peak latency grows without bound towards this time, so that short stalls only delay a move. */
     private static final long MAX_POSTPONEMENT_NANOS = 4000 * MILLISECOND;
 
     private final long budgetNanos;
@@ -42,15 +43,15 @@ final class FreezePolicy {
     }
 
     /**
-     * Records the target's progress, and returns whether to freeze now. {@code peakLatencyNanos} is the sum of the source's
-     * and the target's peak commit latency.
+     * Records the target's progress, and returns whether to freeze now. The last two parameters are peak commit latencies.
      */
     boolean shouldFreeze(
             long nowNanos,
             long appendedSequence,
             long importedSequence,
             long commitLatencyNanos,
-            long peakLatencyNanos) {
+            long sourcePeakNanos,
+            long targetPeakNanos) {
         boolean isDrained = importedSequence == appendedSequence;
         if (!isDrained && importedSequence < timedSequence) {
             drainNanos = Math.max(drainNanos, nowNanos - timedSinceNanos);
@@ -69,7 +70,8 @@ final class FreezePolicy {
         }
         double relaxation = Math.min(1, (double) (nowNanos - firstFitNanos) / RELAXATION_NANOS);
         double remainingShare = 1 - (double) (nowNanos - firstFitNanos) / MAX_POSTPONEMENT_NANOS;
-        isPostponedByStall = peakLatencyNanos * remainingShare > getMaxDrainNanos();
+        isPostponedByStall = (sourcePeakNanos + targetPeakNanos) * remainingShare > getMaxDrainNanos()
+                || targetPeakNanos > budgetNanos * 2 / 5;
         return !isPostponedByStall
                 && drainNanos <= Math.max(3 * commitLatencyNanos, (long) (relaxation * getMaxDrainNanos()));
     }

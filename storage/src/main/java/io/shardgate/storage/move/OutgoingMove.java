@@ -156,7 +156,8 @@ final class OutgoingMove {
                         getAppendedSequence(),
                         importedSequence,
                         context.primary().getCommitLatencyNanos(),
-                        context.primary().getPeakCommitLatencyNanos() + newStatus.peakCommitLatencyNanos())) {
+                        context.primary().getPeakCommitLatencyNanos(),
+                        newStatus.peakCommitLatencyNanos())) {
             List<byte[]> finalWrites = stream.listFinalWrites(importedSequence);
             if (finalWrites != null) {
                 appendHandoff(finalWrites);

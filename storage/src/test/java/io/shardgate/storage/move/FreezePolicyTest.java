@@ -22,7 +22,25 @@ class FreezePolicyTest {
         assertThat(shouldFreezeDrainedShard(3_000, 45)).isTrue();
     }
 
-    private boolean shouldFreezeDrainedShard(long nowMillis, long peakLatencyMillis) {
-        return policy.shouldFreeze(nowMillis * MILLISECOND, 7, 7, 5 * MILLISECOND, peakLatencyMillis * MILLISECOND);
+    @Test
+    void neverAcceptsATargetWhosePeakLatencyExceedsTwoFifthsOfTheBudget() {
+        assertThat(shouldFreezeDrainedShard(0, 0, 21)).isFalse();
+        assertThat(shouldFreezeDrainedShard(10_000, 0, 21)).isFalse();
+        assertThat(policy.isPostponedByStall()).isTrue();
+        assertThat(shouldFreezeDrainedShard(10_100, 0, 20)).isTrue();
+    }
+
+    private boolean shouldFreezeDrainedShard(long nowMillis, long sourcePeakMillis) {
+        return shouldFreezeDrainedShard(nowMillis, sourcePeakMillis, 0);
+    }
+
+    private boolean shouldFreezeDrainedShard(long nowMillis, long sourcePeakMillis, long targetPeakMillis) {
+        return policy.shouldFreeze(
+                nowMillis * MILLISECOND,
+                7,
+                7,
+                5 * MILLISECOND,
+                sourcePeakMillis * MILLISECOND,
+                targetPeakMillis * MILLISECOND);
     }
 }
