@@ -76,7 +76,7 @@ final class Backlog {
     }
 
     private boolean isBlocked(Call call, long nowNanos) {
-        Shard shard = routes.getShard(call.request.shardId());
+        Shard shard = routes.getShard(call.shardId);
         Group group = routes.findGroup(shard.groupId);
         return group != null && shard.freshReadStall.isBlocking(call, group, nowNanos);
     }

@@ -13,6 +13,14 @@ final class Call {
     final long startNanos;
     final boolean isWrite;
 
+    /** Copies from the request, which spare the review of thousands of waiting calls a cache miss for each. */
+    final long deadlineNanos;
+
+    final int shardId;
+
+    /** Whether this is a read that needs a read index whatever the member's position. */
+    final boolean isFreshRead;
+
     /** Present exactly for a write. */
     final byte @Nullable [] requestId;
 
@@ -59,11 +67,9 @@ final class Call {
         this.startNanos = startNanos;
         this.callback = callback;
         this.isWrite = requestId != null;
-    }
-
-    /** Returns whether this is a read that needs a read index whatever the member's position. */
-    boolean isFreshRead() {
-        return !isWrite && (request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE);
+        this.deadlineNanos = request.deadlineNanos();
+        this.shardId = request.shardId();
+        this.isFreshRead = !isWrite && (request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE);
     }
 
     /** Returns whether the call should wait for a congested connection instead of adding to its send buffer. */

@@ -101,7 +101,7 @@ final class CallDispatcher {
             boolean isAbandonedSend = !node.equals(call.node);
             node.group.silenceTimeout.recordAnswer(nowNanos - sendNanos, isAbandonedSend, nowNanos);
             metrics.recordRead(node.role);
-            if (call.isFreshRead()) {
+            if (call.isFreshRead) {
                 getShard(call).freshReadStall.recordAnswer(nowNanos);
             }
             if (settings.isSimpleReadPolicyEnabled()) {
@@ -250,7 +250,7 @@ final class CallDispatcher {
     /** A write that is sent in the second half of its timeout would probably end in {@code TIMEOUT}. */
     private void holdExcessWrite(Call call, long nowNanos) {
         call.delayReason = "the primary is overloaded";
-        if (!call.isOutcomeUnknown && nowNanos - call.startNanos > call.request.deadlineNanos() - nowNanos) {
+        if (!call.isOutcomeUnknown && nowNanos - call.startNanos > call.deadlineNanos - nowNanos) {
             completeCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
         } else {
             retries.holdCall(call, nowNanos);
@@ -304,7 +304,7 @@ final class CallDispatcher {
                 return;
             }
             Shard shard = getShard(call);
-            if (call.sendCount > 0 && call.isFreshRead()) {
+            if (call.sendCount > 0 && call.isFreshRead) {
                 shard.freshReadStall.recordPendingRead(call.startNanos, nowNanos);
             }
             if (node != null) {
@@ -396,7 +396,7 @@ final class CallDispatcher {
     /** Returns whether the next review would come after the deadline. */
     private boolean isDeadlineNear(Call call, long nowNanos) {
         long marginNanos = Math.min(REVIEW_INTERVAL_NANOS, MILLISECONDS.toNanos(settings.requestTimeoutMillis()) / 4);
-        return call.request.deadlineNanos() - nowNanos <= marginNanos;
+        return call.deadlineNanos - nowNanos <= marginNanos;
     }
 
     private boolean hasNewEpoch(Call call) {
@@ -406,6 +406,6 @@ final class CallDispatcher {
     }
 
     private Shard getShard(Call call) {
-        return routes.getShard(call.request.shardId());
+        return routes.getShard(call.shardId);
     }
 }

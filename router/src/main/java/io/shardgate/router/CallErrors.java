@@ -24,7 +24,7 @@ final class CallErrors {
     static CallResult createDeadlineError(Call call, long requestTimeoutMillis) {
         boolean isOutcomeUnknown = call.isOutcomeUnknown || (call.isWrite && call.node != null);
         String description = (isOutcomeUnknown ? "the outcome of the write is unknown" : "the request was not executed")
-                + " on shardId=" + call.request.shardId() + " after requestTimeoutMillis="
+                + " on shardId=" + call.shardId + " after requestTimeoutMillis="
                 + requestTimeoutMillis + ": " + call.delayReason;
         return CallResult.createError(isOutcomeUnknown ? Status.TIMEOUT : Status.TRYAGAIN, description);
     }

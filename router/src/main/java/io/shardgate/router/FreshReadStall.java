@@ -34,7 +34,7 @@ final class FreshReadStall {
     boolean isBlocking(Call call, Group group, long nowNanos) {
         return hasEvidence
                 && call.sendCount == 0
-                && call.isFreshRead()
+                && call.isFreshRead
                 && nowNanos - lastEvidenceNanos < EVIDENCE_LIFETIME_NANOS
                 && group.getNode(Role.PRIMARY).health != Node.Health.RESPONSIVE;
     }

@@ -78,8 +78,10 @@ final class Group {
      * sends a small read, which a follower of a former owner refuses with the new route.
      */
     void requestShardOwner(long clusterId, ShardRequest write, long nowNanos) {
-        byte[] key = write.command().findFirstKey();
-        if (key == null || !ownerProbeLimit.tryAcquireProbe(submittedCount, nowNanos)) {
+        byte[] key = ownerProbeLimit.tryAcquireProbe(submittedCount, nowNanos)
+                ? write.command().findFirstKey()
+                : null;
+        if (key == null) {
             return;
         }
         byte[][] arguments = {OWNER_PROBE_COMMAND, key};

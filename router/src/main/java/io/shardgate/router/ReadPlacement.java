@@ -110,7 +110,7 @@ final class ReadPlacement {
             return true;
         }
         ShardRequest request = call.request;
-        if (call.isFreshRead()) {
+        if (call.isFreshRead) {
             return false;
         }
         if (shard.hasReached(group.getNode(Role.ASYNC_FOLLOWER), request.tokenSequence())) {
