@@ -139,21 +139,22 @@ final class FollowerLink {
     boolean handleMessage(ReplicationMessage message) {
         // A follower without a session sends sessionId=0, which does not identify the sender.
         long sessionId = session == null ? 0 : session.sessionId();
-        switch (message) {
-            case Ack ack when session != null && ack.sessionId() == sessionId -> handleAck(ack);
-            case ReadIndexRequest request
-            when session != null && request.sessionId() == sessionId ->
-                pendingReadBatchId = Math.max(pendingReadBatchId, request.batchId());
-            case FollowRequest request when request.nodeId().equals(member.nodeId()) -> startSession(request);
-            case SnapshotShardRequest request
-            when request.sessionId() == sessionId && snapshot != null ->
-                snapshot.exportShard(
-                        request.shardId(),
-                        checkpoint -> peer.sendMessage(
-                                new SnapshotShardReply(request.term(), sessionId, request.shardId(), checkpoint)));
-            default -> {
-                return false;
-            }
+        // A pattern switch would generate a class on its first use, which is during a change of primary.
+        if (message instanceof Ack ack && session != null && ack.sessionId() == sessionId) {
+            handleAck(ack);
+        } else if (message instanceof ReadIndexRequest request && session != null && request.sessionId() == sessionId) {
+            pendingReadBatchId = Math.max(pendingReadBatchId, request.batchId());
+        } else if (message instanceof FollowRequest request && request.nodeId().equals(member.nodeId())) {
+            startSession(request);
+        } else if (message instanceof SnapshotShardRequest request
+                && request.sessionId() == sessionId
+                && snapshot != null) {
+            snapshot.exportShard(
+                    request.shardId(),
+                    checkpoint -> peer.sendMessage(
+                            new SnapshotShardReply(request.term(), sessionId, request.shardId(), checkpoint)));
+        } else {
+            return false;
         }
         heardNanos = context.getNanoTime();
         isDisconnected = false;

@@ -8,9 +8,11 @@ import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceRefusal;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.DataMessage.RouteRequest;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.state.LocalMember;
@@ -22,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Changes a member's term and role, on the coordinator's messages and on a primary's announcement. */
 public final class RoleManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(RoleManager.class);
+    private static final long PRECONNECT_DELAY_NANOS = SECOND;
     private static final long MAX_READ_SILENCE_NANOS = 10 * SECOND;
 
     private final NodeContext context;
@@ -175,6 +178,16 @@ public final class RoleManager {
         role = follower;
         member.saveMember(follower::startSession);
         listener.handleRoleChange();
+        context.environment().scheduleTask(PRECONNECT_DELAY_NANOS, this::connectToMembers);
+    }
+
+    /** Keeps the connection setup out of the write gap of this member's next appointment. */
+    private void connectToMembers() {
+        for (Member other : requireNonNull(member.getMembership()).members()) {
+            if (!other.nodeId().equals(member.getNodeId())) {
+                context.environment().getPeer(other.address()).sendMessage(new RouteRequest());
+            }
+        }
     }
 
     private void raiseTerm(long term) {
