@@ -48,7 +48,7 @@ public final class CacheWarmer {
     }
 
     private void cacheRows(BlockingReader reader, Optional<byte[]> lastKey) {
-        if (replica.cacheRows(reader, ROWS_PER_STEP)) {
+        if (replica.cacheRows(reader, ROWS_PER_STEP, CacheAdmission.Source.PRELOAD)) {
             replicas.getContext().environment().scheduleTask(0, () -> cacheRows(reader, lastKey));
             return;
         }

@@ -24,9 +24,13 @@ final class HotRowLoader {
         this.isOwned = isOwned;
     }
 
+    boolean isMoveRunning() {
+        return !isOwned.getAsBoolean();
+    }
+
     /** Returns false once the move has ended. */
     boolean loadBodies(List<RowChange> appliedChanges) {
-        if (isOwned.getAsBoolean()) {
+        if (!isMoveRunning()) {
             return false;
         }
         List<byte[]> keys = isFetching ? List.of() : listUncachedBodyKeys(appliedChanges);

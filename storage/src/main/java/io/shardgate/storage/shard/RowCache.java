@@ -1,6 +1,7 @@
 package io.shardgate.storage.shard;
 
 import io.shardgate.commands.RowChange;
+import io.shardgate.storage.shard.CacheAdmission.Source;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ final class RowCache {
     private final byte[] ring;
     private final ByteBuffer ringView;
     private final long[] slots;
+    private final CacheAdmission admission;
     /** The length of each row that is too large to cache, by hash. A collision only makes an estimate wrong. */
     private final @Nullable LargeRow[] largeRows = new LargeRow[LARGE_ROW_SLOT_COUNT];
 
@@ -50,6 +52,7 @@ final class RowCache {
         slots = new long[Integer.highestOneBit(Math.clamp(capacityBytes / BYTES_PER_SLOT, WAY_COUNT, 1 << 25))];
         ring = new byte[Math.clamp(capacityBytes - (long) slots.length * Long.BYTES, 1, MAX_RING_BYTES)];
         ringView = ByteBuffer.wrap(ring).order(ByteOrder.nativeOrder());
+        admission = new CacheAdmission(ring.length);
         endPosition = 2L * ring.length;
     }
 
@@ -63,6 +66,7 @@ final class RowCache {
         int valueOffset = offset + HEADER_BYTES + key.bytes().length;
         byte[] value =
                 Arrays.copyOfRange(ring, valueOffset, valueOffset + ringView.getInt(offset + VALUE_LENGTH_OFFSET));
+        admission.recordHit(getChargedBytes(value));
         if (getAgeBytes(slots[slot]) > ring.length - ring.length / 4) {
             slots[slot] = appendRecord(replicaId, key.bytes(), value, hash);
         }
@@ -76,7 +80,8 @@ final class RowCache {
         return row != null && row.hash == hash ? row.valueBytes : 0;
     }
 
-    void putRow(int replicaId, RowKey key, byte[] value) {
+    /** Replaces a cached row. An absent one is added if {@link CacheAdmission} admits it. */
+    void putRow(int replicaId, RowKey key, byte[] value, Source source) {
         byte[] keyBytes = key.bytes();
         long hash = RowKey.mixHash(key.hash(), replicaId);
         if (HEADER_BYTES + keyBytes.length + value.length > Math.min(MAX_ROW_BYTES, ring.length / 8)) {
@@ -88,6 +93,11 @@ final class RowCache {
             return;
         }
         int slot = findSlot(replicaId, keyBytes, hash);
+        if (slot >= 0) {
+            admission.recordHit(getChargedBytes(value));
+        } else if (!admission.admitRow(hash, getChargedBytes(value), source)) {
+            return;
+        }
         if (slot >= 0 && ringView.getInt(getOffset(slots[slot]) + VALUE_LENGTH_OFFSET) == value.length) {
             System.arraycopy(value, 0, ring, getOffset(slots[slot]) + HEADER_BYTES + keyBytes.length, value.length);
         } else {
@@ -96,7 +106,7 @@ final class RowCache {
     }
 
     /** Follows the store. The rows of a discarded range may stay, since nothing reads them again. */
-    void applyChanges(int replicaId, List<RowChange> changes) {
+    void applyChanges(int replicaId, List<RowChange> changes, Source source) {
         for (int start = 0; start < changes.size(); start += MAX_PREFETCH_COUNT) {
             List<RowChange> group = changes.subList(start, Math.min(changes.size(), start + MAX_PREFETCH_COUNT));
             for (RowChange change : group) {
@@ -107,7 +117,7 @@ final class RowCache {
             prefetchRows();
             for (RowChange change : group) {
                 if (change.kind() == RowChange.Kind.PUT) {
-                    putRow(replicaId, new RowKey(change.key()), change.value());
+                    putRow(replicaId, new RowKey(change.key()), change.value(), source);
                 } else if (change.kind() == RowChange.Kind.DELETE) {
                     removeRow(replicaId, new RowKey(change.key()));
                 }
@@ -174,6 +184,11 @@ final class RowCache {
         return ((slotContent ^ hash) & ~POSITION_MASK) == 0
                 && slotContent != 0
                 && getAgeBytes(slotContent) <= ring.length;
+    }
+
+    /** A short row costs its share of the index. */
+    private static int getChargedBytes(byte[] value) {
+        return BYTES_PER_SLOT + value.length;
     }
 
     private static int getLargeRowSlot(long hash) {

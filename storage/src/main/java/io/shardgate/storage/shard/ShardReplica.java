@@ -10,6 +10,7 @@ import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.shard.CacheAdmission.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -299,7 +300,7 @@ public final class ShardReplica {
     private void finishApply(ApplyBatch batch, int cachedCount) {
         int endIndex = cachedCount + 2 * getContext().settings().getLargeWriteRowCount();
         if (endIndex < batch.changes().size()) {
-            owner.getRowCache().applyChanges(replicaId, batch.changes().subList(cachedCount, endIndex));
+            cacheWrittenRows(batch.changes().subList(cachedCount, endIndex));
             getContext().environment().scheduleTask(0, () -> finishApply(batch, endIndex));
             return;
         }
@@ -361,13 +362,18 @@ public final class ShardReplica {
                 unindexedWrites.remove();
             }
         }
-        owner.getRowCache()
-                .applyChanges(
-                        replicaId,
-                        batch.changes().subList(cachedCount, batch.changes().size()));
+        cacheWrittenRows(batch.changes().subList(cachedCount, batch.changes().size()));
         if (hotRowLoader != null && !isRetired && !hotRowLoader.loadBodies(batch.changes())) {
             hotRowLoader = null;
         }
+    }
+
+    private void cacheWrittenRows(List<RowChange> changes) {
+        owner.getRowCache().applyChanges(replicaId, changes, isPreloading() ? Source.PRELOAD : Source.WRITE);
+    }
+
+    private boolean isPreloading() {
+        return hotRowLoader != null && hotRowLoader.isMoveRunning();
     }
 
     private void accountTail(int writeCount, long byteCount) {
@@ -385,7 +391,7 @@ public final class ShardReplica {
             }
             value = store.getRowIfCached(key.bytes());
             if (value != null && value != ShardStore.NOT_CACHED) {
-                owner.getRowCache().putRow(replicaId, key, value);
+                owner.getRowCache().putRow(replicaId, key, value, Source.READ);
             }
         }
         return value;
@@ -399,16 +405,16 @@ public final class ShardReplica {
     }
 
     /** Moves up to {@code maxRowCount} rows of an open reader into the row cache, and returns whether more remain. */
-    boolean cacheRows(BlockingReader reader, int maxRowCount) {
+    boolean cacheRows(BlockingReader reader, int maxRowCount, Source source) {
         List<RowChange> rows = reader.listStoreRows();
         List<RowChange> movedRows = rows.subList(Math.max(0, rows.size() - maxRowCount), rows.size());
-        owner.getRowCache().applyChanges(replicaId, movedRows);
+        owner.getRowCache().applyChanges(replicaId, movedRows, source);
         movedRows.clear();
         return !rows.isEmpty();
     }
 
     void closeBlockingReader(BlockingReader reader) {
-        cacheRows(reader, Integer.MAX_VALUE);
+        cacheRows(reader, Integer.MAX_VALUE, isPreloading() ? Source.PRELOAD : Source.READ);
         pinCountsBySequence.computeIfPresent(reader.getSequence(), (_, count) -> count == 1 ? null : count - 1);
         releaseStore();
     }
