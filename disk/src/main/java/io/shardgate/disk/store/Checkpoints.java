@@ -64,8 +64,13 @@ public final class Checkpoints {
 
     /** Returns the applied sequence of the checkpoint in {@code directory}, and thereby verifies its manifest. */
     public long readSequence(Path directory) {
-        try (RocksDB database = RocksDB.openReadOnly(resources.getInspectOptions(), directory.toString())) {
-            return RocksShardStore.readSequence(database);
+        try {
+            RocksDB database = RocksDB.openReadOnly(resources.getInspectOptions(), directory.toString());
+            try {
+                return RocksShardStore.readSequence(database);
+            } finally {
+                Databases.closeDatabase(database);
+            }
         } catch (RocksDBException e) {
             throw RocksErrors.convertException(e, "open checkpoint", directory);
         }

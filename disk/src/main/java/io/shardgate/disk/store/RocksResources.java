@@ -163,6 +163,8 @@ final class RocksResources implements AutoCloseable {
                 .setBytesPerSync(BYTES_PER_SYNC)
                 .setStrictBytesPerSync(true)
                 .setAllowFAllocate(false)
+                // The cancelled timer of a closed instance stays allocated until it is due, by default for 12 hours.
+                .setMaxCompactionTriggerWakeupSeconds(300)
                 .setMaxManifestFileSize(4 << 20)
                 .setMaxBgErrorResumeCount(0);
     }

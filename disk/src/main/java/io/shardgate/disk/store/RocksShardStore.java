@@ -78,7 +78,7 @@ final class RocksShardStore implements ShardStore {
             updateSizes();
         } catch (RocksDBException e) {
             if (opened != null) {
-                opened.close();
+                Databases.closeDatabase(opened);
             }
             throw RocksErrors.convertException(e, "open", directory);
         }
@@ -267,7 +267,7 @@ final class RocksShardStore implements ShardStore {
                 database.abortAllCompactions();
             }
             guard.waitForCalls();
-            database.close();
+            Databases.closeDatabase(database);
             closeListener.run();
         }
     }

@@ -1,0 +1,27 @@
+package io.shardgate.disk.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+class DatabasesTest {
+    @Test
+    void freesTheReadOptionsThatRocksDbLeaks(@TempDir Path directory) throws IOException, RocksDBException {
+        try (RocksResources resources = new RocksResources(16 << 20)) {
+            RocksDB database = RocksDB.open(resources.getCreateOptions(), directory.toString());
+            database.close();
+            assertThat(Databases.getDefaultReadOptions(database).isOwningHandle())
+                    .as("rocksdbjni still leaks the options; otherwise remove Databases")
+                    .isTrue();
+
+            Databases.closeDatabase(database);
+
+            assertThat(Databases.getDefaultReadOptions(database).isOwningHandle()).isFalse();
+        }
+    }
+}
