@@ -141,6 +141,8 @@ final class CallDispatcher {
         if (!call.isOutcomeUnknown && (reason == RefusalReason.BAD_TOKEN || reason == RefusalReason.THROTTLED)) {
             completeCall(
                     call, reason == RefusalReason.BAD_TOKEN ? CallErrors.BAD_TOKEN : CallErrors.THROTTLED, nowNanos);
+        } else if (reason == RefusalReason.DISK_BUSY && !call.isOutcomeUnknown && !hasOtherDisk(call, node)) {
+            completeCall(call, CallErrors.DISK_BUSY, nowNanos);
         } else if (!call.isWrite) {
             if (reason == RefusalReason.BEHIND) {
                 placement.recordHints(node, getShard(call), refusal.hints());
@@ -154,11 +156,16 @@ final class CallDispatcher {
         } else if (hasNewEpoch(call)) {
             routeCall(call, nowNanos);
         } else {
-            if (reason != RefusalReason.OVERLOADED) {
+            if (reason != RefusalReason.OVERLOADED && reason != RefusalReason.DISK_BUSY) {
                 probeGroup(call, nowNanos);
             }
             retries.holdCall(call, nowNanos);
         }
+    }
+
+    /** A read tries both followers. It leaves the primary's disk to the writes, unless a follower is unavailable. */
+    private static boolean hasOtherDisk(Call call, Node node) {
+        return !call.isWrite && node.role != Role.PRIMARY && (call.failedRoles & ~node.role.getBit()) == 0;
     }
 
     void markResponsive(Node node, long nowNanos) {

@@ -12,6 +12,7 @@ final class CallErrors {
             CallResult.createError(Status.TRYAGAIN, "the router has too many requests in flight");
     static final CallResult GROUP_OVERLOADED =
             CallResult.createError(Status.TRYAGAIN, "the shard's replicas are overloaded");
+    static final CallResult DISK_BUSY = CallResult.createError(Status.TRYAGAIN, "the shard's disks are overloaded");
     static final CallResult THROTTLED =
             CallResult.createError(Status.TRYAGAIN, "a move is throttling the shard's writes");
     static final CallResult BAD_TOKEN =
@@ -39,6 +40,7 @@ final class CallErrors {
             case BEHIND -> "the replicas are behind the token";
             case UNAVAILABLE -> "the storage node is unavailable";
             case OVERLOADED -> "the storage node is overloaded";
+            case DISK_BUSY -> "the storage node's disk is overloaded";
             case THROTTLED -> "a move is throttling the shard's writes";
             case BAD_TOKEN -> "the token is ahead of the shard";
             case OUTCOME_UNKNOWN -> "the primary lost its term";

@@ -1,6 +1,7 @@
 package io.shardgate.router;
 
 import static io.shardgate.core.message.DataMessage.RefusalReason.BEHIND;
+import static io.shardgate.core.message.DataMessage.RefusalReason.DISK_BUSY;
 import static io.shardgate.core.message.DataMessage.RefusalReason.OVERLOADED;
 import static io.shardgate.router.RouterFixture.CLUSTER_ID;
 import static io.shardgate.router.RouterFixture.COORDINATORS;
@@ -108,6 +109,20 @@ class ReadPlacementTest {
         assertThat(fixture.takeOnlyRequest().address()).isEqualTo("a0");
         admitted.forEach(request -> fixture.sendReply(request, "_\r\n", 1));
         assertThat(runReads(50, 5, Map.of())).containsOnlyKeys("a1", "a2");
+    }
+
+    @Test
+    void endsAReadThatBothFollowersDisksRefuseAndKeepsSendingOthers() {
+        fixture.submitCommand("GET b");
+        var first = fixture.takeOnlyRequest();
+        fixture.sendRefusal(first, DISK_BUSY);
+        var second = fixture.takeOnlyRequest();
+        fixture.sendRefusal(second, DISK_BUSY);
+
+        assertThat(first.address() + second.address()).isIn("a1a2", "a2a1");
+        assertThat(fixture.listStatuses()).containsExactly(Status.TRYAGAIN);
+        fixture.submitCommand("GET b");
+        assertThat(fixture.takeOnlyRequest().address()).isIn("a1", "a2");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.shardgate.router;
 
+import static io.shardgate.core.message.DataMessage.RefusalReason.DISK_BUSY;
 import static io.shardgate.core.message.DataMessage.RefusalReason.OUTCOME_UNKNOWN;
 import static io.shardgate.core.message.DataMessage.RefusalReason.STALE_ROUTE;
 import static io.shardgate.core.message.DataMessage.RefusalReason.THROTTLED;
@@ -107,6 +108,23 @@ class WriteRoutingTest {
         fixture.submitCommand("INCR b");
         fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
         assertThat(fixture.listStatuses()).containsExactly(Status.TRYAGAIN);
+    }
+
+    @Test
+    void answersAWriteThatABusyDiskRefusesAtOnce() {
+        fixture.submitCommand("INCR b");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), DISK_BUSY);
+        assertThat(fixture.listStatuses()).containsExactly(Status.TRYAGAIN);
+    }
+
+    @Test
+    void endsInTimeoutIfABusyDiskRefusesAWriteWithAnUnknownOutcome() {
+        fixture.submitCommand("INCR b");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), OUTCOME_UNKNOWN);
+        environment.advanceMillis(10);
+        fixture.sendRefusal(fixture.takeOnlyRequest(), DISK_BUSY);
+        refuseAllSendsUntilDeadline();
+        assertThat(fixture.listStatuses()).containsExactly(Status.TIMEOUT);
     }
 
     @Test

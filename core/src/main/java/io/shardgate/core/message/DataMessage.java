@@ -87,6 +87,8 @@ public sealed interface DataMessage extends Message {
         /** The token is ahead of the shard, or from a history that a forced recovery lost. */
         BAD_TOKEN,
         /** The write was logged, and the primary lost its term before the commit. Retry with the same request ID. */
-        OUTCOME_UNKNOWN
+        OUTCOME_UNKNOWN,
+        /** The request needs the disk, which has a persistent queue. The node still answers requests for cached rows. */
+        DISK_BUSY
     }
 }

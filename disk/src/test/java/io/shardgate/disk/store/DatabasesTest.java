@@ -21,7 +21,8 @@ class DatabasesTest {
 
             Databases.closeDatabase(database);
 
-            assertThat(Databases.getDefaultReadOptions(database).isOwningHandle()).isFalse();
+            assertThat(Databases.getDefaultReadOptions(database).isOwningHandle())
+                    .isFalse();
         }
     }
 }

@@ -2,7 +2,6 @@ package io.shardgate.storage.request;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.ReadResult;
-import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.replication.Primary;
@@ -51,8 +50,8 @@ final class ReadExecutor {
     private void submitToWorker(Call call, ShardState shard, ShardReplica replica, long expectedBytes) {
         SizeClass sizeClass = SizeClass.findClass(expectedBytes);
         replica.retainStore();
-        workers.submitTask(call, sizeClass, () -> readOnWorker(call, shard, replica, sizeClass), () -> {
-            responder.sendRefusal(call, RefusalReason.OVERLOADED);
+        workers.submitTask(call, sizeClass, () -> readOnWorker(call, shard, replica, sizeClass), reason -> {
+            responder.sendRefusal(call, reason);
             replica.releaseStore();
         });
     }

@@ -81,7 +81,7 @@ public final class RequestHandler {
                 Call::getShardId);
         this.heldCalls = new HeldCalls(context, responder, this::dispatchCall);
         this.confirmations = new ReadConfirmations(context, data.state(), roles, responder, this::continueConfirmed);
-        this.workers = new WorkerQueues(context);
+        this.workers = new WorkerQueues(context.environment());
         this.largeWrites = new LargeWrites(responder, context.settings().getLargeWriteBytes());
         this.pendingReplies = new PendingReplies(responder, context.settings().tailBytes());
         this.prefetcher = new CachePrefetcher(data.replicas());

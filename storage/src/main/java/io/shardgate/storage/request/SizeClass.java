@@ -5,7 +5,8 @@ package io.shardgate.storage.request;
  * starts again in a larger class. This bounds the memory of results, and keeps threads free for small reads.
  */
 enum SizeClass {
-    SMALL(128 << 10, 4096),
+    /** The count keeps the threads busy for an iteration of the event loop. */
+    SMALL(128 << 10, 256),
     /** Covers a value of the maximum size. */
     LARGE(9 << 20, 3),
     UNLIMITED(Long.MAX_VALUE, 1);

@@ -7,7 +7,6 @@ import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowReader;
 import io.shardgate.commands.StagedValue;
 import io.shardgate.commands.WriteResult;
-import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.request.LargeWrites.PreparedWrite;
@@ -222,8 +221,8 @@ final class WriteExecutor {
             replica.releaseStore();
         };
         replica.retainStore();
-        workers.submitTask(call, sizeClass, start, () -> {
-            responder.sendRefusal(call, RefusalReason.OVERLOADED);
+        workers.submitTask(call, sizeClass, start, reason -> {
+            responder.sendRefusal(call, reason);
             replica.releaseStore();
         });
     }

@@ -75,7 +75,10 @@ final class RowCache {
 
     /** Returns the last known length of a row that is too large to copy on the event loop, and otherwise 0. */
     int getLargeRowBytes(int replicaId, RowKey key) {
-        long hash = RowKey.mixHash(key.hash(), replicaId);
+        return findLargeRowBytes(RowKey.mixHash(key.hash(), replicaId));
+    }
+
+    private int findLargeRowBytes(long hash) {
         LargeRow row = hasLargeRows ? largeRows[getLargeRowSlot(hash)] : null;
         return row != null && row.hash == hash ? row.valueBytes : 0;
     }
@@ -92,6 +95,7 @@ final class RowCache {
             }
             return;
         }
+        removeLargeRow(hash);
         int slot = findSlot(replicaId, keyBytes, hash);
         if (slot >= 0) {
             admission.recordHit(getChargedBytes(value));
@@ -131,7 +135,11 @@ final class RowCache {
         if (slot >= 0) {
             slots[slot] = 0;
         }
-        if (getLargeRowBytes(replicaId, key) > 0) {
+        removeLargeRow(hash);
+    }
+
+    private void removeLargeRow(long hash) {
+        if (findLargeRowBytes(hash) > 0) {
             largeRows[getLargeRowSlot(hash)] = null;
         }
     }

@@ -31,6 +31,16 @@ class RowCacheTest {
     }
 
     @Test
+    void forgetsTheLengthOfALargeRowThatBecomesSmall() {
+        cache.putRow(1, createKey(0), new byte[70_000], Source.WRITE);
+        assertThat(cache.getLargeRowBytes(1, createKey(0))).isEqualTo(70_000);
+
+        cache.putRow(1, createKey(0), new byte[1], Source.WRITE);
+
+        assertThat(cache.getLargeRowBytes(1, createKey(0))).isZero();
+    }
+
+    @Test
     void staysWithinItsCapacityAndKeepsARowThatIsInUse() {
         for (int i = 0; i < 10_000; i++) {
             cache.putRow(1, createKey(i), new byte[1000], Source.PRELOAD);
