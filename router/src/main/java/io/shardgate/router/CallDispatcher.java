@@ -280,7 +280,8 @@ final class CallDispatcher {
                 request.tokenSequence(),
                 request.isFresh(),
                 call.requestId,
-                request.command().arguments()));
+                request.command().arguments(),
+                request.floorSequence()));
     }
 
     private void resendCall(Call call, Node node, long nowNanos) {

@@ -113,7 +113,8 @@ final class ReadPlacement {
         if (call.isFreshRead) {
             return false;
         }
-        if (shard.hasReached(group.getNode(Role.ASYNC_FOLLOWER), request.tokenSequence())) {
+        if (shard.hasReached(
+                group.getNode(Role.ASYNC_FOLLOWER), Math.max(request.tokenSequence(), request.floorSequence()))) {
             return true;
         }
         if (call.sendCount > 0

@@ -3,6 +3,7 @@ package io.shardgate.router;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -83,6 +84,7 @@ public final class RouterFixture {
                         Slots.getShardId(parsed.slot(), 2),
                         parsed,
                         tokenSequence,
+                        DataMessage.NO_SEQUENCE,
                         false,
                         requestId == null ? null : requestId.getBytes(ISO_8859_1),
                         router.computeDeadlineNanos()),

@@ -12,6 +12,7 @@ import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Durations;
@@ -19,6 +20,8 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ForcedRecoveryTest {
     private final Scenario scenario = new Scenario(2, 2);
     private final String key = scenario.player.getProfileKey() + ":counter";
+    private final StorageHost firstPrimary = scenario.getPrimary(0);
     private int requestCount;
 
     @Test
@@ -52,6 +56,52 @@ class ForcedRecoveryTest {
         assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
         assertThat(readCounter(keptToken).getElement(1).getText()).isEqualTo("4");
         scenario.checkRecovery();
+    }
+
+    @Test
+    void earlierRepliesOnTheConnectionDoNotChangeWhichTokensAreRefused() {
+        RouterConnection connection = new RouterConnection(scenario.router);
+        Function<String, Reply> read = token -> scenario.awaitResult(
+                callback -> connection.sendCommand(List.of("SESSION", token, "GET", key), callback));
+        String keptToken = incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        String lostToken = incrementCounter();
+        assertThat(read.apply(lostToken).getElement(1).getText()).isEqualTo("2");
+
+        recoverFrom(survivor, lag);
+
+        assertThat(read.apply(keptToken).getElement(1).getText()).isEqualTo("1");
+        assertThat(read.apply(incrementCounter()).getElement(1).getText()).isEqualTo("2");
+        assertThat(read.apply(lostToken).getText()).startsWith("BADTOKEN");
+    }
+
+    @Test
+    void tokenOfLaterTermIsRefusedAtASequenceOfTheSurvivorsUncommittedWrite() {
+        String keptToken = incrementCounter();
+        StorageHost survivor = scenario.getPrimary(0);
+        Fault partition = scenario.network.isolateHosts(
+                Set.of(survivor, scenario.cluster.getRouters().getLast()));
+        RouterConnection.sendSingleCommand(
+                scenario.cluster.getRouters().getLast(), List.of("INCRBY", key, "100"), _ -> {});
+        scenario.awaitFailover(survivor);
+        scenario.runForMillis(3_000);
+        String lostToken = incrementCounter();
+        assertThat(getSequence(lostToken)).isEqualTo(getSequence(keptToken) + 1);
+
+        recoverFrom(survivor, () -> {
+            scenario.checkers.shards().forgetRows(0, getSequence(lostToken));
+            partition.endFault();
+        });
+
+        assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
+        Reply reply = readCounter(keptToken);
+        assertThat(reply.getElement(1).getText()).isEqualTo("101");
+        assertThat(readCounter(reply.getElement(0).getText()).getElement(1).getText())
+                .isEqualTo("101");
+        scenario.cluster.getGroupHosts(0).forEach(Host::cutPower);
+        scenario.checkRecovery();
+        assertThat(readCounter(SessionToken.NEW).getElement(1).getText()).isEqualTo("101");
     }
 
     @Test
@@ -172,8 +222,8 @@ class ForcedRecoveryTest {
         members.forEach(StorageHost::startProcess);
         scenario.runForMillis(10_000);
         assertThat(scenario.cluster.findPrimary(groupId))
-                .as("the primary of a group with two blank members")
-                .isNull();
+                .as("a new primary of a group with two blank members")
+                .isSameAs(survivor.equals(firstPrimary) ? survivor : null);
 
         for (StorageHost member : members) {
             member.allowDiscardedHistory();

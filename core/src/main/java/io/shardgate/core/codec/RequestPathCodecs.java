@@ -37,6 +37,7 @@ final class RequestPathCodecs {
             writeBytes(output, request.requestId());
         }
         ValueCodecs.writeByteArrays(output, request.arguments());
+        writeLong(output, request.floorSequence());
     }
 
     private static DataRequest readRequest(ByteBuf input) {
@@ -49,7 +50,8 @@ final class RequestPathCodecs {
                 readLong(input),
                 input.readBoolean(),
                 input.readBoolean() ? readBytes(input) : null,
-                ValueCodecs.readByteArrays(input));
+                ValueCodecs.readByteArrays(input),
+                readLong(input));
     }
 
     private static void writeReply(ByteBuf output, Object value) {

@@ -14,6 +14,7 @@ public sealed interface DataMessage extends Message {
      *
      * @param generation with {@code term}, the routing epoch; only a write is refused for an old one
      * @param requestId present exactly if the command is a write
+     * @param floorSequence a read that is not fresh must also see this one. Unlike the token's, it is never refused
      */
     record DataRequest(
             long callId,
@@ -24,8 +25,33 @@ public sealed interface DataMessage extends Message {
             long tokenSequence,
             boolean isFresh,
             byte @Nullable [] requestId,
-            byte[][] arguments)
-            implements DataMessage {}
+            byte[][] arguments,
+            long floorSequence)
+            implements DataMessage {
+        /** Creates a request without a floor. */
+        public DataRequest(
+                long callId,
+                long clusterId,
+                int shardId,
+                long generation,
+                long term,
+                long tokenSequence,
+                boolean isFresh,
+                byte @Nullable [] requestId,
+                byte[][] arguments) {
+            this(
+                    callId,
+                    clusterId,
+                    shardId,
+                    generation,
+                    term,
+                    tokenSequence,
+                    isFresh,
+                    requestId,
+                    arguments,
+                    NO_SEQUENCE);
+        }
+    }
 
     /**
      * The command ran, or its request ID had a stored reply.

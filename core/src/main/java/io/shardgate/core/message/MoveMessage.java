@@ -69,6 +69,11 @@ public sealed interface MoveMessage extends Message {
     /** Target primary or coordinator to the source: the activation has committed. */
     record ActivationNotice(int shardId, long moveId) implements MoveMessage {}
 
-    /** The sequences from {@code first} to {@code last}, inclusive. */
-    record SequenceRange(long first, long last) {}
+    /**
+     * The sequences from {@code first} to {@code last}, inclusive, which a forced recovery skipped.
+     *
+     * @param firstRefused at most {@code first}. The writes between the two are kept, but clients may have seen others with
+     *     their sequences, so their tokens are refused too
+     */
+    record SequenceRange(long firstRefused, long first, long last) {}
 }

@@ -96,14 +96,15 @@ final class DataCommands {
             int partIndex = i;
             ShardCommand part = parts.get(i);
             int[] slots = part.listSlots();
-            long sequence = session == null ? NO_SEQUENCE : session.token().getSequence(part.shardId());
+            long floorSequence = NO_SEQUENCE;
             for (int slot : slots) {
-                sequence = sequenceFloors.raiseSequence(slot, sequence);
+                floorSequence = Math.max(floorSequence, sequenceFloors.getFloor(slot));
             }
             ShardRequest request = new ShardRequest(
                     part.shardId(),
                     part.command(),
-                    sequence,
+                    session == null ? NO_SEQUENCE : session.token().getSequence(part.shardId()),
+                    floorSequence,
                     session != null && (session.isFresh() || slots.length == 0),
                     session == null ? null : session.requestId(),
                     pending.deadlineNanos);
@@ -163,9 +164,9 @@ final class DataCommands {
     private void sendBatch(List<PendingCommand> batch, int shardId) {
         PendingCommand first = batch.getFirst();
         DataCommand exec = createExec(batch);
-        long sequence =
-                first.session == null ? NO_SEQUENCE : getFloors().raiseSequence(exec.slot(), first.tokenSequence);
-        ShardRequest request = new ShardRequest(shardId, exec, sequence, false, null, first.deadlineNanos);
+        // A batch of reads is fresh, so no batch needs a floor.
+        long sequence = first.session == null ? NO_SEQUENCE : first.tokenSequence;
+        ShardRequest request = new ShardRequest(shardId, exec, sequence, NO_SEQUENCE, false, null, first.deadlineNanos);
         router.submitRequest(request, received -> {
             CallResult result = memory.admitResult(received, exec.isWrite());
             getFloors().recordResult(exec.slot(), result);

@@ -124,7 +124,13 @@ final class MultiplexedCalls {
         }
         ShardCommand part = parts.getFirst();
         return new ShardRequest(
-                part.shardId(), part.command(), sequence, freshFlag == 1, requestId, router.computeDeadlineNanos());
+                part.shardId(),
+                part.command(),
+                sequence,
+                NO_SEQUENCE,
+                freshFlag == 1,
+                requestId,
+                router.computeDeadlineNanos());
     }
 
     private void writeReply(long callId, long newSequence, byte[] reply) {

@@ -6,6 +6,7 @@ import static io.shardgate.router.RouterFixture.HINTS;
 import static io.shardgate.router.RouterFixture.formatCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.RouterFixture;
@@ -154,13 +155,17 @@ class PipelineOrderTest {
     }
 
     @Test
-    void raisesTheTokenOfAReadThatWasPipelinedBehindAWrite() {
+    void addsAFloorToAReadThatWasPipelinedBehindAWrite() {
         SessionToken token = SessionToken.createEmpty(CLUSTER_ID).raiseEntry(0, 3);
         client.sendCommands("SESSION " + token + " REQID r1 SET b 1", "SESSION " + token + " GET b");
         fixture.sendReply(fixture.takeOnlyRequest(), "+OK\r\n", 40);
-        assertThat(fixture.takeOnlyRequest().message().tokenSequence()).isEqualTo(40);
+        assertThat(fixture.takeOnlyRequest().message())
+                .extracting(DataRequest::tokenSequence, DataRequest::floorSequence)
+                .containsExactly(3L, 40L);
         client.sendCommands("SESSION " + token + " GET c");
-        assertThat(fixture.takeOnlyRequest().message().tokenSequence()).isEqualTo(3);
+        assertThat(fixture.takeOnlyRequest().message())
+                .extracting(DataRequest::tokenSequence, DataRequest::floorSequence)
+                .containsExactly(3L, 0L);
     }
 
     @Test

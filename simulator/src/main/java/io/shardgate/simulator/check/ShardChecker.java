@@ -53,6 +53,11 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         return getHistory(shardId).shownSequence;
     }
 
+    /** Allows other rows at one sequence, whose write a forced recovery replaces. */
+    public void forgetRows(int shardId, long sequence) {
+        getHistory(shardId).digestsBySequence.remove(sequence);
+    }
+
     @Override
     public void handleDelivery(Envelope envelope) {
         if (envelope.message() instanceof DataRequest request && request.callId() != PROBE_CALL_ID) {
@@ -106,7 +111,8 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         boolean isFresh = request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE;
         // The hint is 0 if the shard left the node while a worker thread ran the read.
         long position = reply.hints().committedSequence();
-        if (position != 0 && position < Math.max(request.tokenSequence(), reply.sequence())) {
+        if (position != 0
+                && position < Math.max(Math.max(request.tokenSequence(), request.floorSequence()), reply.sequence())) {
             throw createViolation("TokenRead", host, request, reply);
         }
         if (isFresh && reply.sequence() < call.shownSequence()) {

@@ -24,6 +24,7 @@ import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,8 +47,10 @@ public final class Primary implements Role {
     private final GroupState state;
     private final Listener listener;
     private final PrimaryMetrics metrics;
-    private final Appoint appointment;
+    private final @Nullable RecoveryPlanner recoveryPlanner;
 
+    private final long term;
+    private final List<Integer> initialShardIds;
     private final CoalescedTask flushTask;
     private final CoalescedTask lagCheckTask;
     private final CommitLatency commitLatency = new CommitLatency();
@@ -77,7 +80,10 @@ public final class Primary implements Role {
         this.state = data.state();
         this.listener = listener;
         this.metrics = metrics;
-        this.appointment = appointment;
+        this.term = appointment.term();
+        this.initialShardIds = appointment.initialShardIds();
+        ForcedRecovery recovery = appointment.recovery();
+        this.recoveryPlanner = recovery == null ? null : new RecoveryPlanner(context, data, recovery);
 
         this.flushTask = new CoalescedTask(context.environment(), this::flushBatch);
         this.lagCheckTask = new CoalescedTask(context.environment(), this::checkLag);
@@ -274,8 +280,7 @@ public final class Primary implements Role {
         if (state.isChangingStores()) {
             return;
         }
-        ForcedRecovery recovery = appointment.recovery();
-        if (recovery != null) {
+        if (recoveryPlanner != null) {
             // The operator has declared this member's whole log to be the group's history.
             state.advanceCommit(log.getLastIndex());
             if (state.isChangingStores()) {
@@ -284,14 +289,14 @@ public final class Primary implements Role {
         }
         accountedIndex = log.getLastIndex();
         termBeginIndex = appendControlEntry(
-                recovery != null
-                        ? RecoveryPlanner.planRecovery(context, data, recovery)
-                        : new TermBegin(accountedIndex == 0 ? appointment.initialShardIds() : List.of()));
+                recoveryPlanner != null
+                        ? recoveryPlanner.planRecovery()
+                        : new TermBegin(accountedIndex == 0 ? initialShardIds : List.of()));
     }
 
     /** After a forced recovery the term is announced only when the announcement can include the recovery. */
     private boolean isAnnounced() {
-        return appointment.recovery() == null ? termBeginIndex != Long.MAX_VALUE : isServing();
+        return recoveryPlanner == null ? termBeginIndex != Long.MAX_VALUE : isServing();
     }
 
     private void flushBatch() {
@@ -320,7 +325,7 @@ public final class Primary implements Role {
 
     private void advanceCommit() {
         long index = Math.min(log.getDurableIndex(), syncLink.getDurableIndex());
-        if (appointment.recovery() != null) {
+        if (recoveryPlanner != null) {
             index = Math.max(index, Math.min(log.getDurableIndex(), termBeginIndex));
         }
         if (index < termBeginIndex || index <= state.getCommitIndex()) {
@@ -372,12 +377,7 @@ public final class Primary implements Role {
     private GroupRoute createRoute(int roleVersion) {
         Member self = new Member(data.member().getNodeId(), context.settings().address());
         return new GroupRoute(
-                data.member().getGroupId(),
-                appointment.term(),
-                roleVersion,
-                self,
-                syncLink.getMember(),
-                asyncLink.getMember());
+                data.member().getGroupId(), term, roleVersion, self, syncLink.getMember(), asyncLink.getMember());
     }
 
     /** Adopts the followers' new addresses. */

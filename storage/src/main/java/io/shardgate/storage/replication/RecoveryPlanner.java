@@ -13,14 +13,34 @@ import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** Decides which shards a group keeps after a forced recovery, and at which sequences they continue. */
 final class RecoveryPlanner {
-    private RecoveryPlanner() {}
+    private final NodeContext context;
+    private final MemberData data;
+    private final ForcedRecovery recovery;
 
-    static RecoveryBegin planRecovery(NodeContext context, MemberData data, ForcedRecovery recovery) {
+    /** Whether a term after the log's last one has served. It may have replaced the entries that are not known to be committed. */
+    private final boolean isTailSuperseded;
+
+    private final Map<Integer, Long> committedSequences = new HashMap<>();
+
+    /** Runs before the member declares its whole log committed. */
+    RecoveryPlanner(NodeContext context, MemberData data, ForcedRecovery recovery) {
+        this.context = context;
+        this.data = data;
+        this.recovery = recovery;
+        this.isTailSuperseded = recovery.groups().stream()
+                .anyMatch(group -> group.groupId() == data.member().getGroupId()
+                        && group.term() > data.log().getLastTerm());
+        data.state().listShards().forEach(shard -> committedSequences.put(shard.getShardId(), shard.getSequence()));
+    }
+
+    RecoveryBegin planRecovery() {
         long term = data.member().getTerm();
         TreeMap<Integer, ShardRoute> routes = new TreeMap<>();
         recovery.shards().forEach(route -> routes.put(route.shardId(), route));
@@ -42,11 +62,14 @@ final class RecoveryPlanner {
                 // The term separates recoveries of one group. The clock covers a shard whose sequence is unknown.
                 long nextSequence = Math.max(
                         lastSequence + (term << 32), (context.environment().getWallClockMillis() / 1000) << 21);
+                long lastTrusted = isTailSuperseded
+                        ? Math.min(lastSequence, committedSequences.getOrDefault(route.shardId(), 0L))
+                        : lastSequence;
                 keptShards.add(new RecoveredShard(
                         route.shardId(),
                         route.generation(),
                         replica == null ? -term : replica.getStoreId().moveId(),
-                        new SequenceRange(lastSequence + 1, nextSequence - 1)));
+                        new SequenceRange(lastTrusted + 1, lastSequence + 1, nextSequence - 1)));
             } else if (shard != null && route.generation() > shard.getRoute().generation()) {
                 GroupRoute owner = recovery.groups().stream()
                         .filter(group -> group.groupId() == route.groupId())

@@ -284,7 +284,11 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (role instanceof Primary && context.environment().getUtilization() > PRIMARY_READ_UTILIZATION) {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
-        } else if (!call.isFresh() && shard != null && shard.getPhase().hasStore() && hasReachedToken(shard, request)) {
+        } else if (!call.isFresh()
+                && shard != null
+                && shard.getPhase().hasStore()
+                && hasReachedToken(shard, request)
+                && shard.getReplica().getCommittedSequence() >= request.floorSequence()) {
             executeRead(call, shard);
         } else if (!hasReachablePrimary()) {
             heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);

@@ -65,7 +65,9 @@ final class Responder {
     void sendReply(Call call, byte[] reply, long sequence, boolean isDuplicate) {
         releaseCall(call);
         ShardState shard = data.state().findShard(call.request.shardId());
-        call.router.sendMessage(new DataReply(call.request.callId(), reply, sequence, isDuplicate, createHints(shard)));
+        // The version of a kept write must not become a token that this node refuses.
+        long entry = shard != null && shard.isSequenceLost(sequence) ? shard.getSequence() : sequence;
+        call.router.sendMessage(new DataReply(call.request.callId(), reply, entry, isDuplicate, createHints(shard)));
     }
 
     void sendRefusal(Call call, RefusalReason reason) {

@@ -64,7 +64,9 @@ public record MemberData(
 
     private static void replayWrite(GroupState state, byte[] payload, long index) {
         ShardState shard = state.findShard(ShardWrite.readShardId(payload));
-        if (shard != null && shard.getPhase().hasStore() && !shard.isSequenceLost(ShardWrite.readSequence(payload))) {
+        if (shard != null
+                && shard.getPhase().hasStore()
+                && !shard.isSequenceSkipped(ShardWrite.readSequence(payload))) {
             skipLostRanges(shard, index);
             shard.getReplica().commitWrite(payload, index);
         }

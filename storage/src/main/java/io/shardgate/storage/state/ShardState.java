@@ -115,9 +115,14 @@ public final class ShardState {
         return lostRanges;
     }
 
+    public boolean isSequenceSkipped(long writeSequence) {
+        return lostRanges.stream().anyMatch(range -> range.first() <= writeSequence && writeSequence <= range.last());
+    }
+
+    /** Returns whether a token with this entry may stand for a write that a forced recovery lost. */
     public boolean isSequenceLost(long tokenSequence) {
         for (int i = 0; i < lostRanges.size(); i++) {
-            if (lostRanges.get(i).first() <= tokenSequence
+            if (lostRanges.get(i).firstRefused() <= tokenSequence
                     && tokenSequence <= lostRanges.get(i).last()) {
                 return true;
             }

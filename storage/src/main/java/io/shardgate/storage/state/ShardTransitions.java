@@ -28,7 +28,7 @@ final class ShardTransitions {
     static void applyWrite(ShardState shard, byte[] payload, long index) {
         long sequence = ShardWrite.readSequence(payload);
         if (shard.phase == ShardPhase.IMPORTING && sequence > shard.sequence + 1 && ShardWrite.isGapEnd(payload)) {
-            addLostRange(shard, new SequenceRange(shard.sequence + 1, sequence - 1));
+            addLostRange(shard, new SequenceRange(shard.sequence + 1, shard.sequence + 1, sequence - 1));
         } else if (sequence != shard.sequence + 1 || !shard.phase.hasStore()) {
             throw new IllegalStateException("write at index=" + index + " sequence=" + sequence + " found shardId="
                     + shard.getShardId() + " in phase=" + shard.phase + " at sequence=" + shard.sequence);
