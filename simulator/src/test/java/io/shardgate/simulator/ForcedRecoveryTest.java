@@ -154,6 +154,32 @@ class ForcedRecoveryTest {
     }
 
     @Test
+    void targetActivatesAfterTheSourceHasLostAHandoffThatOnlyTheCoordinatorHeardOf() {
+        String keptToken = incrementCounter();
+        StorageHost source = scenario.getPrimary(0);
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        Fault commitDelay = scenario.appendUncommittedHandoff();
+        Fault targetLag = scenario.network.dropMessages(
+                Scenario.hasSender(source).and(envelope -> envelope.message() instanceof MoveMessage));
+        scenario.context.scheduler().scheduleAction(10 * Durations.MILLISECOND, commitDelay::endFault);
+        String lostToken = incrementCounter();
+
+        scenario.runForMillis(100);
+        assertThat(scenario.fetchShard(0).groupId()).isEqualTo(1);
+
+        recoverFrom(survivor, () -> {
+            lag.endFault();
+            targetLag.endFault();
+        });
+
+        assertThat(readCounter(keptToken).getElement(1).getText()).isEqualTo("1");
+        assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
+        assertThat(scenario.awaitMove(1).phase()).isEqualTo(MoveProgress.Phase.COMPLETED);
+        scenario.checkRecovery();
+    }
+
+    @Test
     void targetThatLostWholeMoveServesTheShardEmpty() {
         StorageHost survivor = scenario.getAsyncFollower(1);
         scenario.runForMillis(100);

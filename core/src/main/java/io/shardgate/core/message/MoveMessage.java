@@ -75,5 +75,11 @@ public sealed interface MoveMessage extends Message {
      * @param firstRefused at most {@code first}. The writes between the two are kept, but clients may have seen others with
      *     their sequences, so their tokens are refused too
      */
-    record SequenceRange(long firstRefused, long first, long last) {}
+    record SequenceRange(long firstRefused, long first, long last) {
+        /** The term separates recoveries of one group. The clock covers a shard whose sequence is unknown. */
+        public static SequenceRange createLostRange(long firstRefused, long first, long term, long wallClockMillis) {
+            return new SequenceRange(
+                    firstRefused, first, Math.max(first + (term << 32), (wallClockMillis / 1000) << 21) - 1);
+        }
+    }
 }

@@ -11,6 +11,7 @@ import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
@@ -21,6 +22,7 @@ import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.MoveInPrepare;
 import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutBegin;
+import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.request.RequestHandler;
 import io.shardgate.storage.request.ShardAccess;
@@ -30,6 +32,7 @@ import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -182,6 +185,7 @@ public final class MoveManager implements ShardAccess {
             when offer.plan().target().groupId() == context.data().member().getGroupId()
                     && (shard == null || !shard.getPhase().isOwner()) ->
                 appendFirstEntry(offer.shardId(), offer.moveId(), new MoveInPrepare(offer.plan(), offer.lostRanges()));
+            case ImportStatus status when isHandoffLost(shard, status) -> sender.sendMessage(createGapNotice(status));
             // A handoff stays an outgoing move until its activation has committed, so this one cannot be awaiting it.
             case ImportStatus status
             when hasEnded -> sender.sendMessage(new AbortNotice(status.shardId(), status.moveId()));
@@ -192,6 +196,31 @@ public final class MoveManager implements ShardAccess {
             when hasEnded -> sender.sendMessage(new ActivationNotice(notice.shardId(), notice.moveId()));
             default -> {}
         }
+    }
+
+    /**
+     * Returns whether a forced recovery has dropped a shard whose new owner still imports it. An outdated status also
+     * passes; its move has then ended on the target, which ignores the notice.
+     */
+    private boolean isHandoffLost(@Nullable ShardState shard, ImportStatus status) {
+        return state.getRecoveryTerm() > 0
+                && shard != null
+                && shard.getPhase() == ShardPhase.ABSENT
+                && shard.getRoute().groupId() == status.target().groupId()
+                && status.committedSequence() >= 0;
+    }
+
+    /** Makes the target activate with the writes that it has. An abort would leave the shard without an owner. */
+    private HandoffNotice createGapNotice(ImportStatus status) {
+        long first = status.appendedSequence() + 1;
+        ShardWrite gapEnd = ShardWrite.createGapEnd(
+                status.shardId(),
+                SequenceRange.createLostRange(
+                        first,
+                        first,
+                        state.getRecoveryTerm(),
+                        context.node().environment().getWallClockMillis()));
+        return new HandoffNotice(status.shardId(), status.moveId(), gapEnd.sequence(), List.of(gapEnd.encodePayload()));
     }
 
     private void preventMove(int shardId, long moveId, @Nullable MoveProgress progress) {

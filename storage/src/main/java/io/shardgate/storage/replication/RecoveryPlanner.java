@@ -59,9 +59,7 @@ final class RecoveryPlanner {
             if (route.groupId() == data.member().getGroupId() || isHandingOff) {
                 ShardReplica replica = shard != null && shard.getPhase().hasStore() ? shard.getReplica() : null;
                 long lastSequence = replica == null ? 0 : replica.getCommittedSequence();
-                // The term separates recoveries of one group. The clock covers a shard whose sequence is unknown.
-                long nextSequence = Math.max(
-                        lastSequence + (term << 32), (context.environment().getWallClockMillis() / 1000) << 21);
+
                 long lastTrusted = isTailSuperseded
                         ? Math.min(lastSequence, committedSequences.getOrDefault(route.shardId(), 0L))
                         : lastSequence;
@@ -69,7 +67,11 @@ final class RecoveryPlanner {
                         route.shardId(),
                         route.generation(),
                         replica == null ? -term : replica.getStoreId().moveId(),
-                        new SequenceRange(lastTrusted + 1, lastSequence + 1, nextSequence - 1)));
+                        SequenceRange.createLostRange(
+                                lastTrusted + 1,
+                                lastSequence + 1,
+                                term,
+                                context.environment().getWallClockMillis())));
             } else if (shard != null && route.generation() > shard.getRoute().generation()) {
                 GroupRoute owner = recovery.groups().stream()
                         .filter(group -> group.groupId() == route.groupId())
