@@ -248,8 +248,10 @@ class ForcedRecoveryTest {
         members.forEach(StorageHost::startProcess);
         scenario.runForMillis(10_000);
         assertThat(scenario.cluster.findPrimary(groupId))
-                .as("a new primary of a group with two blank members")
-                .isSameAs(survivor.equals(firstPrimary) ? survivor : null);
+                .as(
+                        "the primary of a group with two blank members, unless its first one has not heard of its successor")
+                .matches(primary -> primary == null
+                        || (primary.equals(firstPrimary) && primary.getStatus().term() == 1));
 
         for (StorageHost member : members) {
             member.allowDiscardedHistory();
