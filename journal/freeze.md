@@ -93,3 +93,52 @@ the write path and the postponement after slow commits (`fleet.md`), whose gains
 
 The 4 s without moves that preceded each run had a slowest write of 10 to 13 ms, so the disk's own tail is now half of the figure.
 The move of 8.6 GiB had a slowest write of 21 ms at 0fec00d, against 71 ms before the changes in `cold-data.md`.
+
+## Writes while the handoff commits
+
+On the fleet, 5 of 142 freezes exceeded 50 ms. A freeze waited for four members' disks and event loops in two commits, and
+nothing can abort it. The source's commit has to precede the target's, but nothing requires that writes stop during it.
+
+| Design | Verdict |
+|---|---|
+| The target's `Activate` is the switch, after a prepare entry on the source | One commit, but a new source primary must ask the target before it serves, and routers could learn a route that never becomes real. Not built |
+| `Handoff` decides, and a second entry names the final sequence | The second entry adds a phase and no safety. Not built |
+| Acknowledge the writes that follow `Handoff` only after `Activate` | Needs no change to forced recovery, but those writes wait as long as before. Not built |
+| Writes follow `Handoff` until it commits, and the notice carries them, committed or not | Chosen |
+
+This replaces the design's rule that no write follows an appended `Handoff`. The new rule is that none is appended after its
+commit. Only the primary that appended `Handoff` can add writes, because a successor serves only after the entry has committed.
+So every notice is a prefix of that primary's writes, and contains all that the source has committed or ever will. A write that
+only the target commits had an unknown outcome, and its retry finds the stored reply. The coordinator's notice has no writes, so
+it must name the appended sequence too.
+
+A forced recovery was the difficult case: the survivor can hold `Handoff` without the acknowledged writes after it, and the
+target would reuse their sequences. The notice then ends with an empty write after the lost range. Four mutants cover these rules;
+random seeds catch two, and the other two need `HandoffTest` or `ForcedRecoveryTest`.
+
+| Three alternating runs of 60 moves, quiet | Freeze p50 | Freeze p90 | Longest freeze | Slowest write per move, p50 | Slowest write |
+|---|---|---|---|---|---|
+| Before | 3.0, 3.4, 3.2 ms | 4.4, 4.8, 5.0 ms | 6.7, 8.6, 6.3 ms | 8.9, 9.0, 8.7 ms | 23, 23, 17 ms |
+| After | 1.7, 1.8, 1.7 ms | 3.3, 3.1, 3.0 ms | 7.0, 7.7, 7.7 ms | 8.9, 9.4, 8.3 ms | 18, 22, 18 ms |
+
+The freeze halved, and the slowest write did not change. On one machine it is not in the freeze: the 10 s without moves had
+10 to 16 ms. Kernel stacks of the log threads on an 8-core machine showed a commit as three device requests (data, inode and flush;
+the file system has no journal), and their slow ones were no more frequent beside a copy or a deletion than otherwise. Flushing the device through
+another, clean file would save the inode write, but is not durable on every file system.
+
+The next fleet run had one freeze of 65 ms in 201. The policy had seen the target's slow commits, and froze because its wait ends
+after 4 s. It now waits without a limit for a target whose peak is above 40% of the budget, and the move aborts after 20 s.
+
+## The smallest window of the change stream
+
+The target commits one window as one batch, ahead of its other shards' requests. The window has grown with the round trip since
+the fleet runs, so its minimum could fall from 384 writes to 96. The two alternated within each cluster.
+
+| | 384 | 96 |
+|---|---|---|
+| Hot shard, 30 moves: longest freeze | 5.0, 4.9, 4.5, 5.6 ms | 4.1, 4.3, 2.1, 2.7 ms |
+| Hot shard's write p99 | 8.9, 7.6, 9.4, 7.0 ms | 6.5, 7.8, 6.3, 8.2 ms |
+| 410,000 operations/s: read p99, median of eight | 6.7 ms | 6.1 ms |
+| Write p99 | 15.4 ms | 14.7 ms |
+
+Only the first row is beyond the noise. Without cache warming, the same load had a read p99 of 7.6 to 67 ms.

@@ -62,3 +62,17 @@ confirmation; no server state follows a token.
   The router reports `TIMEOUT` instead.
 - **`TRYAGAIN` assumes that a send arrives at most once**, as on a TCP connection. If a network delivered two copies, and
   the first was refused, no router could know about the second.
+
+## Tokens after a forced recovery
+
+The independent check added `group recover` to its faults, and found two ways in which a lost token was accepted. A third fault
+was found by reading.
+
+| Fault | Fix | Rejected |
+|---|---|---|
+| The connection's floor replaced the token's sequence. A new floor hid a lost token (1,303 reads), and a lost floor spoiled a valid one (163) | The request carries both, and only the token is refused | A fresh read whenever the floor is higher: on a pooled connection that is nearly always |
+| The survivor had missed a term, and its uncommitted writes had the sequences of other, acknowledged ones (9 reads) | Tokens are refused from its last known commit on, and the data is kept | Dropping those writes: after a restart the known commit is old, and most of them were acknowledged |
+| The survivor lacked a `Handoff` that the coordinator had heard of, and the target had not. The source dropped the shard and aborted the import, so both deleted it | The source tells that target to activate after a lost range | Keeping the shard on the source: the target may have activated unheard |
+
+One case remains. If the target's members copied different checkpoints, and the import has not reached the newer one, the last fix
+leaves them with different rows. That needs a change of exporter, a handoff directly after the copy, its lost notice and two lost disks.

@@ -198,3 +198,18 @@ At 410,000 operations/s with moves, write p99 ranged from 12 to 321 ms between r
 `ExcessWrites`. Six runs with diagnostics had p99 of 14 to 27 ms, and no allocation stall, safepoint above 8 ms or sync above 25 ms,
 so they missed the bad case. Without moves the same six had read p99 of 3.8 to 5.1 ms and write p99 of 9.6 to 11.3 ms. The final
 runs in `docs/performance.md` were worse, on a busier host. The cause of the bad runs is not known.
+
+## Small changes that gained little
+
+Simultaneous pairs, as under "Cache misses". A primary allocates 6.5 KB for each purchase, a follower 2.7 KB for each read, and a
+router 1.1 KB.
+
+| Change | Before | After | Verdict |
+|---|---|---|---|
+| Metrics without atomic instructions | 13.28 µs | 12.97 µs | Kept. The profile had promised 10% of the router: the locked addition only waited for earlier stores |
+| A plain cursor instead of `ByteBuffer`, and slots without a copy of the hash tag (49cad79) | 13.33 | 13.17 | Reverted |
+| Untaken branches not compiled | 13.51 | 11.95 | Not kept, for the slowest write |
+
+The last costs more than the branches: a trap limit of 0 also disables the intrinsics that need a trap, so a capturing lambda is
+allocated through a native call. The JVM has no limit for one kind of trap. Method profiles from a training run with moves, in an
+ahead-of-time cache, could give both; that was not tried, because the build would have to run a cluster.
