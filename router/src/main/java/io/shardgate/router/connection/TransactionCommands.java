@@ -26,6 +26,8 @@ final class TransactionCommands {
             new RespWriter().writeSimpleString("QUEUED").toByteArray();
 
     /** Covers the objects around each queued command or watched key. */
+    private static final int MAX_INLINE_COMMAND_COUNT = 1024;
+
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
     private final Router router;
@@ -190,19 +192,27 @@ final class TransactionCommands {
             }
             watches.add(new Watch(watchedKey.key, watchedKey.sequence));
         }
-        List<ShardCommand> parts;
-        try {
-            parts = ShardCommand.splitCommand(
-                    InternalCommands.createExec(watches, queued.commands), router.getShardCount());
-        } catch (CommandException error) {
-            pipeline.completeCommand(pending, null, RespWriter.encodeError(error.getMessage()));
-            return;
+        if (queued.commands.size() > MAX_INLINE_COMMAND_COUNT) {
+            router.runOnWorker(() -> prepareExec(pending, queued, watches, abortReply), Runnable::run);
+        } else {
+            prepareExec(pending, queued, watches, abortReply).run();
         }
-        dataCommands.sendParts(pending, parts, null, results -> {
-            byte[] reply = results[0].reply();
-            boolean isAborted = Arrays.equals(reply, RespValues.NULL);
-            pipeline.completeCommand(pending, null, isAborted ? abortReply : insertLocalReplies(queued, reply));
-        });
+    }
+
+    /** Callable from any thread. Returns the task that sends or refuses the transaction on the router's thread. */
+    private Runnable prepareExec(PendingCommand pending, Transaction queued, List<Watch> watches, byte[] abortReply) {
+        DataCommand exec;
+        try {
+            exec = InternalCommands.createExec(watches, queued.commands);
+        } catch (CommandException error) {
+            return () -> pipeline.completeCommand(pending, null, RespWriter.encodeError(error.getMessage()));
+        }
+        return () -> dataCommands.sendParts(
+                pending, ShardCommand.splitCommand(exec, router.getShardCount()), null, results -> {
+                    byte[] reply = results[0].reply();
+                    boolean isAborted = Arrays.equals(reply, RespValues.NULL);
+                    pipeline.completeCommand(pending, null, isAborted ? abortReply : insertLocalReplies(queued, reply));
+                });
     }
 
     private static byte[] insertLocalReplies(Transaction queued, byte[] reply) {

@@ -33,7 +33,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     /** A request with more arguments is checked on a worker thread. */
     private static final int MAX_INLINE_ARGUMENT_COUNT = 4096;
 
-    /** A request that has taken this much input in one iteration of the event loop continues in the next. */
+    /** A request or MULTI that has taken this much input in one iteration of the event loop continues in the next. */
     private static final long MAX_PARSED_BYTES_PER_ITERATION = 128 << 10;
 
     private static final long REPORT_GRANULARITY_BYTES = 8 << 10;
@@ -321,11 +321,13 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
             try {
                 int readableBytes = input.readableBytes();
                 byte[][] arguments = parser.parseRequest(input);
+                int parsedBytes = readableBytes - input.readableBytes();
                 if (!input.isReadable()) {
                     inputBytes -= input.capacity();
                     inputBuffers.remove().release();
                 }
-                unfinishedRequestBytes = arguments == null ? unfinishedRequestBytes + readableBytes : 0;
+                boolean isUnfinished = arguments == null || connection.getTransactionBytes() > 0;
+                unfinishedRequestBytes = isUnfinished ? unfinishedRequestBytes + parsedBytes : 0;
                 if (arguments != null && arguments.length > MAX_INLINE_ARGUMENT_COUNT) {
                     parseOnWorker(arguments);
                 } else if (arguments != null) {

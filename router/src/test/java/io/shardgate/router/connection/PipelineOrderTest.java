@@ -10,6 +10,7 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.RouterFixture;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +92,19 @@ class PipelineOrderTest {
         String singleReply = client.takeOutput();
         fixture.sendReply(fixture.takeOnlyRequest(), "*2\r\n-WRONGTYPE\r\n:1\r\n", 7);
         assertThat(client.takeOutput()).isEqualTo("-WRONGTYPE\r\n" + singleReply);
+    }
+
+    @Test
+    void keepsTheOrderOfOneKeyWhileAWorkerBuildsALongExec() {
+        client.sendCommands("MULTI");
+        client.sendCommands(Collections.nCopies(2_000, "INCR b").toArray(String[]::new));
+        client.sendCommands("EXEC", "GET b");
+        assertThat(fixture.takeRequests()).isEmpty();
+        fixture.environment.advanceMillis(1);
+        var exec = fixture.takeOnlyRequest();
+        assertThat(formatCommand(exec)).isEqualTo("SHARDEXEC" + " 2 INCR b".repeat(2_000));
+        fixture.sendReply(exec, "*2000\r\n" + ":1\r\n".repeat(2_000), 1);
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("GET b");
     }
 
     @Test
