@@ -54,7 +54,7 @@ class Write:
     is_large: bool = False
     # Ignored if the write has content.
     patches_content: bool = False
-    is_batchable: bool = False
+    omits_key_version: bool = False
 
     def build_steps(self, attempt: Attempt) -> list[Command]:
         """Sets the content digest of `attempt`."""
@@ -69,14 +69,14 @@ class Write:
             ["HSET", state_key, "last_write_id", self.write_id],
             ["INCR", format_key(self.player, "mirror")],
             ["HINCRBY", format_key(self.player, "ledger"), self.write_id, 1],
-            build_version_step(self.player, self.is_batchable),
+            build_version_step(self.player, self.omits_key_version),
             *self.trailing_steps,
         ]
 
 
-def build_version_step(player: str, is_batchable: bool) -> Command:
+def build_version_step(player: str, omits_key_version: bool) -> Command:
     """A router batches only pipelined transactions without KEYVERSION, so those have another step in its place."""
-    return ["TYPE" if is_batchable else "KEYVERSION", format_key(player, "state")]
+    return ["TYPE" if omits_key_version else "KEYVERSION", format_key(player, "state")]
 
 
 def parse_version_step(reply: int | str) -> int | None:
@@ -90,12 +90,12 @@ def build_transaction(steps: list[Command]) -> Command:
     return command
 
 
-def build_read(player: str, includes_content: bool = False, is_batchable: bool = False) -> Command:
+def build_read(player: str, includes_content: bool = False, omits_key_version: bool = False) -> Command:
     state_key, hash_key = format_key(player, "state"), format_key(player, "hash")
     steps: list[Command] = [
         ["HMGET", state_key, "position", "last_write_id", "content_write_id", PATCH_FIELD],
         ["GET", format_key(player, "mirror")],
-        build_version_step(player, is_batchable),
+        build_version_step(player, omits_key_version),
     ]
     if includes_content:
         steps += [["GET", format_key(player, "string")], *([name, hash_key] for name in CONTENT_HASH_COMMANDS)]

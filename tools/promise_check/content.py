@@ -82,17 +82,26 @@ def select_small_content(generator: random.Random) -> Content:
 COLD_CONTENT = Content("recreate", 130_000, 100, 1300)
 
 
-def select_large_content(generator: random.Random) -> Content:
-    """Includes the largest value, and nearly the largest request and step count."""
-    return generator.choice(
-        [
-            Content("recreate", 8 * MEBIBYTE, 0, 0),
-            Content("recreate", MEBIBYTE, 14, MEBIBYTE),
-            Content("recreate", MEBIBYTE, 3, 100),
-            Content("recreate", 200_000, 16, 20_000),
-            Content("recreate", None, 5000, 60),
-            Content("step per field", 100_000, 1000, 200),
-            Content("step per field", None, 9900, 20),
-            Content("recreate", None, 0, 0),
-        ]
-    )
+def select_large_content(generator: random.Random, is_wide: bool) -> Content:
+    """Includes the largest value, and nearly the largest request and step count.
+
+    A player keeps its `is_wide`, because "overwrite" cannot follow content with more than 100 fields.
+    """
+    contents = [
+        Content("recreate", 8 * MEBIBYTE, 0, 0),
+        Content("recreate", MEBIBYTE, 14, MEBIBYTE),
+        Content("recreate", 200_000, 16, 20_000),
+        Content("recreate", None, 0, 0),
+    ]
+    wide_contents = [
+        Content("recreate", None, 5000, 60),
+        Content("step per field", 100_000, 1000, 200),
+        Content("step per field", None, 9900, 20),
+    ]
+    overwritten_contents = [
+        Content("overwrite", MEBIBYTE, 3, 100),
+        Content("overwrite", 400_000, 20, 300_000),
+        Content("overwrite", 20, 90, 0),
+        Content("overwrite", None, 50, 2000),
+    ]
+    return generator.choice(contents + (2 * wide_contents if is_wide else overwritten_contents))

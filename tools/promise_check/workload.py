@@ -208,7 +208,7 @@ class Workload:
         commands: list[Command] = []
         for is_write in (True, True, True, True, False, False, True, True, False):
             if is_write:
-                write = replace(self.create_write(player), is_batchable=True)
+                write = replace(self.create_write(player), omits_key_version=True)
                 state_key = format_key(player, "state")
                 match self.generator.randrange(8):
                     case 0:
@@ -219,7 +219,7 @@ class Workload:
                 commands.append(build_transaction(write.build_steps(attempts[-1])))
             else:
                 attempts.append(self.client.begin_attempt("read", player, router))
-                commands.append(build_read(player, player not in self.large_players, is_batchable=True))
+                commands.append(build_read(player, player not in self.large_players, omits_key_version=True))
         await self.client.send_pipeline(pipeline, router, attempts, commands)
 
     async def create_and_delete_key(self, key: str) -> bool:
@@ -286,7 +286,9 @@ class Workload:
         while self.client.get_time() < self.settings.duration_seconds:
             session, player = self.create_session(), self.generator.choice(self.large_players)
             write = self.create_write(player, has_request_id=True)
-            write.content, write.is_large = select_large_content(self.generator), True
+            write.content = select_large_content(self.generator, is_wide=self.large_players.index(player) % 2 == 0)
+            # Without KEYVERSION, a primary can log the outcome of an earlier trial run.
+            write.is_large, write.omits_key_version = True, self.generator.random() < 0.6
             await self.write_with_retries(write, session)
             for read_player in (player, self.generator.choice(self.large_players)):
                 session.finish_step()
@@ -300,7 +302,7 @@ class Workload:
             session = self.create_session()
             if uncreated_players:
                 write = self.create_write(uncreated_players.pop(), has_request_id=True)
-                write.content = COLD_CONTENT
+                write.content, write.omits_key_version = COLD_CONTENT, self.generator.random() < 0.6
                 await self.write_with_retries(write, session)
                 continue
             write = replace(self.create_write(self.generator.choice(players), has_request_id=True), content=None)
