@@ -235,6 +235,27 @@ class RecordingClient:
             parse_transaction(attempt, reply[1] if attempt.is_token_read and isinstance(reply, list) else reply)
             self.record_attempt(attempt)
 
+    async def send_session_pipeline(
+        self, pipeline: str, writes: list[Write], sent_write_ids: set[str], session: Session
+    ) -> None:
+        """The session continues with the token of one reply. Only the first send of each write has a pipeline order."""
+        router = self.select_router()
+        attempts = [self.begin_write(write, router) for write in writes]
+        commands: list[Command] = [
+            ["SESSION", session.token, "REQID", write.request_id, *build_transaction(write.build_steps(attempt))]
+            for write, attempt in zip(writes, attempts, strict=True)
+        ]
+        token_index = self.generator.randrange(len(writes))
+        for index, reply in enumerate(await router.execute_pipeline(commands)):
+            attempt = attempts[index]
+            if attempt.write_id not in sent_write_ids:
+                sent_write_ids.add(attempt.write_id)
+                attempt.pipeline, attempt.pipeline_index = pipeline, index
+            if index == token_index and isinstance(reply, list):
+                attempt.session, attempt.step, session.token = session.name, session.step, reply[0]
+            parse_transaction(attempt, reply[1] if isinstance(reply, list) else reply)
+            self.record_attempt(attempt)
+
     async def send_multi_key_read(self, players: list[str], session: Session | None) -> None:
         router = self.select_router()
         attempts = [self.begin_attempt("read", player, router, session) for player in players]

@@ -222,6 +222,24 @@ class Workload:
                 commands.append(build_read(player, player not in self.large_players, omits_key_version=True))
         await self.client.send_pipeline(pipeline, router, attempts, commands)
 
+    async def run_session_pipeline(self, session: Session, player: str) -> None:
+        """Sends writes with one token, which a router batches. One may have been sent before, or occur twice."""
+        if session.is_multiplexed:
+            return
+        writes = [replace(self.create_write(player, has_request_id=True), omits_key_version=True) for _ in range(4)]
+        self.generator.choice(writes).trailing_steps = [["HINCRBY", format_key(player, "state"), "last_write_id", 1]]
+        earlier_writes = self.generator.sample(writes, self.generator.choice([0, 0, 0, 1]))
+        repeated_writes = self.generator.sample(writes, self.generator.choice([0, 0, 0, 1]))
+        for write in earlier_writes:
+            await self.client.send_write(write, session)
+            session.finish_step()
+        sent_write_ids = {write.write_id for write in earlier_writes}
+        pipeline = f"p{next(self.identifiers)}"
+        await self.client.send_session_pipeline(pipeline, writes + repeated_writes, sent_write_ids, session)
+        self.recent_writes += writes
+        session.finish_step()
+        await self.send_read(player, session)
+
     async def create_and_delete_key(self, key: str) -> bool:
         """Returns whether both commands were acknowledged."""
         creation = await self.client.execute_command(self.client.select_router(), ["SET", key, "1"])
@@ -327,6 +345,7 @@ class Workload:
             self.run_pipeline: 3,
             self.run_invalid_request_id: 2,
             self.run_batched_pipeline: 2,
+            self.run_session_pipeline: 3,
             self.run_unauthenticated_write: 1,
         }
         while self.client.get_time() < self.settings.duration_seconds:
