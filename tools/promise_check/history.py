@@ -64,6 +64,8 @@ class Attempt:
     content_version: int | None = None
     is_large: bool = False
     is_multiplexed: bool = False
+    # Of a data_loss: the surviving member was an isolated primary, so the lost members may have run a later term.
+    has_missed_term: bool = False
     # Ledger: write_id to application count. Key scan: player to occurrence count.
     entries: dict[str, int] = field(default_factory=dict)
 

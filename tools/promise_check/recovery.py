@@ -18,8 +18,8 @@ MAX_REPLICATION_LAG_SECONDS = 3
 
 class RecoveryDriver(FaultDriver):
     def __init__(self, cluster: Cluster, seed: int, duration_seconds: float, fault_free_seconds: float) -> None:
-        # The intervals, in time.monotonic(), whose acknowledged writes may be lost.
-        self.loss_intervals: list[tuple[float, float]] = []
+        # The intervals whose acknowledged writes may be lost. Their times are those of time.monotonic().
+        self.losses: list[Attempt] = []
         super().__init__(cluster, seed, duration_seconds, fault_free_seconds)
 
     def list_fault_actions(self) -> list[Action]:
@@ -29,7 +29,8 @@ class RecoveryDriver(FaultDriver):
         """Isolates one member, lets the other two acknowledge writes, and deletes their disks."""
         nodes = generator.choice(self.cluster.groups)
         survivor, *lost_nodes = generator.sample(nodes, 3)
-        self.log_event("forced recovery", f"from {survivor.node_id}")
+        is_primary = survivor.node_id in self.cluster.list_primary_ids()
+        self.log_event("forced recovery from a " + ("primary" if is_primary else "follower"), survivor.node_id)
         start_time = time.monotonic() - MAX_REPLICATION_LAG_SECONDS
         with self.cluster.network.cut_links(self.select_links("isolate", survivor, nodes, generator)):
             time.sleep(generator.uniform(1, 6))
@@ -43,7 +44,7 @@ class RecoveryDriver(FaultDriver):
             self.cluster.start_node(node)
         group_option = f"--group={self.cluster.groups.index(nodes)}"
         self.cluster.run_until_success("group", "recover", group_option, "--accept-data-loss")
-        self.loss_intervals.append((start_time, time.monotonic()))
+        self.losses.append(Attempt("data_loss", "", start_time, time.monotonic(), has_missed_term=is_primary))
         self.cluster.wait_until_recovered(nodes)
         time.sleep(MAX_REPLICATION_LAG_SECONDS + generator.uniform(1, 5))
         # A restarted member must still know the lost sequences.
@@ -77,11 +78,10 @@ class RecoveryWorkload(Workload):
         await asyncio.gather(*(self.run_worker() for _ in range(WORKER_COUNT)))
 
     async def read_final_state(self) -> None:
-        for start_time, end_time in self.driver.loss_intervals:
-            interval = Attempt(
-                "data_loss", "", start_time - self.client.time_origin, end_time - self.client.time_origin
-            )
-            self.client.history_file.write(interval.format_json() + "\n")
+        for loss in self.driver.losses:
+            loss.start_time -= self.client.time_origin
+            loss.end_time -= self.client.time_origin
+            self.client.history_file.write(loss.format_json() + "\n")
         await super().read_final_state()
         for player, session in self.write_sessions:
             await self.read_with_token(player, session)

@@ -1,58 +1,88 @@
 """Checks what a forced recovery still promises. A write is lost if it was acknowledged but is not in the final ledger."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import pairwise
 
 from .checker import PlayerChecker, Violation, get_position, group_attempts
 from .history import Attempt
 
 
-def check_token_read(read: Attempt, write: Attempt, loss: Attempt | None) -> Iterator[Violation]:
-    """`read` carries the token of `write`, and `loss` is the recovery that lost that write."""
-    status = read.get_status()
-    if status not in ("OK", "BADTOKEN", "TRYAGAIN", "DISCONNECTED"):
-        yield Violation("unexpected reply", [read])
-    elif status == "BADTOKEN" and not loss:
-        yield Violation("token of a kept write refused", [write, read])
-    elif status == "OK" and loss and read.start_time > loss.end_time:
-        yield Violation("token of a lost write accepted", [write, loss, read])
-    elif status == "OK" and get_position(read) < get_position(write):
-        yield Violation("read older than its token", [write, read])
+def is_concurrent(write: Attempt, loss: Attempt) -> bool:
+    return loss.start_time < write.end_time and write.start_time < loss.end_time
 
 
-def check_player(player: PlayerChecker, losses: list[Attempt]) -> Iterator[Violation]:
-    if player.ledger is None:
-        yield Violation("final state unreadable", player.attempts[-1:])
-        return
-    writes = {attempt.write_id: attempt for attempt in player.observations if attempt.write_id}
-    losses_by_write_id = {
-        write_id: loss
-        for write_id, write in writes.items()
-        for loss in losses
-        if write_id not in player.ledger and loss.start_time < write.end_time and write.start_time < loss.end_time
-    }
-    # A key version is the write's sequence, and a token shows no sequence.
-    for earlier, later in pairwise(sorted(writes.values(), key=lambda write: write.key_version or 0)):
-        if earlier.key_version == later.key_version or later.end_time < earlier.start_time:
-            yield Violation("sequence reused", [earlier, later])
-    for read in player.attempts:
-        if read.kind == "read" and read.session:
-            yield from check_token_read(read, writes[read.session], losses_by_write_id.get(read.session))
-    # The history without the lost writes, and without the reads that may have seen them, must keep every promise.
-    kept_attempts = [
-        attempt
-        for attempt in player.attempts
-        if attempt.write_id not in losses_by_write_id
-        and (attempt.kind != "read" or attempt.start_time > losses[-1].end_time)
-    ]
-    yield from PlayerChecker(kept_attempts).check_all()
+class RecoveryChecker:
+    """The rules about one player's keys. Each read with a session carries the token of the write of that name."""
+
+    def __init__(self, player: PlayerChecker, ledger: dict[str, int], losses: list[Attempt]) -> None:
+        self.attempts = player.attempts
+        self.losses = losses
+        self.writes = {attempt.write_id: attempt for attempt in player.observations if attempt.write_id}
+        self.token_reads = [attempt for attempt in player.attempts if attempt.kind == "read" and attempt.session]
+        # By write_id: the recovery after which the write's token must be refused.
+        self.invalidations: dict[str, Attempt] = {}
+        # A member that missed a term can hold a copy of such a write at another position than the acknowledged one.
+        self.uncertain_write_ids: set[str] = set()
+        for write_id, write in self.writes.items():
+            for loss in losses:
+                if is_concurrent(write, loss) and write_id not in ledger:
+                    self.invalidations[write_id] = loss
+                elif is_concurrent(write, loss) and loss.has_missed_term:
+                    self.uncertain_write_ids.add(write_id)
+        self.lost_write_ids = set(self.invalidations)
+        for read in self.token_reads:
+            if read.get_status() == "BADTOKEN" and read.session not in self.invalidations:
+                self.invalidate_last_writes(self.writes[read.session], read)
+
+    def invalidate_last_writes(self, write: Attempt, read: Attempt) -> None:
+        """A member that missed a term also refuses the tokens of its own last writes: all from some write on."""
+        for loss in self.losses:
+            if loss.has_missed_term and write.start_time < loss.end_time and loss.start_time < read.end_time:
+                for other in self.writes.values():
+                    if other is write or write.end_time < other.start_time < other.end_time < loss.start_time:
+                        self.invalidations.setdefault(other.write_id, loss)
+                return
+
+    def check_token_reads(self) -> Iterator[Violation]:
+        for read in self.token_reads:
+            status, write, loss = read.get_status(), self.writes[read.session], self.invalidations.get(read.session)
+            if status not in ("OK", "BADTOKEN", "TRYAGAIN", "DISCONNECTED"):
+                yield Violation("unexpected reply", [read])
+            elif status == "BADTOKEN" and not loss:
+                yield Violation("valid token refused", [write, read])
+            elif status == "OK" and loss and read.start_time > loss.end_time:
+                yield Violation("invalid token accepted", [write, loss, read])
+            elif status == "OK" and get_position(read) < get_position(write):
+                yield Violation("read older than its token", [write, read])
+
+    def check_sequences(self) -> Iterator[Violation]:
+        """A key version is the sequence of its write."""
+        for earlier, later in pairwise(sorted(self.writes.values(), key=lambda write: write.key_version or 0)):
+            if earlier.key_version == later.key_version or later.end_time < earlier.start_time:
+                yield Violation("sequence reused", [earlier, later])
+
+    def check_kept_history(self) -> Iterator[Violation]:
+        """Leaves out the lost writes, and the reads that may have seen them."""
+        attempts = [
+            replace(attempt, position=None) if attempt.write_id in self.uncertain_write_ids else attempt
+            for attempt in self.attempts
+            if attempt.write_id not in self.lost_write_ids
+            and (attempt.kind != "read" or attempt.start_time > self.losses[-1].end_time)
+        ]
+        return PlayerChecker(attempts).check_all()
 
 
 def check_recovery_history(attempts: list[Attempt]) -> list[Violation]:
     losses = [attempt for attempt in attempts if attempt.kind == "data_loss"]
     violations: list[Violation] = []
     for player_attempts in group_attempts(attempts, lambda attempt: attempt.player).values():
-        violations += check_player(PlayerChecker(player_attempts), losses)
+        player = PlayerChecker(player_attempts)
+        if player.ledger is None:
+            violations.append(Violation("final state unreadable", player_attempts[-1:]))
+            continue
+        checker = RecoveryChecker(player, player.ledger, losses)
+        violations += [*checker.check_token_reads(), *checker.check_sequences(), *checker.check_kept_history()]
     if not any(attempt.get_status() == "BADTOKEN" for attempt in attempts):
         violations.append(Violation("no token was refused", losses))
     return violations

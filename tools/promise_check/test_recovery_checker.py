@@ -25,8 +25,8 @@ def create_valid_history() -> dict[str, Attempt]:
 
 # The expected rule, the attempt to change, and its new fields.
 SEEDED_VIOLATIONS: list[tuple[str, str, dict[str, Any]]] = [
-    ("token of a lost write accepted", "lost_token_read", create_state(2) | {"outcome": "OK"}),
-    ("token of a kept write refused", "kept_token_read", {"outcome": "BADTOKEN", "position": None}),
+    ("invalid token accepted", "lost_token_read", create_state(2) | {"outcome": "OK"}),
+    ("valid token refused", "kept_token_read", {"outcome": "BADTOKEN", "position": None}),
     ("read older than its token", "early_read", create_state(1)),
     ("read older than its token", "kept_token_read", create_state(1)),
     ("sequence reused", "lost_write", {"key_version": 20}),
@@ -44,6 +44,19 @@ SEEDED_VIOLATIONS: list[tuple[str, str, dict[str, Any]]] = [
 class RecoveryCheckerTest(unittest.TestCase):
     def test_accepts_valid_history(self) -> None:
         self.assertEqual([], check_recovery_history(list(create_valid_history().values())))
+
+    def test_accepts_only_lasting_refusals_after_a_missed_term(self) -> None:
+        for has_missed_term, second_outcome, expected_rules in [
+            (True, "BADTOKEN", set()),
+            (True, "OK", {"invalid token accepted"}),
+            (False, "BADTOKEN", {"valid token refused"}),
+        ]:
+            with self.subTest(has_missed_term=has_missed_term, second_outcome=second_outcome):
+                history = create_valid_history()
+                history["loss"].has_missed_term = has_missed_term
+                reads = [create_attempt("read", 7, session="w1", outcome=name) for name in ("BADTOKEN", second_outcome)]
+                violations = check_recovery_history([*history.values(), *reads])
+                self.assertEqual(expected_rules, {violation.rule for violation in violations})
 
     def test_detects_seeded_violations(self) -> None:
         for expected_rule, attempt_name, fields in SEEDED_VIOLATIONS:
