@@ -9,7 +9,7 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * The calls that one group's failover has delayed. Completing thousands of them at once would delay the other groups'
- * requests in this router and in the clients; see journal/failure-detection.md.
+ * requests in this router and in the clients; see journal/failover-backlog.md.
  *
  * <p>They are released oldest first, at a multiple of the rate at which they arrived. So the rate follows the load, and no
  * call waits longer than the oldest one did. New calls do not wait for them.

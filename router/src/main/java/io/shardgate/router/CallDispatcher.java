@@ -72,6 +72,8 @@ final class CallDispatcher {
         Call call = new Call(request, requestId, nowNanos, callback);
         calls.addCall(call);
         if (group != null) {
+            // Creating a process's first backlog loads classes for 10 ms, which must not happen during a failover.
+            getBacklog(group);
             call.admittingGroup = group;
             group.submittedCount++;
             group.callCount++;
@@ -229,7 +231,7 @@ final class CallDispatcher {
         }
         if (shard.freshReadStall.isBlocking(call, group, nowNanos)) {
             call.delayReason = "the primary is unreachable";
-            addToBacklog(call, group, nowNanos);
+            getBacklog(group).addCall(call, nowNanos);
             return;
         }
         Node node = call.isWrite ? group.getNode(Role.PRIMARY) : placement.selectNode(call, shard, group, nowNanos);
@@ -296,11 +298,11 @@ final class CallDispatcher {
         call.failedRoles |= node.role.getBit();
     }
 
-    private void addToBacklog(Call call, Group group, long nowNanos) {
+    private Backlog getBacklog(Group group) {
         if (group.backlog == null) {
             group.backlog = new Backlog(environment, routes, this::routeCall);
         }
-        group.backlog.addCall(call, nowNanos);
+        return group.backlog;
     }
 
     private void reviewCalls() {
@@ -344,7 +346,7 @@ final class CallDispatcher {
             }
         } else if (node.group.route.term() != call.term) {
             abandonSend(call, node);
-            addToBacklog(call, node.group, nowNanos);
+            getBacklog(node.group).addCall(call, nowNanos);
         } else if (isOverdue && hasNewEpoch(call)) {
             // After a move alone, a live source answers by itself, and a resend would make the outcome unknown.
             resendCall(call, node, nowNanos);

@@ -31,7 +31,7 @@ final class Group {
     /** The reads among them. */
     int readCount;
 
-    /** Null until the first failover. */
+    /** Null until the first call. */
     @Nullable
     Backlog backlog;
 
