@@ -123,4 +123,5 @@ when the followers refuse their waiting fresh reads together, and again at the a
 slices of 128, and stops delivering one node's replies after 400 µs. The probe's stalls were then 5 to 13 ms, in one noisy run.
 The generator's read p99 did not gain: 3.8 to 16.7, 3.9 to 11.5 and 3.7 to 10.3 ms, against 3.4 to 7.8, 3.2 to 14.1 and 4.1
 to 11.0 ms in simultaneous runs without it. So it was reverted. What would remain to try is pacing the waiting reads on the
-followers, which lengthens the failed group's outage to spare the others a few milliseconds.
+followers, which lengthens the failed group's outage to spare the others a few milliseconds. The
+causes were found later, and are in `failover-backlog.md`.
