@@ -88,7 +88,10 @@ ticks, since it reads no socket during a stall. The two changes were not measure
 | Six primaries and 8 or 16 busy loops on one core, four runs | 1, 1, 1, 0 | 0, 0, 0, 0 |
 | The new fleet, groups, one run | 22 | 3 |
 
-Two of those three began with 2.5 s without a commit, which a stall report excuses only while one iteration lasts.
+Two of those three began with 2.5 s without a commit, which a stall report excused only while one iteration of the primary lasted.
+A commit needs several iterations on two members, so a recent stall of any member now delays that verdict by 4 s. A stuck disk reports no
+stall. The overload itself came from the routers' probes ([fleet.md](fleet.md#a-slow-group-stayed-slow)). With both changes the new fleet replaced
+no primary; the rule's own gain was not measured.
 
 ## Other groups during a failover
 

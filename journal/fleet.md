@@ -1,7 +1,7 @@
 # Scaling to the fleet
 
 Current figures and the hardware are in [docs/fleet.md](../docs/fleet.md). This file has the attempts and the misses.
-Machine time allowed one or two runs of each variant, not three.
+Machine time allowed one or two runs of most variants, not three.
 
 ## Idle cost on one machine
 
@@ -105,17 +105,78 @@ the fleet showed iterations with 8 to 14 ms of CPU. The target now fetches some 
 codec is compiled at startup. In the third run the slowest freeze had no such iteration, and took 50.7 ms. Six freezes
 cannot establish the gain.
 
+That left 5 of 142 freezes over 50 ms in three runs (50.7 to 59.4 ms), all of the hot shard. Those runs had 8,500 client errors
+(the only remaining follower of a group lagged by 5 s), none, and 2,183 (in the warm-up).
+
+## Freezes with one commit
+
+The source now takes writes while `Handoff` commits ([freeze.md](freeze.md)). These are all four runs of the whole scenario since,
+each with new processes on the same VMs. None had a client error or a violation, and each had only the lost primary's failover.
+
+| Run | Freezes | p50 | Maximum | Hot shard: count, maximum | Aborted | Read, write p99 |
+|---|---|---|---|---|---|---|
+| 1 | 207 | 10.3 ms | **65.1 ms** | 24, 33.1 ms | 5 | 88, 99 ms |
+| 2 | 262 | 8.8 ms | 29.9 ms | 23, 27.0 ms | 5 | 64, 137 ms |
+| 3, with the bound on the target's peak | 247 | 8.5 ms | 46.6 ms | 14, 46.6 ms | 3 | 41, 69 ms |
+| 4, the same | 208 | 9.5 ms | 41.7 ms | 16, 41.7 ms | 3 | 77, 166 ms |
+
+In run 2, the hot shard's last five freezes came after the peak load had ended. In run 4, one mover's history of 71,000 operations was
+copied before its final reads, and checked as a partial one.
+
+The 65 ms freeze was of an almost idle shard, whose target primary ran on a VM with 55% steal time. `Activate` was durable there after
+3 ms, and the followers' acknowledgements took 49 and 52 ms. The policy had seen a peak of 34 ms, but its postponement ended after 4 s,
+and its other conditions looked only at the source's commits. Now no freeze starts while the target's peak exceeds 40% of the budget. In run 4,
+three moves to that VM aborted. One event in 469 is too rare for two runs to establish the gain.
+
+Of the 16 aborts, 13 had a primary on one of two VMs with 35 to 51% steal time; the median VM had 2 to 4%. The other three were
+the hot shard's, with drains of 36 to 78 ms that were not traced. In the slowest freezes of runs 3 and 4, `Activate` took 18 to 34 ms to commit.
+
+## A slow group stayed slow
+
+A new fleet of 1,020 processes timed out up to 22% of its operations until its routers were restarted. Two small clusters had not
+reproduced that. It needs routers with more CPU than the storage nodes, a cold start under an open loop, and enough load: at half the rate below,
+the old build recovered within 15 s. The reproduction has
+9 groups on three 4-core VMs, 448 router event loops on four 8-core VMs, and 10,000 operations/s for 66 s. After 45 s, all storage
+nodes are paused for 1 s. Each storage node counted the messages that it received.
+
+The cause was the probes. One write that had waited for 100 ms made a router ask all three members for their roles at every
+review, 50 times a second, whether or not they had answered. A machine that normally gets 3,300 requests a second got up to 148,000 probes.
+Those kept the writes slow, and the other groups of the machine too. In addition, each read of over 100 ms went to all three members.
+
+| Three runs each, in rotation | Errors | Backlog cleared after | Peak probes/s on a machine | Its reads/s in the 5 s of the pause |
+|---|---|---|---|---|
+| Before | 259,841; 230,853; 150,102 | never | 133,000; 126,000; 148,000 | |
+| `ProbeLimit`, and no repeat of an unanswered probe for 500 ms | 717; 351; 104 | 14; 18; 14 s | 4,400; 6,800; 3,700 | 3,628; 3,669; 3,830 |
+| With `SilenceTimeout` too | 52; 327; 79 | 12; 18; 16 s | 4,300; 2,900; 3,400 | 2,842; 3,041; 3,336 |
+
+Without the pause, a machine got 2,500 to 2,900 reads/s. The first change is the fix. The second removes about half of the extra reads, and
+its errors were lower in each round, but within the spread.
+
+| Option | Verdict |
+|---|---|
+| Probes in proportion to the waiting calls (commit 9bc8762) | Stays reverted; not run here. Clients retry for 10 s, so the backlog itself would restore the rate. |
+| Probes in proportion to the new calls | Chosen. A busy router still probes at every review, and the coordinator pushes a new primary to the others. |
+| A member answers a probe only when its term changes | Not built. It needs no polling, but a list of waiting routers on each node. |
+| Deadlines in requests, so that nodes drop expired work | Not built: requests were under a fifth of the messages. |
+
+The price: a router with little traffic that cannot reach the coordinator finds a new primary up to 1 s later. For 3 s after all members of a
+group were slow, a paused follower delays reads by 600 ms instead of 100 ms.
+
+| 1,020 processes, one run each | Before | After |
+|---|---|---|
+| Errors in the first 60 s | 189,534; up to 8% of the operations, and still 3% at the end | 0 |
+| Healthy primaries replaced | 1 | 0 |
+| TCP segments/s sent by the storage machines, from 12 to 52 s | 2.6 million | 0.87 million |
+| Errors from the restart of all routers; backlog cleared after | 456,785; 21 s | 57,930; 18 s |
+
+The second build also had other changes from main, and 64 storage machines instead of 63. The history of the first was not verified.
+
 ## Misses that remain
 
-- **Freezes over 50 ms**: 5 of 142 in three runs, all of the hot shard, and 51.7 ms in 1 of 76 before these changes. Nothing
-  can abort a freeze after the handoff is appended, and an ordinary read's p99 on this network is twice the budget or more.
-  Not tried: committing `Handoff` and `Activate` on whichever follower answers first.
-- **A new, crowded fleet stays overloaded.** Only 3 healthy groups failed over instead of 22 (see
-  [failure-detection.md](failure-detection.md)), but up to 22% of the operations timed out for 45 s, until the routers
-  restarted. So the routers sustain the state. The suspect is their probes: one overdue write makes a router ask all three
-  members every 15 ms, which for 450 routers is up to 30,000 messages a second on nodes that otherwise get 200.
-  The commit "Probe a slow group in proportion to the waiting calls" limits that.
-  One small cluster was limited by its routers and another never became overloaded, so neither showed a gain.
-  It was reverted until a fleet can test it.
-- **A new fleet at peak traffic**: in one of two runs, 2,183 operations timed out in the warm-up.
-- **`verify` is slow on a hot shard's history**: 291 s on 8 cores for 53 million operations.
+- **The freeze bound is statistical.** A stall that begins after `Handoff` is appended cannot be aborted, and the slowest freeze was 46.6 ms.
+  Not tried: committing `Activate` on whichever follower answers first.
+- **The hot shard's slowest write** was 182 and 441 ms. In the 5 s before its first move it was 86 and 60 ms, and 454 ms in run 2.
+- **A busy primary's refusals are retried every 32 ms** while both followers are silent. That was up to 3,400 refusals/s on a machine during a cold
+  start, and ended with it.
+- **Every swap of followers is published to every router.** With 450 routers the coordinators sent 41,000 segments/s, near the publisher's cap.
+- **`verify` is slow**: 377 s on 8 cores for 111 million operations.
