@@ -303,7 +303,70 @@ not count them. 96fc140 removes a call when it completes or changes its queue; t
 The review of 81d7cce found no defect: all 12 running server processes had `MALLOC_ARENA_MAX=2`. A JVM that does not descend from
 `bin/shardgate` gets no limit, and the effect of arena lock contention on latency was not measured separately.
 
+## Third round
+
+### What the checker gained
+
+| Gap | Addition | Shown to fail by |
+|---|---|---|
+| Forced recovery | `--faults recovery`: its own load and rules | 13 seeded violations, and the two findings below |
+| Faults rarely met an owner switch | `--faults handoffs`: four shards move without a break, with commits of up to 200 ms | A build whose *repeated* notice omits the last writes, which matters only if a fault loses the first: 25 lost writes in 3 minutes |
+| Member replacement, coordinators without any disk, drains, the balancer, aborts | Further random faults, under the existing rules | No seeded bug of their own |
+| Data larger than memory | `--cold-players`, under the existing rules | No seeded bug of its own |
+| New paths of large and pipelined writes | Large fields that are overwritten, large writes without `KEYVERSION`, pipelined `SESSION` writes with repeated IDs | No seeded bug of their own |
+
+The last row came from reading the changes. Every large write of the load had read its own key version, which keeps a primary
+from reusing its trial run, so the runs of seeds 804 to 806 could not have reached that path. A log line at the append of
+`Handoff` would allow exact aiming, but would tie the check to the product's log text.
+
+### Findings
+
+Both need `group recover`, and both were in 0448a84, where the scripted recovery tests passed. fa75a66 fixes them.
+
+1. **A connection's sequence floor replaced the token's entry.** After a pooled connection had seen a new sequence, a lost token
+   was raised past the lost range and accepted (1,303 `SESSION` reads; a token of position 485 read position 451). A floor from the
+   lost history made valid tokens fail (163 reads).
+2. **The survivor's uncommitted writes had the sequences of lost ones.** It was an isolated primary, and the other two members had
+   acknowledged other writes in a later term. 9 `CALL` reads accepted lost tokens.
+
+The fix of the second keeps the survivor's last writes and refuses their tokens, which is a new documented limit. Their key versions
+can still equal lost ones. The fixed build therefore **failed the first version of the rules**, with 532 refused tokens of kept
+writes, and 16 violations of the write order. The rules now allow two things, only after a recovery from an isolated primary: tokens
+may be refused from some write on, if all later ones up to the loss are too, and permanently; and the acknowledged position of a
+write during the loss is not compared, since the survivor can hold the same request at another one. The history of 0448a84 still
+fails these rules, with every recovery marked as such. The author of the rules made this change.
+
+Reading the one-commit handoff, the staged chunks, the reuse of trial runs and the batches of session writes found no fault.
+
+### Runs
+
+On cloud virtual machines, `local` on 8 cores. The commit is that of the product code.
+
+| Faults | Seed | Commit | Options | Minutes | Attempts | Completed moves | Faults | Result |
+|---|---|---|---|---|---|---|---|---|
+| `recovery` | 801 | 0448a84 | 6 shards | 2.5 | 131,510 | 60 | 5 recoveries | **Both findings** |
+| `recovery` | 801 | 9b68b5e | 6 shards | 4 | 221,981 | 128 | 10 recoveries | **Failed the first rules** |
+| `recovery` | 801 | 9b68b5e | 6 shards | 3.5 | 206,064 | 133 | 9 recoveries | OK, 2,489 `BADTOKEN` |
+| `handoffs` | 802 | 0448a84 | No large writes | 2.5 | 134,301 | 186 | 26 | OK |
+| `handoffs` | 803 | ec33715 | No large writes | 4 | 337,405 | 357 | 63 | OK |
+| `handoffs` | 806 | 6471313 | 4 large writers | 5 | 181,762 | 240 | 54 | OK |
+| `handoffs` | 808 | 243710c | 1 large writer | 4 | 275,851 | 230 | 45 | OK |
+| `random` | 804 | ec33715 | 2.2 GB of data | 5 | 324,882 | 52 | 75 | OK |
+| `random` | 805 | 8583d8e | TLS, full disks, 6 large writers | 5 | 261,898 | 70 | 77 | OK |
+| `random` | 807 | 28e4360 | 4,000 cold players, 4 large writers | 5 | 191,535 | 37 | 67 | OK |
+| `random` | 809 | 764ed15 | 128 shards | 5 | 216,652 | 58 | 63 | OK |
+| `remote` | 811 | 243710c | 6 servers and a client, TLS | 7 | 356,748 | 115 | 27 | OK |
+
+The `random` runs replaced 10 members, and emptied the disks of all coordinators 5 times. `remote` had 3 power losses on all servers
+and 7 on one, 10 partitions, 2 pauses, and 1 old and 4 empty disks; each server had a storage node, and a coordinator or a router.
+
+On f2e52e5, 4,000 simulator seeds from 10,000,000 and the four fuzz tests (seed 9101, the counts of the second round) passed, and
+the 8 mutants that were run were caught. A 6-minute soak of 243710c had no client error and no violation, but **failed the rule for
+flatness** on one node: its disk use rose from 300 to 520 MiB, about the log's limit, and its live heap from 101 to 108 MiB. Earlier
+runs needed up to ten minutes to reach that limit, so this one shows neither a leak nor its absence.
+
 ## Not covered
 
-The independent checker does not replace members, force a recovery, or use RESP3 outside `MULTIPLEX`. Its data fits in
-memory. The soak has no large values and no TLS, and no run was long enough to show where RSS stops rising.
+The independent checker does not use RESP3 outside `MULTIPLEX`, and adds or removes no group under load. Its forced recoveries have
+no other concurrent fault and no old disk. Its cold reads come from the page cache, and are too few to be shed. The soak has no
+large values and no TLS, and no run was long enough to show where RSS stops rising.
