@@ -16,7 +16,7 @@ public final class JvmOptionsPrinter {
                 .filter(role -> role.getCommandName().equals(arguments[0]))
                 .findFirst()
                 .map(role -> listServerOptions(role, arguments))
-                .orElseGet(JvmOptions::listBenchOptions)
+                .orElseGet(() -> JvmOptions.listBenchOptions(arguments[0].equals("bench")))
                 .forEach(System.out::println);
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.cli.process;
 
+import static io.shardgate.cli.text.Units.GIBIBYTE;
 import static io.shardgate.cli.text.Units.MEBIBYTE;
 
 import java.nio.file.Path;
@@ -55,10 +56,17 @@ public final class JvmOptions {
         return completeOptions(options, collector, extraOptions);
     }
 
-    /** Returns the options of a load generator, whose pauses would count as server latency. */
-    public static List<String> listBenchOptions() {
-        // Without the timer, the heap grows by gigabytes between collections, and each new page stalls a thread.
-        List<String> options = List.of("-Xms256m", "-XX:ZCollectionIntervalMinor=2");
+    /**
+     * Returns the options of a load generator, whose pauses would count as server latency. Growing the heap stalls its
+     * threads, so a timer limits the growth, and with {@code isMeasuring} a large machine commits the usual size at startup.
+     */
+    public static List<String> listBenchOptions(boolean isMeasuring) {
+        List<String> options = new ArrayList<>(List.of("-XX:ZCollectionIntervalMinor=2"));
+        if (isMeasuring && Machine.detectMachine().availableMemoryBytes() >= 16 * GIBIBYTE) {
+            Collections.addAll(options, "-Xms1g", "-XX:+AlwaysPreTouch");
+        } else {
+            options.add("-Xms256m");
+        }
         return completeOptions(options, "ZGC", readOptions("SHARDGATE_BENCH_JVM_OPTIONS"));
     }
 
