@@ -19,10 +19,11 @@ without a fault was between 1 and 8 ms. Three figures in a cell are those three 
 | The followers answered about 3,500 fresh reads at once | In the 50 ms before the first acknowledged write, 48 to 71% of the other group's reads took more than 4 ms, against 3 to 5% before the fault | `Backlog` and `FreshReadStall` |
 | The router of `cluster up` had the serial collector on a 32 GiB machine | Young collections took 7 to 18 ms instead of 1, because they copied the waiting calls | Routers get 768 MiB, and so ZGC, when that fits |
 | The generator's heap kept growing | From about second 55 of every run, its threads stalled for 10 ms in the kernel's page allocation, and p99 went from 3 to 10 ms with or without a fault | A young collection every 2 s |
+| With that timer, a collection that grew the generator's heap stalled it for 60 to 90 ms | 6 of 60 trials had a p99 of 39 ms or more, with page faults and lock waits in the generator's threads | `bench` commits 1 GiB at startup if 16 GiB are available, which takes 0.9 s. The worst of 150 trials was then 7.7 ms |
 | The review of 5,000 calls took 1.5 to 1.8 ms in every 20 | Timed in the event loop. Each call cost several dependent loads | `Call` has the fields that the review reads: 0.8 to 1.4 ms. Its effect on p99 was not measured |
 | The first `Backlog` of a process loaded classes | A stall of 7 to 12 ms in most first trials | It is created with a group's first call. None of five first trials had the stall |
 
-Each of the first two by itself, with the generator fixed. Seven trials of a paused primary in each cell, in a different
+Each of the first two by itself, with the same generator. Seven trials of a paused primary in each cell, in a different
 order on each machine; the median trial's read p99 in ms, before and with the fault:
 
 | Router | Machine 1 | Machine 2 | Machine 3 | Worst trial |
@@ -32,9 +33,8 @@ order on each machine; the median trial's read p99 in ms, before and with the fa
 | Backlog | 6.1 to 6.3 | 2.8 to 2.8 | 2.6 to 3.7 | 9.6 |
 | Both | 5.2 to 4.8 | 2.6 to 3.0 | 1.9 to 1.7 | 30 |
 
-The 30 ms was one stall of 65 ms in a cluster's first trial, with a send delay of 42 ms. Another first trial had the same,
-and there no event of a server took 8 ms, so it is probably the generator. It did not recur in 16 first trials under `perf`,
-and its cause is unknown.
+These runs had the generator's timer but not its larger heap. The 30 ms was one stall of 65 ms with a send delay of 42 ms,
+which matches the heap's growth. It was first mistaken for an effect of a cluster's first trial.
 
 ## The backlog
 
@@ -53,7 +53,7 @@ The failed group pays for it: the mean wait of its delayed reads rose from 580 t
 
 - Deoptimization in the client: compiling its untaken branches gave 1.7 to 1.8, 4.3 to 4.4 and 3.1 to 2.7 ms, against 2.6 to
   2.4, 1.9 to 2.6 and 2.2 to 2.6 ms without. That is within the noise, and users' clients lack the option, so it is left out.
-- A pretouched generator heap of 1 GiB only postponed the page faults. A soft limit of 512 MiB worked as well as the timer,
+- Without the timer, a pretouched generator heap of 1 GiB only postponed the page faults. A soft limit of 512 MiB worked as well as the timer,
   but would not fit the large scenarios.
 - The followers' refusals every 300 ms needed no change: only the reads of the first 100 ms still reach them.
 - The benchmark's 3 s of warm-up hid effects: the first baseline had a p99 of 237 and 3,035 ms in two runs. It is now 30 s.
@@ -61,6 +61,12 @@ The failed group pays for it: the mean wait of its delayed reads rose from 580 t
 
 What remains is about 20 ms around the appointment, in which the faulty group's compilers and the coordinators fill the
 8 cores that all processes share.
+
+At other loads, three trials each: with 1,000 operations/s or two in flight, the write gaps were at most 130 ms after a kill
+and 1,212 ms after a pause. At 70,000 operations/s they were 154 and 1,234 ms, and no call failed in a trial. The other
+group's read p99 was 107, 9.4 and 6.5 ms with a paused primary, against 5 to 6 ms; that run had the smaller generator heap and
+was not repeated. Its cold cluster failed 129,000 calls in the warm-up. At 1,000 operations/s after 5 s of warm-up, three
+switchovers took 61 to 72 ms.
 
 ## Planned switchover
 
