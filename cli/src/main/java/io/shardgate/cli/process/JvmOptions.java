@@ -58,7 +58,7 @@ public final class JvmOptions {
 
     /**
      * Returns the options of a load generator, whose pauses would count as server latency. Growing the heap stalls its
-     * threads, so a timer limits the growth, and with {@code isMeasuring} a large machine commits the usual size at startup.
+     * threads, so a timer limits the growth, and with {@code isMeasuring} a large machine commits it at startup.
      */
     public static List<String> listBenchOptions(boolean isMeasuring) {
         List<String> options = new ArrayList<>(List.of("-XX:ZCollectionIntervalMinor=2"));
