@@ -57,9 +57,11 @@ A single-threaded program read 4 KB profiles from 1 GB in the page cache, with 3
 | With it | 74, 71, 66 µs |
 | Packed | 39, 32, 37 µs |
 
-**The prefix filter has no measured gain.** With three level-0 files of updates it did not reduce the block reads either,
-because those files fit in the cache. It stays by reasoning only: the upper levels of a 23 GB shard do not fit, and a scan
-would read a block from each. Reads of large hashes at that size have not been measured.
+**The prefix filter has almost no measured gain.** With three level-0 files of updates it did not reduce the block reads either,
+because those files fit in the cache. It stays mainly by reasoning: the upper levels of a 23 GB shard do not fit, and a scan
+would read a block from each. A later program scanned random hashes of 100 fields in a store of 830 MB with three levels. With
+80 MB for RocksDB, the filter lowered the file reads of a scan from 3.16 to 2.99. With 16 MB, its own blocks missed the cache, and it
+raised them from 3.95 to 4.31. The CPU time was the same. Shards of 23 GB have not been measured.
 
 **Sampling the cache searches** (`CacheProbePolicy`), page cache limited, three alternating runs:
 
@@ -104,8 +106,58 @@ Cold requests still delay cached ones. A stream of 3,000 operations/s on 1,000 s
 | 10,000 cold operations/s, two runs | 0.77-0.80, 4.4-4.5 | 2.7, 9.4-10.3 |
 | A saturating cold load, before the sampling | 3.6, 20 | 15, 34 |
 
-They share no queue with the disk reads, unless their own rows are evicted. Two causes are likely and were not separated:
-the cores are shared and nearly full, and the row cache admits every cold row, which turns its 33 MB over in about a second.
+The next section separates the causes.
+
+## Cached requests beside cold ones
+
+The stream above ran beside three cold loads. `tools/table_files.py` kept the table files out of the page cache, which raises the
+disk reads of an operation to 1.7, because the head rows do not fit in RocksDB's cache either. For the slow disk, a `blkio`
+control group allowed the nodes 8,000 reads/s, about 4,200 cold operations/s, and delivered them in bursts every 100 ms. These
+runs had two `malloc` arenas. The host was shared: the same build's read p99 varied from 4 to 10 ms.
+
+The cached stream's read and write p99 in ms, in three alternating runs of 6471313 without and with the two changes:
+
+| Cold load | Before | After |
+|---|---|---|
+| 10,000/s | 3.9, 5.5, 5.9 and 8.8, 12, 12 | 4.1, 6.9, 3.6 and 9.4, 16, 7.6 |
+| Slow disk, 256 in flight | 87, 86, 84 and 81, 81, 81 | 5.5, 6.9, 6.3 and 13, 14, 13 |
+| Slow disk, 7,000/s offered | 1,480, 2,930, 2,160 and 2,000, 5,290, 4,610 | 4.9, 7.2, 7.9 and 10, 16, 16 |
+| Cold operations/s answered in that row | 1,020, 870, 700 | 4,060, 4,010, 4,070 |
+| Saturation of the cold load alone, operations/s | 22,200, 22,600, 24,000 | 22,500, 24,200, 21,700 |
+| Saturation of a cached load alone | 123,000, 122,000, 128,000 | 116,000, 127,000, 119,000 |
+
+The ranges of the last row overlap, but its median is 3% lower, and three runs cannot exclude a cost of that size.
+
+**Cold rows evicted hot ones.** The ring turned over in under two seconds, and a fifth of the stream's reads went to a worker:
+9,010 worker reads/s against the cold load's 8,470. `CacheAdmission` removes those. Alone it gives the second row (6.2 and
+13 ms in one run), and nothing in the first or the third (1,370 and 5,380 ms).
+
+**A queue on the disk filled the router's limits.** A node let 4,096 small commands queue for its threads and 1,024 more wait. They
+outlasted the router's 600 ms and were sent again, and each `OVERLOADED` refusal made the router avoid the node for cached
+reads too. Now 256 run, and a persistent queue refuses arrivals with `DISK_BUSY`, which has no such effect. A first version let
+768 reads wait, which on this disk is close to the 500 ms after which they expire: the read p99 was 118 ms, and 3,340 cold
+operations/s were answered. With 256, and 15,000/s offered, one run had 12 and 23 ms. Writes still get 768, so that one
+pipeline is not refused on arrival; on this disk some of them expire, are sent again and end in `TIMEOUT`.
+
+**At 10,000/s on the fast disk, the cause is the processors, and it remains.** The 24 read threads take 2.2 to 2.7 of the 8 cores,
+about 240 µs for each operation. The three event loops then wait for a processor for 0.8 to 1.1 s each second, against
+0.05 to 0.2 s beside cached load. At 3,000/s that wait is 0.1 to 0.3 s, and the p99 of the two loads are within the noise. Flushes and
+compactions took under 0.1 core, the disk's mean write time did not change, and young collections were about as frequent.
+
+`docs/scenarios.md` has the control, an unrelated program with the same disk reads and CPU time. The read p99 beside cold load
+was 1.4, 2.1 and 0.9 times that control's, so the floor is not shown to be reached. An earlier control in C, with 11,000
+reads/s and 150 µs of spinning each, gave 7.7 and 12 ms in one run; with its reads alone, 3.6 and 8.1 ms.
+
+| Attempt | Stream's read and write p99, ms | Verdict |
+|---|---|---|
+| Read threads in `SCHED_IDLE` | 2.3 and 5.1; then 3.8 and 7.8, 17 and 27, 20 and 27 | The first run looked like the answer. In two of the next three, the threads starved and cold reads took seconds. |
+| `SCHED_BATCH`; nice 10; nice 19; a slice of 20 ms | 5.0 and 10; 5.2 and 9.9; 4.6 and 10; 7.2 and 24 | One run each, within the noise. Nice 19 raised the cold read p99 to 30 ms. |
+| A slice of 0.1 ms for event loops and log threads | 4.4, 11, 3.3, 9.1 for reads, against 8.3, 7.2, 7.5 | Within the noise |
+| Read threads confined to 4 cores | 5.7 and 13 | No gain in one run |
+| Two read threads in each node | 5.1 and 10 | No gain, and half of the cold throughput |
+| One cold lookup in 8 fills RocksDB's cache | 5.2 and 12 | The disk reads did not change |
+
+None was kept. Nodes on machines of their own were not measured with this load.
 
 ## Thirty minutes at saturation
 

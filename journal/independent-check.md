@@ -279,6 +279,7 @@ answered 0.05% of the reads. The longest freeze was 96 ms. Every figure met the 
 | router-0 | Live heap, MiB | 8.1 | 8.1 | 7.2 | 7.2 | 7.2 | 7.4 |
 
 **Storage RSS still rose by 1 to 1.5 MiB a minute** in the second half, to 11% above `--memory`, while the allocated bytes did not.
+`native-memory.md` has the causes and the fixes.
 
 ### After the admission of held writes
 
@@ -369,4 +370,4 @@ runs needed up to ten minutes to reach that limit, so this one shows neither a l
 
 The independent checker does not use RESP3 outside `MULTIPLEX`, and adds or removes no group under load. Its forced recoveries have
 no other concurrent fault and no old disk. Its cold reads come from the page cache, and are too few to be shed. The soak has no
-large values and no TLS, and no run was long enough to show where RSS stops rising.
+large values and no TLS.

@@ -1,0 +1,58 @@
+# Native memory of a storage node
+
+## Problem
+
+In the soak of `independent-check.md`, a storage node's RSS rose by 1 to 1.5 MiB a minute, and no run was long enough to show
+a plateau. About 0.2 MiB a minute of allocated memory was unexplained too.
+
+## Method
+
+A preloaded `malloc` wrapper sampled one allocation in 8 KiB with its call stack, and wrote the live bytes of each stack once
+a minute. A cluster with 200 players and 200 operations/s moved shards 7 to 17 times a second, so that only costs of a move
+could grow. `malloc_info` and the JVM's native memory tracking, which `tools/soak.py` saves, divided the rest.
+
+## Causes
+
+| Cause | Size | Result |
+|---|---|---|
+| Free memory in glibc's two arenas. Cache blocks and memtables drift between them, and each keeps its peak. | 116 to 141 MiB beside a cache of 307 | **The main cause.** Storage nodes now have one arena. |
+| `RocksDB.close` of rocksdbjni never closes the instance's private `ReadOptions`. | 200 bytes a move, without a bound | `Databases` closes them. None remained after 22,722 moves. |
+| The cancelled compaction timer of a closed instance stays allocated until it is due, after 12 hours. | 120 bytes a move | The period is now 5 minutes. The timers were level at 0.9 MiB from minute 8, at 17 moves a second. |
+| Blocks of deleted stores stay in the cache until it is full. | The cache's capacity | Looks like a leak in a small cluster: allocations rose for 18 minutes, and then stayed at 111 to 114 MiB. |
+| Compiled code and Netty's pools | 6 and up to 12 MiB above the first 10 minutes | Nearly level from minute 40 |
+
+The first guess was an unclosed object for each store or checkpoint. There were two, but together they explain only 0.1 MiB a
+minute at that soak's 320 moves a minute. The rest of the 0.2 MiB was not attributed; the sampled stacks that grew in the soak were the
+JVM's.
+
+## One arena or two
+
+Two soaks ran concurrently on one virtual machine with 8 cores, at about 110 moves a minute each, with `--memory` of 1 GiB. The one with
+two arenas also lacked the two fixes and had the `malloc` wrapper. They were stopped for their samples, so their histories were
+not verified. Medians in MiB:
+
+| Arenas | Process | Figure | Minutes 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 | 60-70 | 70-80 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 2 | storage-0-0 | RSS | 1,079 | 1,132 | 1,129 | 1,139 | 1,143 | 1,155 | 1,159 | 1,168 |
+| | | Free in `malloc` | 62 | 116 | 114 | 119 | 122 | 129 | 126 | 141 |
+| | storage-1-0 | RSS | 1,068 | 1,116 | 1,142 | 1,152 | 1,149 | 1,147 | 1,135 | 1,154 |
+| | | Free in `malloc` | 63 | 105 | 121 | 120 | 118 | 118 | 120 | 116 |
+| 1 | storage-0-0 | RSS | 1,038 | 1,086 | 1,102 | 1,103 | 1,098 | 1,098 | 1,105 | |
+| | | Free in `malloc` | 38 | 68 | 85 | 82 | 79 | 79 | 78 | |
+| | | Allocated | 348 | 365 | 365 | 367 | 370 | 370 | 371 | |
+| | storage-1-0 | RSS | 1,037 | 1,077 | 1,093 | 1,105 | 1,103 | 1,108 | 1,109 | |
+| | | Free in `malloc` | 45 | 62 | 76 | 81 | 82 | 81 | 81 | |
+| | | Allocated | 347 | 367 | 371 | 373 | 372 | 374 | 378 | |
+
+With one arena, the largest sample was 1,115 MiB. Allocated memory still gained 4 to 5 MiB in the last 30 minutes, which
+this run cannot tell from a slow leak; the run with 22,722 moves showed none that depends on moves.
+
+Operations/s with 256 in flight, on the cluster of `larger-than-memory`, in three alternating runs:
+
+| Arenas | Cold | Cached | Read p99 of the cached runs |
+|---|---|---|---|
+| 2 | 22,500, 24,200, 21,700 | 116,000, 127,000, 119,000 | 5.8, 5.6, 5.6 ms |
+| 1 | 22,700, 24,000, 22,100 | 123,000, 120,000, 119,000 | 5.6, 5.7, 5.6 ms |
+
+Contention on the one lock was not measured on more than 8 cores, or with TLS. A router has no cache in `malloc`, and its
+event loops allocate for TLS concurrently, so it keeps two arenas, except in a local cluster.
