@@ -62,7 +62,7 @@ fragments onward are from a snapshot of 4.2.8.
 | The pending bytes include those that TLS has yet to encrypt | `SslHandler`'s queue reports to the channel through a `PendingBytesTracker` | None with TLS |
 | `channelWritabilityChanged` can run inside a write or flush | `ChannelOutboundBuffer.fireChannelWritabilityChanged` calls the pipeline directly. Both handlers therefore defer their work. | `ConnectionTest.withholdsRequestsUntilRepliesAreRead` |
 | `setAutoRead(false)` stops input | **With two exceptions.** `SslHandler` reads until it has one whole record, and epoll reads everything that the kernel holds once the peer has shut down its output. Both are bounded, and both handlers accept input while paused. | `RespServerTest.answersPipelineOfHalfClosedConnection` |
-| A half-closed connection can still be written to | **Not once a write blocks.** With epoll, 4.2.21 removes the socket from the epoll set at the end of input, and its later request for writability fails. A client that read 500 KB every 15 ms received 6 of 14.85 MB. That run passed 1 of 12 times with 4.2.21, and 12 of 12 with 4.2.22. | None |
+| A half-closed connection can still be written to | **Not once a write blocks.** With epoll, 4.2.21 removes the socket from the epoll set at the end of input, and its later request for writability fails. A client that read 500 KB every 15 ms received 6 of 14.85 MB. That run passed 1 of 12 times with 4.2.21, and 12 of 12 with 4.2.22, which the build now uses. | `RespServerTest.answersHalfClosedClientThatReadsSlowly` |
 | A write releases its buffer, also on a closed channel | `AbstractChannel.AbstractUnsafe.write` | `LeakCheck`, in the transport tests |
 | A failed write with the void promise is reported | `VoidChannelPromise` fires `exceptionCaught`, which closes the connection | None |
 | A large message's fragments may refer to a heap buffer that grows later | `UnpooledHeapByteBuf.capacity` copies to a new array and leaves the old one intact. A pooled buffer would reuse it, so `LargeMessage` is unpooled under every allocator. | `ConnectionTest.deliversLargeAndSmallAppendsInOrder` |

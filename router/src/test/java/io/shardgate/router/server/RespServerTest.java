@@ -11,6 +11,7 @@ import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.TransportSettings;
 import io.shardgate.transport.metrics.MetricRegistry;
 import io.shardgate.transport.security.SecuritySettings;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -50,6 +51,25 @@ class RespServerTest {
         writeText(client, ECHO_REQUEST.repeat(100) + "PING\r\n");
         client.shutdownOutput();
         assertThat(readUntilClosed(client).equals(ECHO_REPLY.repeat(100) + "+PONG\r\n"))
+                .isTrue();
+    }
+
+    /** The requests are so short that the router reads the end of input before its writes block. */
+    @Test
+    void answersHalfClosedClientThatReadsSlowly() throws IOException, InterruptedException {
+        startServer(new RespServerSettings(10, 1L << 30, LONG_TIMEOUT), null);
+        Socket client = connectClient();
+        writeText(client, "COMMAND\r\n".repeat(5_000) + "PING\r\n");
+        client.shutdownOutput();
+        ByteArrayOutputStream replies = new ByteArrayOutputStream();
+        byte[] chunk;
+        do {
+            Thread.sleep(15);
+            chunk = client.getInputStream().readNBytes(500_000);
+            replies.write(chunk);
+        } while (chunk.length > 0);
+        assertThat(replies.toString(ISO_8859_1).endsWith("+PONG\r\n"))
+                .as("the last of %d bytes are the reply of PING", replies.size())
                 .isTrue();
     }
 
