@@ -197,7 +197,18 @@ if the router's own code were free, against the goal of 35,000. A batch interval
 At 410,000 operations/s with moves, write p99 ranged from 12 to 321 ms between runs, and the slowest write reached 847 ms before
 `ExcessWrites`. Six runs with diagnostics had p99 of 14 to 27 ms, and no allocation stall, safepoint above 8 ms or sync above 25 ms,
 so they missed the bad case. Without moves the same six had read p99 of 3.8 to 5.1 ms and write p99 of 9.6 to 11.3 ms. The final
-runs in `docs/performance.md` were worse, on a busier host. The cause of the bad runs is not known.
+runs of that time were worse, on a busier host.
+
+Metrics sampled every 200 ms, and the scheduler's statistics of each thread, later showed two causes. Both are one saturated thread.
+
+| Symptom | Cause | Remedy |
+|---|---|---|
+| Reads and writes both wait 70 to 390 ms, and no router's histogram shows it | The generator's three connections to a router fell two and one on its two event loops. The busier loop ran at 95 to 99% and let its socket queue | `--threads 4`. Seven runs then had a read p99 of 2.6 to 7.5 ms, against 18 to 159 ms in the seven before. A router with many clients is balanced by itself |
+| Only writes wait, 25 to 100 ms, and commits stay fast | The moves leave one primary with 30,000 of the 61,000 writes/s. Its loop is then 75 to 90% busy, and a slower 200 ms builds a queue | None in the product: more groups, or the balancer. Write p99 was 7.5 to 80 ms in those seven runs |
+
+Wrong guesses: the generator's heap (a pretouched one changed nothing in 24 phases), and ZGC's proactive major collections. Three
+of six slow episodes in one run coincided with one, but `-XX:-ZProactive` gave write p99 of 7.5, 9.4, 30 and 80 ms against 11, 16 and
+21. Four groups with six router loops were much worse, 19 to 520 ms; that was not traced.
 
 ## Small changes that gained little
 
