@@ -26,7 +26,7 @@ find it too large.
 
 Each command took a round trip to storage. The router now sends up to 32 waiting plain writes, or reads, as one `EXEC`.
 1,000 `INCR` take 38 ms; one takes 1.7 ms. Reads and writes are not mixed, because a write's reply is logged. A batch that
-gets `TOOLARGE` has changed nothing, and runs again one command at a time. `SESSION` writes each have a request ID, and are not batched.
+gets `TOOLARGE` has changed nothing, and runs again one command at a time. `SESSION` writes came later; see [large-writes.md](large-writes.md).
 
 A short `TXN` is batched too: 500 of them took 348-506 ms before and 18-20 ms after. One with `KEYVERSION` is not, because
 the writes of a batch share a version, and it would report that version for a value that a later one replaces. With
@@ -97,11 +97,4 @@ reply on the heap until its last fragment. An event loop now retains at most 24 
 generator itself was up to 154 ms late. That ended when all heaps were committed at startup and the router had enough memory for
 ZGC. The two were changed together. The router's log showed a full collection of 38 ms in one run with the serial collector.
 
-## Remaining gaps, worst first
-
-| Gap | Figure | Possible fix, not tried |
-|---|---|---|
-| A reply above 24 MiB is sent whole | Slowest small read 48-118 ms; 1-2 ms in an earlier build without the heap bound | Move it to direct memory on a worker, and keep the fragments |
-| Pipelined `SESSION` writes on one key, or alternating reads and writes, take a commit each | 500 take 300-535 ms | Several request IDs in one entry |
-| A 4 MB entry is ahead of small ones in the group's log | Small write p99 6.4-9.8 ms, against 2.0-4.1 | Stage a string as chunk rows in separate writes, then switch its head. Hash fields would need references, and abandoned chunks a cleanup. Splitting in the log instead touches recovery, snapshots and the change stream |
-| A router parses a 10,000-step `TXN` on its event loop | Small read p99 5.3-7.3 ms through the Java client; the cause is inferred from a profile | Parse it on a worker |
+The work on the gaps that these changes left is in [large-writes.md](large-writes.md).
