@@ -28,8 +28,9 @@ JVM's.
 ## One arena or two
 
 Two soaks ran concurrently on one virtual machine with 8 cores, at about 110 moves a minute each, with `--memory` of 1 GiB. The one with
-two arenas also lacked the two fixes and had the `malloc` wrapper. They were stopped for their samples, so their histories were
-not verified. Medians in MiB:
+two arenas also lacked the two fixes and had the `malloc` wrapper. It was stopped early, so its history was not verified. The
+one with one arena passed the script's rules after 72 minutes: 26,018,360 operations, 7,733 moves and 12 failed ones, 83 kills, 126
+pauses, no client error and no violation. Medians in MiB:
 
 | Arenas | Process | Figure | Minutes 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 | 60-70 | 70-80 |
 |---|---|---|---|---|---|---|---|---|---|---|
