@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ForcedRecoveryTest {
     private final Scenario scenario = new Scenario(2, 2);
     private final String key = scenario.player.getProfileKey() + ":counter";
-    private final StorageHost firstPrimary = scenario.getPrimary(0);
+
     private int requestCount;
 
     @Test
@@ -248,10 +248,8 @@ class ForcedRecoveryTest {
         members.forEach(StorageHost::startProcess);
         scenario.runForMillis(10_000);
         assertThat(scenario.cluster.findPrimary(groupId))
-                .as(
-                        "the primary of a group with two blank members, unless its first one has not heard of its successor")
-                .matches(primary -> primary == null
-                        || (primary.equals(firstPrimary) && primary.getStatus().term() == 1));
+                .as("the primary of a group with two blank members")
+                .isNull();
 
         for (StorageHost member : members) {
             member.allowDiscardedHistory();

@@ -9,6 +9,8 @@ import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Measurements;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
+import io.shardgate.bench.report.PhaseReport;
+import io.shardgate.bench.report.PhaseReport.StreamReport;
 import io.shardgate.bench.wide.Step;
 import io.shardgate.bench.wide.WideCase;
 import io.shardgate.bench.wide.WideCase.Script;
@@ -75,15 +77,18 @@ final class WideScenario implements Scenario {
 
     @Override
     public List<Check> evaluateChecks(BenchRun run, BenchReport report) {
-        return report.phases().stream()
-                .skip(1)
-                .flatMap(phase -> Check.compareP99(
-                        "beside " + phase.name(),
-                        phase.findStream("game"),
-                        phase.findStream("game" + PhaseRecorder.CONTROL_SUFFIX),
-                        MAX_P99_RATIO)
-                        .stream())
-                .toList();
+        // The control shares the machine's noise with its case, but also the flushes and collections that the case
+        // defers.
+        StreamReport initial = report.phases().getFirst().findStream("game");
+        List<Check> checks = new ArrayList<>();
+        for (PhaseReport phase : report.phases().subList(1, report.phases().size())) {
+            StreamReport game = phase.findStream("game");
+            StreamReport control = phase.findStream("game" + PhaseRecorder.CONTROL_SUFFIX);
+            checks.addAll(Check.compareP99("beside " + phase.name(), game, initial, MAX_P99_RATIO));
+            checks.addAll(Check.compareP99(
+                    "beside " + phase.name() + ", with its control as baseline", game, control, MAX_P99_RATIO));
+        }
+        return checks;
     }
 
     private static ShardgateClient getClient(BenchRun run) {

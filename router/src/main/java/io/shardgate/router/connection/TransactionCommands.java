@@ -25,9 +25,9 @@ final class TransactionCommands {
     private static final byte[] QUEUED =
             new RespWriter().writeSimpleString("QUEUED").toByteArray();
 
-    /** Covers the objects around each queued command or watched key. */
     private static final int MAX_INLINE_COMMAND_COUNT = 1024;
 
+    /** Covers the objects around each queued command or watched key. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
     private final Router router;
