@@ -230,6 +230,28 @@ class RaceTest {
         assertThat(replies.get(4).getFields()).containsOnlyKeys("w0", "w1", "w2");
     }
 
+    @Test
+    void followerRefusesATokenReadUntilItHasReachedTheConnectionFloor() {
+        Scenario scenario = new Scenario(1, 1);
+        scenario.submitDeposit();
+        scenario.runForMillis(100);
+        long tokenSequence = scenario.getTokenSequence();
+        StorageHost follower = scenario.getAsyncFollower(0);
+        Fault lag = scenario.network.holdMessages(hasType(Append.class).and(hasReceiver(follower)));
+        scenario.submitDeposit();
+        Message staleAnswer = scenario.awaitFirst(scenario.probeRead(follower, tokenSequence));
+        assertThat(readProfileText(staleAnswer)).contains("100");
+
+        long floorSequence = scenario.getTokenSequence();
+        Message laggingAnswer = scenario.awaitFirst(scenario.probeRead(follower, tokenSequence, floorSequence));
+        assertThat(laggingAnswer).isInstanceOf(DataRefusal.class);
+
+        lag.endFault();
+        scenario.runForMillis(100);
+        Message currentAnswer = scenario.awaitFirst(scenario.probeRead(follower, tokenSequence, floorSequence));
+        assertThat(readProfileText(currentAnswer)).contains("200");
+    }
+
     @ParameterizedTest
     @ValueSource(
             classes = {

@@ -175,7 +175,11 @@ final class Scenario {
 
     /** Sends a read of {@link #player} directly to {@code host}. The returned list receives the answer. */
     List<Message> probeRead(StorageHost host, long tokenSequence) {
-        return sendProbe(host, 1, 1, tokenSequence, null, "HGETALL", player.getProfileKey());
+        return probeRead(host, tokenSequence, DataMessage.NO_SEQUENCE);
+    }
+
+    List<Message> probeRead(StorageHost host, long tokenSequence, long floorSequence) {
+        return sendProbe(host, 1, 1, tokenSequence, floorSequence, null, "HGETALL", player.getProfileKey());
     }
 
     List<Message> probeFreshRead(StorageHost host) {
@@ -186,11 +190,18 @@ final class Scenario {
     List<Message> probeWrite(StorageHost host, long generation, long term) {
         String requestId = "probe-" + probeCount;
         String key = player.getProfileKey() + ":probe";
-        return sendProbe(host, generation, term, DataMessage.NO_SEQUENCE, requestId, "HSET", key, requestId, "1");
+        long noSequence = DataMessage.NO_SEQUENCE;
+        return sendProbe(host, generation, term, noSequence, noSequence, requestId, "HSET", key, requestId, "1");
     }
 
     private List<Message> sendProbe(
-            StorageHost host, long generation, long term, long tokenSequence, String requestId, String... command) {
+            StorageHost host,
+            long generation,
+            long term,
+            long tokenSequence,
+            long floorSequence,
+            String requestId,
+            String... command) {
         return sendProbe(
                 host,
                 new DataRequest(
@@ -202,7 +213,8 @@ final class Scenario {
                         tokenSequence,
                         false,
                         requestId == null ? null : requestId.getBytes(UTF_8),
-                        Stream.of(command).map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new)));
+                        Stream.of(command).map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new),
+                        floorSequence));
     }
 
     /** Sends {@code message} directly to {@code host}. The returned list receives the answers. */
