@@ -5,19 +5,33 @@ from dataclasses import replace
 from itertools import pairwise
 
 from .checker import PlayerChecker, Violation, get_position, group_attempts
-from .history import Attempt
+from .history import Attempt, RunSettings
+
+# The surviving member, which has no injected lag, must hold every write that is older than this when it is isolated.
+# The interval of a data_loss starts this long before the isolation.
+MAX_REPLICATION_LAG_SECONDS = 3
 
 
 def is_concurrent(write: Attempt, loss: Attempt) -> bool:
     return loss.start_time < write.end_time and write.start_time < loss.end_time
 
 
+def is_acknowledged_after_isolation(write: Attempt, loss: Attempt) -> bool:
+    return loss.start_time + MAX_REPLICATION_LAG_SECONDS < write.end_time < loss.end_time
+
+
+def is_commit_unknown(write: Attempt, loss: Attempt) -> bool:
+    """Returns whether the survivor of `loss` may not have known that `write` was committed."""
+    return is_concurrent(write, loss) or (loss.has_restarted and write.start_time < loss.end_time)
+
+
 class RecoveryChecker:
     """The rules about one player's keys. Each read with a session carries the token of the write of that name."""
 
-    def __init__(self, player: PlayerChecker, ledger: dict[str, int], losses: list[Attempt]) -> None:
+    def __init__(self, player: PlayerChecker, ledger: dict[str, int], losses: list[Attempt], shard_id: int) -> None:
         self.attempts = player.attempts
         self.losses = losses
+        self.missed_term_losses = [loss for loss in losses if loss.has_missed_term and shard_id in loss.shard_ids]
         self.writes = {attempt.write_id: attempt for attempt in player.observations if attempt.write_id}
         self.token_reads = [attempt for attempt in player.attempts if attempt.kind == "read" and attempt.session]
         # By write_id: the recovery after which the write's token must be refused.
@@ -28,21 +42,26 @@ class RecoveryChecker:
             for loss in losses:
                 if is_concurrent(write, loss) and write_id not in ledger:
                     self.invalidations[write_id] = loss
-                elif is_concurrent(write, loss) and loss.has_missed_term:
-                    self.uncertain_write_ids.add(write_id)
+            if any(is_acknowledged_after_isolation(write, loss) for loss in self.missed_term_losses):
+                self.uncertain_write_ids.add(write_id)
         self.lost_write_ids = set(self.invalidations)
         for read in self.token_reads:
             if read.get_status() == "BADTOKEN" and read.session not in self.invalidations:
                 self.invalidate_last_writes(self.writes[read.session], read)
 
     def invalidate_last_writes(self, write: Attempt, read: Attempt) -> None:
-        """A member that missed a term also refuses the tokens of its own last writes: all from some write on."""
-        for loss in self.losses:
-            if loss.has_missed_term and write.start_time < loss.end_time and loss.start_time < read.end_time:
-                for other in self.writes.values():
-                    if other is write or write.end_time < other.start_time < other.end_time < loss.start_time:
-                        self.invalidations.setdefault(other.write_id, loss)
-                return
+        """A member that missed a term also refuses the tokens of all writes after the last commit that it knew."""
+        causes = [
+            loss
+            for loss in self.missed_term_losses
+            if is_commit_unknown(write, loss) and loss.start_time < read.end_time
+        ]
+        if not causes:
+            return
+        # Any of these recoveries may have caused the refusal, so only what follows from each of them is required.
+        for other in self.writes.values():
+            if other is write or write.end_time < other.start_time < other.end_time < causes[0].start_time:
+                self.invalidations.setdefault(other.write_id, causes[-1])
 
     def check_token_reads(self) -> Iterator[Violation]:
         for read in self.token_reads:
@@ -73,15 +92,15 @@ class RecoveryChecker:
         return PlayerChecker(attempts).check_all()
 
 
-def check_recovery_history(attempts: list[Attempt]) -> list[Violation]:
+def check_recovery_history(settings: RunSettings, attempts: list[Attempt]) -> list[Violation]:
     losses = [attempt for attempt in attempts if attempt.kind == "data_loss"]
     violations: list[Violation] = []
-    for player_attempts in group_attempts(attempts, lambda attempt: attempt.player).values():
+    for name, player_attempts in group_attempts(attempts, lambda attempt: attempt.player).items():
         player = PlayerChecker(player_attempts)
         if player.ledger is None:
             violations.append(Violation("final state unreadable", player_attempts[-1:]))
             continue
-        checker = RecoveryChecker(player, player.ledger, losses)
+        checker = RecoveryChecker(player, player.ledger, losses, settings.get_shard(name))
         violations += [*checker.check_token_reads(), *checker.check_sequences(), *checker.check_kept_history()]
     if not any(attempt.get_status() == "BADTOKEN" for attempt in attempts):
         violations.append(Violation("no token was refused", losses))

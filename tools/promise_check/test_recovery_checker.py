@@ -4,16 +4,22 @@ import unittest
 from dataclasses import replace
 from typing import Any
 
-from .history import Attempt
+from .history import Attempt, RunSettings
 from .recovery_checker import check_recovery_history
 from .test_checker import create_attempt, create_state
+
+SETTINGS = RunSettings(shard_count=1, retention_seconds=30, fault_free_seconds=0)
+
+
+def list_violated_rules(attempts: list[Attempt]) -> set[str]:
+    return {violation.rule for violation in check_recovery_history(SETTINGS, attempts)}
 
 
 def create_valid_history() -> dict[str, Attempt]:
     """The recovery loses the write at position 2, and w2 then takes that position with a higher key version."""
     return {
         "kept_write": create_attempt("write", 1, 1, write_id="w1", session="w1"),
-        "loss": create_attempt("data_loss", 2, player="", end_time=5),
+        "loss": create_attempt("data_loss", 2, player="", end_time=5, shard_ids=[0]),
         "lost_write": create_attempt("write", 3, 2, write_id="lost", session="lost", key_version=15),
         "early_read": create_attempt("read", 4, 2, session="lost", last_write_id="lost", key_version=15),
         "new_write": create_attempt("write", 6, 2, write_id="w2", session="w2"),
@@ -43,25 +49,47 @@ SEEDED_VIOLATIONS: list[tuple[str, str, dict[str, Any]]] = [
 
 class RecoveryCheckerTest(unittest.TestCase):
     def test_accepts_valid_history(self) -> None:
-        self.assertEqual([], check_recovery_history(list(create_valid_history().values())))
+        self.assertEqual(set(), list_violated_rules(list(create_valid_history().values())))
 
-    def test_accepts_only_lasting_refusals_after_a_missed_term(self) -> None:
-        for has_missed_term, second_outcome, expected_rules in [
-            (True, "BADTOKEN", set()),
-            (True, "OK", {"invalid token accepted"}),
-            (False, "BADTOKEN", {"valid token refused"}),
-        ]:
-            with self.subTest(has_missed_term=has_missed_term, second_outcome=second_outcome):
+    def test_accepts_only_lasting_refusals_of_a_restarted_member_that_missed_a_term(self) -> None:
+        cases: list[tuple[dict[str, Any], str, set[str]]] = [
+            ({}, "BADTOKEN", set()),
+            ({}, "OK", {"invalid token accepted"}),
+            ({"has_missed_term": False}, "BADTOKEN", {"valid token refused"}),
+            ({"has_restarted": False}, "BADTOKEN", {"valid token refused"}),
+            ({"shard_ids": [1]}, "BADTOKEN", {"valid token refused"}),
+        ]
+        for loss_fields, second_outcome, expected_rules in cases:
+            with self.subTest(loss_fields=loss_fields, second_outcome=second_outcome):
                 history = create_valid_history()
-                history["loss"].has_missed_term = has_missed_term
+                loss = replace(history["loss"], has_missed_term=True, has_restarted=True)
+                history["loss"] = replace(loss, **loss_fields)
                 reads = [create_attempt("read", 7, session="w1", outcome=name) for name in ("BADTOKEN", second_outcome)]
-                violations = check_recovery_history([*history.values(), *reads])
-                self.assertEqual(expected_rules, {violation.rule for violation in violations})
+                self.assertEqual(expected_rules, list_violated_rules([*history.values(), *reads]))
+
+    def test_accepts_a_token_between_two_recoveries_that_could_each_refuse_it(self) -> None:
+        history = create_valid_history()
+        history["loss"] = replace(history["loss"], has_missed_term=True, has_restarted=True)
+        later_attempts = [
+            create_attempt("read", 7, 2, session="w1"),
+            replace(history["loss"], start_time=10, end_time=15),
+            create_attempt("read", 16, session="w1", outcome="BADTOKEN"),
+        ]
+        self.assertEqual(set(), list_violated_rules([*history.values(), *later_attempts]))
+
+    def test_ignores_only_the_positions_that_the_missed_term_acknowledged(self) -> None:
+        for start_time, shard_ids, is_reported in [(-1, [0], False), (-1, [1], True), (2, [0], True)]:
+            with self.subTest(start_time=start_time, shard_ids=shard_ids):
+                history = create_valid_history()
+                loss = replace(history["loss"], has_missed_term=True, start_time=start_time, shard_ids=shard_ids)
+                history["loss"] = loss
+                history["ledger"].entries["lost"] = 1
+                rules = list_violated_rules(list(history.values()))
+                self.assertEqual(is_reported, "two writes at one position" in rules)
 
     def test_detects_seeded_violations(self) -> None:
         for expected_rule, attempt_name, fields in SEEDED_VIOLATIONS:
             with self.subTest(expected_rule=expected_rule, attempt_name=attempt_name):
                 history = create_valid_history()
                 history[attempt_name] = replace(history[attempt_name], **fields)
-                violations = check_recovery_history(list(history.values()))
-                self.assertIn(expected_rule, {violation.rule for violation in violations})
+                self.assertIn(expected_rule, list_violated_rules(list(history.values())))
