@@ -366,8 +366,100 @@ the 8 mutants that were run were caught. A 6-minute soak of 243710c had no clien
 flatness** on one node: its disk use rose from 300 to 520 MiB, about the log's limit, and its live heap from 101 to 108 MiB. Earlier
 runs needed up to ten minutes to reach that limit, so this one shows neither a leak nor its absence.
 
+## Final check of the third round
+
+By a checker who wrote none of the product or of the rules, on 0d787b8. The server code has since changed only in a comment. No
+run was repeated. `local` ran on 8 cores of a cloud virtual machine.
+
+| Faults | Seed | Options | Minutes | Attempts | Completed moves | Faults | Result |
+|---|---|---|---|---|---|---|---|
+| `random` | 911 | TLS, full disks, 6 shards, 6 large writers | 10 | 372,718 | 93 | 137 | OK |
+| `random` | 912 | 8,000 cold players | 10 | 463,470 | 79 | 146 | OK |
+| `random` | 913 | 128 shards | 10 | 505,358 | 135 | 142 | OK |
+| `random` | 918 | 3 groups, 12 shards, 4 large writers, rate 2,000 | 8 | 529,838 | 132 | 161 | OK |
+| `random` | 941 | TLS, full disks, 3 groups, 6 shards | 9 | 343,373 | 99 | 156 | **Finding 2** |
+| `random` | 942 | 4 shards, 6 large writers, rate 2,000 | 9 | 465,148 | 83 | 131 | OK |
+| `handoffs` | 914 | No large writes, rate 2,000 | 10 | 673,262 | 603 | 111 | OK |
+| `handoffs` | 915 | 4 large writers | 10 | 333,783 | 405 | 90 | OK |
+| `handoffs` | 943 | TLS, 1 large writer, rate 2,000 | 9 | 475,229 | 352 | 74 | OK |
+| `recovery` | 916 | 6 shards | 7 | 419,748 | 254 | 32 | OK |
+| `recovery` | 917 | 3 groups, 16 shards | 8 | 443,625 | 223 | 32 | OK |
+| `recovery` | 944 | 4 shards, rate 2,000 | 7 | 837,355 | 154 | 28 | OK |
+| `recovery` | 951 | 6 shards, the stricter rules below | 3 | 177,507 | 84 | 12 | **Finding 4** |
+| `remote` | 921 | 6 servers of 2 cores and a client, TLS | 9 | 469,524 | 152 | 35 | OK |
+
+`local` had 420 packet losses, 316 kills of one to three processes, 122 pauses, 84 old and 63 empty disks, 82 terminations, 52 forced
+recoveries, 39 cases of one or three full disks, 31 replacements, 29 switchovers, and 14 losses of all coordinators' disks. `remote` had
+10 two-way and 8 one-way partitions, 4 power losses on all servers and 3 on one, 6 old and 3 empty disks, and 1 pause.
+
+The simulator passed 310,000 seeds from 11,000,000. The four fuzz tests passed with seed 9201 and the counts of the second round.
+
+The soak (seed 901) had 10,858,283 operations, 10,170 moves and no abort, 47 kills and 75 pauses, and no client error or violation.
+The median freeze was 1.4 ms and the longest 20.5 ms; a group's longest write gap was 1.26 s. These are medians, and all met the rule
+for flatness:
+
+| Process | Figure | Minutes 0–5 | 5–10 | 10–15 | 15–20 | 20–25 | 25–30 |
+|---|---|---|---|---|---|---|---|
+| storage-0-0 | Live heap, MiB | 102 | 102 | 101 | 101 | 102 | 102 |
+| | Allocated by malloc, MiB | 324 | 326 | 327 | 324 | 325 | 325 |
+| | RSS, MiB | 932 | 965 | 967 | 968 | 970 | 970 |
+| | Descriptors | 191 | 198 | 204 | 205 | 199 | 213 |
+| | Disk, MiB | 489 | 512 | 513 | 532 | 531 | 534 |
+| storage-1-0 | Live heap, MiB | 102 | 106 | 98 | 103 | 104 | 99 |
+| | Allocated by malloc, MiB | 318 | 324 | 331 | 332 | 332 | 333 |
+| | RSS, MiB | 929 | 952 | 963 | 963 | 964 | 967 |
+| | Descriptors | 193 | 201 | 212 | 210 | 199 | 203 |
+| | Disk, MiB | 492 | 512 | 521 | 540 | 532 | 528 |
+| router-0 | Live heap, MiB | 9.5 | 8.7 | 8.7 | 8.7 | 8.7 | 8.7 |
+| | RSS, MiB | 543 | 544 | 544 | 545 | 545 | 545 |
+| coordinator-0 | Live heap, MiB | 11.9 | 12.7 | 12.2 | 12.4 | 13.5 | 13.6 |
+| | RSS, MiB | 183 | 198 | 197 | 201 | 198 | 198 |
+| | Disk, MiB | 1.2 | 4.1 | 6.4 | 8.7 | 9.8 | 9.7 |
+
+### Findings of the final check
+
+1. **One of the 40 mutants was not caught**: `IgnoreConnectionFloor`, also with 12,000 seeds. No simulated client pipelines a token read
+   behind a write. The independent check caught that build (seed 931, 343 "pipeline out of order"). f0d3277 adds a scripted test that
+   catches it. Its first draft expected the lagging follower to wait; the follower refuses the read instead, which is correct.
+2. **Seed 941 had 5 errors without a fault**: 4 `TRYAGAIN` and the `TIMEOUT` of a large write, on one router, in the first 3.1 s of load
+   and before any move had completed. 15 new JVMs with TLS shared 8 cores, and the first second had 161 attempts, against about 1,300
+   later. The probable cause is JIT compilation, as in the second round; it was not profiled. **It is not fixed**, only documented.
+3. **A restarted survivor refuses far more than its "last writes".** It knows the commit index only from its saved group state, and
+   constant moves, which each save that state, had hidden this: in seeds 916 and 917 no refused token of a kept write was more than 2.4 s
+   older than the isolation. A variant of the driver had no moves and always isolated the primary (seed 932). Two recoveries with a restart
+   refused the tokens of 33,471 of one group's 33,504 kept writes, up to 125 s old; the other group's, without a restart, refused 1. These
+   are refusals, not wrong answers, so **only the docs changed**. Saving the commit index periodically would bound the age.
+4. **Seed 951 had 2 "wrong key version".** Both writes were sent within 31 ms after the start of a primary's isolation, and acknowledged
+   1.2 s later by the next term, which was then lost. Each is in the final ledger once, with a key version that is 4 or 11 below the
+   acknowledged one: by these figures the survivor kept its own execution. The rules of 40cf5ce report the same, since they exempt such a write's position but not
+   its key version. The limit is now documented, and **the rule is unchanged**, so `--faults recovery` can fail this way. With
+   `key_version=None` beside `position=None` in `check_kept_history`, that history has no violation; that relaxation needs a second reviewer.
+
+### Review of the relaxed recovery rules
+
+**40cf5ce was wider than the documented limit.** After any recovery from a primary it accepted:
+
+| Accepted | Shown by | Now |
+|---|---|---|
+| `BADTOKEN` for a kept write of any age | A synthetic history with a write 600 s before the loss | Only from 3 s before the isolation, unless the survivor was restarted |
+| Both exemptions on the shards of every group | Reading the rules | Only on the recovered group's shards |
+| Any position for every write near the loss | A synthetic history with two kept writes at one position. In seed 916, 15,136 writes were exempt, and one conflict needed that. | Only for writes acknowledged after the isolation |
+
+It also attributed a refusal to the first recovery of any group, so seed 932 **failed** with 3,346 "invalid token accepted", all for kept
+writes of a group that the named recovery had not touched. It now uses the last recovery that can have caused the refusal.
+
+The histories of seeds 916, 917, 932 and 944 pass the stricter rules. They lack the new fields: for 932 those were known, and for the others
+the shards were derived from the jumps of the key versions and every survivor counted as restarted. The history of 0448a84 no longer
+exists; instead, a build with `isTailSuperseded=false` fails with 12 "invalid token accepted" (seed 952, always from a primary). Two
+exemptions remain wider than the limit: an isolated primary counts as having missed a term even if none began, and a restarted one may refuse
+tokens of any age. The reviewer wrote the stricter rules.
+
 ## Not covered
 
 The independent checker does not use RESP3 outside `MULTIPLEX`, and adds or removes no group under load. Its forced recoveries have
 no other concurrent fault and no old disk. Its cold reads come from the page cache, and are too few to be shed. The soak has no
 large values and no TLS.
+
+It also does not check latency, the freeze budget, error-free maintenance, connection limits, damaged files, the Java client, `MGET` and
+`EXISTS` across shards, or the restoration of a backup. The final check of the third round had wrong clocks only in the simulator, and no
+full disk on separate machines.
