@@ -36,7 +36,7 @@ class RecoveryChecker:
         self.token_reads = [attempt for attempt in player.attempts if attempt.kind == "read" and attempt.session]
         # By write_id: the recovery after which the write's token must be refused.
         self.invalidations: dict[str, Attempt] = {}
-        # A member that missed a term can hold a copy of such a write at another position than the acknowledged one.
+        # A member that missed a term can hold its own execution of such a write, with another position and key version.
         self.uncertain_write_ids: set[str] = set()
         for write_id, write in self.writes.items():
             for loss in losses:
@@ -84,7 +84,9 @@ class RecoveryChecker:
     def check_kept_history(self) -> Iterator[Violation]:
         """Leaves out the lost writes, and the reads that may have seen them."""
         attempts = [
-            replace(attempt, position=None) if attempt.write_id in self.uncertain_write_ids else attempt
+            replace(attempt, position=None, key_version=None)
+            if attempt.write_id in self.uncertain_write_ids
+            else attempt
             for attempt in self.attempts
             if attempt.write_id not in self.lost_write_ids
             and (attempt.kind != "read" or attempt.start_time > self.losses[-1].end_time)
