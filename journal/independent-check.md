@@ -432,8 +432,8 @@ for flatness:
 4. **Seed 951 had 2 "wrong key version".** Both writes were sent within 31 ms after the start of a primary's isolation, and acknowledged
    1.2 s later by the next term, which was then lost. Each is in the final ledger once, with a key version that is 4 or 11 below the
    acknowledged one: by these figures the survivor kept its own execution. The rules of 40cf5ce report the same, since they exempt such a write's position but not
-   its key version. The limit is now documented, and **the rule is unchanged**, so `--faults recovery` can fail this way. With
-   `key_version=None` beside `position=None` in `check_kept_history`, that history has no violation; that relaxation needs a second reviewer.
+   its key version. The limit is now documented, and c01178b exempts the key version too. The
+   [second review](#second-review-of-the-recovery-rules) confirmed that the rule was wrong, and narrowed the exemption.
 
 ### Review of the relaxed recovery rules
 
@@ -453,6 +453,54 @@ the shards were derived from the jumps of the key versions and every survivor co
 exists; instead, a build with `isTailSuperseded=false` fails with 12 "invalid token accepted" (seed 952, always from a primary). Two
 exemptions remain wider than the limit: an isolated primary counts as having missed a term even if none began, and a restarted one may refuse
 tokens of any age. The reviewer wrote the stricter rules.
+
+### Second review of the recovery rules
+
+By a model that wrote neither 0d02f5c nor c01178b.
+
+**In seed 951 the rule was wrong, not the product.** `storage-0-0` was isolated as primary, term 6 began without it, and term 6 was lost.
+`w111704` and `w111712` were sent 22 and 31 ms after the isolation started, and acknowledged 1.2 s later. Each is in the ledger once,
+every later read shows one key version for it, and both tokens get `BADTOKEN`. So the acknowledged executions belong to the lost history,
+for which the promises are suspended, and the survivor cannot know their key versions. Nine more writes, in the other recovery from a
+primary, also changed their key version; no rule compared those.
+
+**0d02f5c and c01178b are right in principle, but both exempted too much.**
+
+| Commit | Exempted beyond the documented limit | Now |
+|---|---|---|
+| 0d02f5c, c01178b | The position, and then the key version, of every write acknowledged between the isolation and the end of `group recover`, on any shard that the group may have owned. In seed 951 that was 1,495 kept writes. The tokens of 1,450 were accepted afterwards, so the missed term had not acknowledged them. | A write whose token is accepted after the recovery is not exempt. 45 remain: 44 with a refused token, and 1 whose token was never used. |
+| 0d02f5c (as before it) | A `BADTOKEN` *before* a recovery, if the same token was also refused after it and no newer token of that player was accepted too late | Each refusal needs a recovery that began before it ended |
+
+The table counts the doctored copies of the seed 951 history that fail. Each copy changes the records of one write.
+
+| Doctored record | 0d02f5c | c01178b | Now |
+|---|---|---|---|
+| Wrong key version, outside the interval | 20 of 20 | 20 of 20 | 20 of 20 |
+| Wrong key version, inside the interval, with an accepted token | 20 of 20 | **0 of 20** | 20 of 20 |
+| Write lost, outside the interval | 20 of 20 | 20 of 20 | 20 of 20 |
+| Write applied twice, inside or outside the interval | 40 of 40 | 40 of 40 | 40 of 40 |
+| Token of a lost write accepted | 20 of 20 | 20 of 20 | 20 of 20 |
+| Token of `w111704` or `w111712` accepted | Same 2 violations as without the change | **0 of 2** | 2 of 2 |
+| The unchanged history | Fails | Passes | Passes |
+
+The reviewer wrote the two corrections and their unit tests. They only add violations to those of c01178b.
+
+Two new runs of c01178b, with `--faults recovery --shards 6 --minutes 5`, ran concurrently on 30 shared cores. Neither was repeated.
+
+| Seed | Attempts | Completed moves | Forced recoveries | From a primary | Exempt kept writes, before and now | Result |
+|---|---|---|---|---|---|---|
+| 961 | 296,505 | 219 | 11 | 2 | 732, 2 | OK |
+| 962 | 308,180 | 214 | 11 | 5 | 2,628, 5 | OK |
+
+Both histories also pass the corrected rules, and those of 0d02f5c; only seed 951 and the unit tests need the key version exemption.
+
+What remains unchecked:
+
+- An accepted token of the missed term is detected only if its write was lost, or if a compared position or key version differs.
+- A write whose token is never used stays exempt, and an exempt write's content may have any key version.
+- "sequence reused" compares only the acknowledged versions of one player. In seed 951, on shard 2, the lost term acknowledged `w77762` with the
+  sequence that the survivor had given `w77820`. That is the documented limit of P2, and an exception to the design's rule that a forced
+  recovery reuses no sequence.
 
 ## Not covered
 

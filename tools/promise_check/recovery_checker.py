@@ -42,20 +42,31 @@ class RecoveryChecker:
             for loss in losses:
                 if is_concurrent(write, loss) and write_id not in ledger:
                     self.invalidations[write_id] = loss
-            if any(is_acknowledged_after_isolation(write, loss) for loss in self.missed_term_losses):
+            if any(self.is_from_missed_term(write, loss) for loss in self.missed_term_losses):
                 self.uncertain_write_ids.add(write_id)
         self.lost_write_ids = set(self.invalidations)
         for read in self.token_reads:
             if read.get_status() == "BADTOKEN" and read.session not in self.invalidations:
                 self.invalidate_last_writes(self.writes[read.session], read)
 
-    def invalidate_last_writes(self, write: Attempt, read: Attempt) -> None:
-        """A member that missed a term also refuses the tokens of all writes after the last commit that it knew."""
-        causes = [
+    def is_from_missed_term(self, write: Attempt, loss: Attempt) -> bool:
+        """The tokens of the missed term must be refused after `loss`, so an accepted token is from another term."""
+        return is_acknowledged_after_isolation(write, loss) and not any(
+            read.session == write.write_id and read.outcome == "OK" and read.start_time > loss.end_time
+            for read in self.token_reads
+        )
+
+    def list_refusal_causes(self, write: Attempt, read: Attempt) -> list[Attempt]:
+        """Returns the recoveries that allow `read` to get BADTOKEN for the token of `write`, a kept write."""
+        return [
             loss
             for loss in self.missed_term_losses
             if is_commit_unknown(write, loss) and loss.start_time < read.end_time
         ]
+
+    def invalidate_last_writes(self, write: Attempt, read: Attempt) -> None:
+        """A member that missed a term also refuses the tokens of all writes after the last commit that it knew."""
+        causes = self.list_refusal_causes(write, read)
         if not causes:
             return
         # Any of these recoveries may have caused the refusal, so only what follows from each of them is required.
@@ -66,9 +77,10 @@ class RecoveryChecker:
     def check_token_reads(self) -> Iterator[Violation]:
         for read in self.token_reads:
             status, write, loss = read.get_status(), self.writes[read.session], self.invalidations.get(read.session)
+            is_lost = read.session in self.lost_write_ids
             if status not in ("OK", "BADTOKEN", "TRYAGAIN", "DISCONNECTED"):
                 yield Violation("unexpected reply", [read])
-            elif status == "BADTOKEN" and not loss:
+            elif status == "BADTOKEN" and not is_lost and not self.list_refusal_causes(write, read):
                 yield Violation("valid token refused", [write, read])
             elif status == "OK" and loss and read.start_time > loss.end_time:
                 yield Violation("invalid token accepted", [write, loss, read])

@@ -29,6 +29,20 @@ def create_valid_history() -> dict[str, Attempt]:
     }
 
 
+def create_missed_term_history() -> dict[str, Attempt]:
+    """The missed term acknowledges w2 with key version 25. The survivor keeps its own execution, with version 20."""
+    return {
+        "kept_write": create_attempt("write", 1, 1, write_id="w1", session="w1"),
+        "loss": create_attempt("data_loss", 2, player="", end_time=9, has_missed_term=True, shard_ids=[0]),
+        "write": create_attempt("write", 6, 2, write_id="w2", session="w2", key_version=25, content_digest="d2"),
+        "lost_write": create_attempt("write", 7, 3, write_id="lost", session="lost"),
+        "token_read": create_attempt("read", 10, session="w2", outcome="BADTOKEN lost"),
+        "lost_token_read": create_attempt("read", 10, session="lost", outcome="BADTOKEN lost"),
+        "content_read": create_attempt("read", 10, 2, content_digest="d2", content_write_id="w2", content_version=20),
+        "ledger": create_attempt("final_ledger", 11, entries={"w1": 1, "w2": 1}),
+    }
+
+
 # The expected rule, the attempt to change, and its new fields.
 SEEDED_VIOLATIONS: list[tuple[str, str, dict[str, Any]]] = [
     ("invalid token accepted", "lost_token_read", create_state(2) | {"outcome": "OK"}),
@@ -44,6 +58,21 @@ SEEDED_VIOLATIONS: list[tuple[str, str, dict[str, Any]]] = [
     ("final state unreadable", "ledger", {"outcome": "TRYAGAIN"}),
     ("unexpected reply", "kept_token_read", {"outcome": "TIMEOUT", "position": None}),
     ("no token was refused", "lost_token_read", {"outcome": "TRYAGAIN"}),
+]
+
+# The same for create_missed_term_history. The isolation starts at time 5.
+MISSED_TERM_VIOLATIONS: list[tuple[str, str, dict[str, Any]]] = [
+    ("wrong key version", "loss", {"has_missed_term": False}),
+    ("wrong key version", "loss", {"shard_ids": [1]}),
+    ("wrong key version", "write", {"start_time": 4, "end_time": 5}),
+    ("wrong key version", "write", {"end_time": 9}),
+    ("wrong key version", "token_read", create_state(2) | {"outcome": "OK"}),
+    ("wrong key version", "content_read", {"key_version": 10}),
+    ("wrong content", "content_read", {"content_digest": "d1"}),
+    ("sequence reused", "write", {"key_version": 30}),
+    ("write applied twice", "ledger", {"entries": {"w1": 1, "w2": 2}}),
+    ("acknowledged write lost", "ledger", {"entries": {"w2": 1}}),
+    ("invalid token accepted", "lost_token_read", create_state(2) | {"outcome": "OK"}),
 ]
 
 
@@ -86,6 +115,27 @@ class RecoveryCheckerTest(unittest.TestCase):
                 history["ledger"].entries["lost"] = 1
                 rules = list_violated_rules(list(history.values()))
                 self.assertEqual(is_reported, "two writes at one position" in rules)
+
+    def test_ignores_the_key_version_that_the_missed_term_acknowledged(self) -> None:
+        history = create_missed_term_history()
+        self.assertEqual(set(), list_violated_rules(list(history.values())))
+        read_before_recovery = create_attempt("read", 6.6, 2, session="w2", key_version=25)
+        self.assertEqual(set(), list_violated_rules([*history.values(), read_before_recovery]))
+
+    def test_detects_violations_outside_the_missed_term_exemption(self) -> None:
+        for expected_rule, attempt_name, fields in MISSED_TERM_VIOLATIONS:
+            with self.subTest(expected_rule=expected_rule, attempt_name=attempt_name, fields=fields):
+                history = create_missed_term_history()
+                history[attempt_name] = replace(history[attempt_name], **fields)
+                self.assertIn(expected_rule, list_violated_rules(list(history.values())))
+
+    def test_detects_a_refusal_before_the_recovery_that_allows_it(self) -> None:
+        for start_time, expected_rules in [(1.5, {"valid token refused"}), (9, set())]:
+            with self.subTest(start_time=start_time):
+                history = create_missed_term_history()
+                history["loss"].has_restarted = True
+                reads = [create_attempt("read", time, session="w1", outcome="BADTOKEN") for time in (start_time, 10)]
+                self.assertEqual(expected_rules, list_violated_rules([*history.values(), *reads]))
 
     def test_detects_seeded_violations(self) -> None:
         for expected_rule, attempt_name, fields in SEEDED_VIOLATIONS:
