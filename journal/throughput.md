@@ -224,3 +224,9 @@ router 1.1 KB.
 The last costs more than the branches: a trap limit of 0 also disables the intrinsics that need a trap, so a capturing lambda is
 allocated through a native call. The JVM has no limit for one kind of trap. Method profiles from a training run with moves, in an
 ahead-of-time cache, could give both; that was not tried, because the build would have to run a cluster.
+
+## Saturation on different hosts
+
+Six runs of 0d787b8 gave 577,000 to 707,000 operations/s and 43,900 to 50,500 per core-second. `baseline`, alternating with three of
+them, gave 26,800 to 32,500, against 31,900 to 35,000 on an earlier host, where 0448a84's predecessor had 49,700 to 55,100. So the
+host explains the lower figures: in two simultaneous pairs, 0448a84 took 11.42 and 11.34 µs for each operation, and 0d787b8 11.64 and 11.36.
