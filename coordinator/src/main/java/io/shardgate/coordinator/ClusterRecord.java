@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.codec.Tag;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -10,12 +11,13 @@ import java.util.stream.Stream;
  * @param hasPlacedShards some group has been told to create shards, so no later group may create them
  * @param initialGroupIds the groups that create the shards, in turn; empty if that was lost
  */
+@Tag(1)
 record ClusterRecord(
-        long clusterId,
-        boolean hasPlacedShards,
-        List<Integer> initialGroupIds,
-        List<Integer> removedGroupIds,
-        boolean isBalancerEnabled)
+        @Tag(1) long clusterId,
+        @Tag(2) boolean hasPlacedShards,
+        @Tag(3) List<Integer> initialGroupIds,
+        @Tag(4) List<Integer> removedGroupIds,
+        @Tag(5) boolean isBalancerEnabled)
         implements StoredMetadata.Entry {
     static final ClusterRecord UNINITIALIZED = new ClusterRecord(0, false, List.of(), List.of(), false);
     private static final int RANDOM_BIT_COUNT = 48;

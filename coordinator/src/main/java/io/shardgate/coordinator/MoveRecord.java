@@ -1,6 +1,7 @@
 package io.shardgate.coordinator;
 
 import io.shardgate.core.admin.MoveStatus.Initiator;
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.MoveProgress;
 
 /**
@@ -10,13 +11,14 @@ import io.shardgate.core.topology.MoveProgress;
  * @param abortReason empty unless an abort has been requested
  * @param durationMillis 0 until the move has ended
  */
+@Tag(4)
 record MoveRecord(
-        MoveProgress progress,
-        long requestId,
-        Initiator initiator,
-        long startedAtMillis,
-        long durationMillis,
-        String abortReason)
+        @Tag(1) MoveProgress progress,
+        @Tag(2) long requestId,
+        @Tag(3) Initiator initiator,
+        @Tag(4) long startedAtMillis,
+        @Tag(5) long durationMillis,
+        @Tag(6) String abortReason)
         implements StoredMetadata.Entry {
     @Override
     public String getKey() {

@@ -1,6 +1,7 @@
 package io.shardgate.coordinator;
 
 import io.shardgate.core.codec.RecordCodec;
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +25,8 @@ record StoredMetadata(
         String getKey();
     }
 
-    record ShardRecord(ShardRoute route) implements Entry {
+    @Tag(3)
+    record ShardRecord(@Tag(1) ShardRoute route) implements Entry {
         @Override
         public String getKey() {
             return "shard-" + route.shardId();

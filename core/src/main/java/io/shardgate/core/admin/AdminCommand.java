@@ -1,10 +1,12 @@
 package io.shardgate.core.admin;
 
+import io.shardgate.core.codec.Tag;
 import java.util.List;
 
 /** An administrative command. Its result is {@link AdminResult.Done} unless stated otherwise. */
 public sealed interface AdminCommand {
     /** Returns {@link AdminResult.Status}. */
+    @Tag(1)
     record GetStatus() implements AdminCommand {}
 
     /**
@@ -12,35 +14,47 @@ public sealed interface AdminCommand {
      * added receives all shards. Repeating it with the same count has no effect. It does not wait for the shards:
      * see {@link ClusterStatus#isReady}.
      */
-    record InitCluster(int shardCount) implements AdminCommand {}
+    @Tag(2)
+    record InitCluster(@Tag(1) int shardCount) implements AdminCommand {}
 
     /**
      * Creates a group and returns {@link AdminResult.GroupAdded}; group IDs count from 0. It is pending until the three
      * nodes have sent a heartbeat. A group gets its first primary, preferably the first node, once the cluster is
      * initialized. Members may share a loopback host without {@code allowsSharedHost}.
      */
-    record AddGroup(List<String> nodeIds, boolean allowsSharedHost) implements AdminCommand {}
+    @Tag(3)
+    record AddGroup(@Tag(1) List<String> nodeIds, @Tag(2) boolean allowsSharedHost) implements AdminCommand {}
 
     /** Moves every shard away, and is pending until then. The group stays draining until {@link CancelDrain}. */
-    record DrainGroup(int groupId) implements AdminCommand {}
+    @Tag(4)
+    record DrainGroup(@Tag(1) int groupId) implements AdminCommand {}
 
     /** Lets the group receive shards again. */
-    record CancelDrain(int groupId) implements AdminCommand {}
+    @Tag(5)
+    record CancelDrain(@Tag(1) int groupId) implements AdminCommand {}
 
     /** Forgets a group that has no shard and no move. */
-    record RemoveGroup(int groupId) implements AdminCommand {}
+    @Tag(6)
+    record RemoveGroup(@Tag(1) int groupId) implements AdminCommand {}
 
     /** Changes the primary, and is pending until the new one serves. An empty {@code nodeId} means either follower. */
-    record SwitchPrimary(int groupId, String nodeId) implements AdminCommand {}
+    @Tag(7)
+    record SwitchPrimary(@Tag(1) int groupId, @Tag(2) String nodeId) implements AdminCommand {}
 
     /** Appoints the most advanced running member, accepting data loss. Pending until it serves. */
-    record RecoverGroup(int groupId) implements AdminCommand {}
+    @Tag(8)
+    record RecoverGroup(@Tag(1) int groupId) implements AdminCommand {}
 
     /** Replaces a member with a node that has an empty disk. Pending until that node is verified. */
-    record ReplaceNode(String oldNodeId, String newNodeId, boolean allowsSharedHost) implements AdminCommand {}
+    @Tag(9)
+    record ReplaceNode(
+            @Tag(1) String oldNodeId,
+            @Tag(2) String newNodeId,
+            @Tag(3) boolean allowsSharedHost) implements AdminCommand {}
 
     /** Succeeds if stopping the storage node or coordinator is safe now, and otherwise fails with the reason. */
-    record CheckStop(String nodeId) implements AdminCommand {}
+    @Tag(10)
+    record CheckStop(@Tag(1) String nodeId) implements AdminCommand {}
 
     /**
      * Starts a move and returns {@link AdminResult.Move}; follow it with {@link AwaitMove}. It is pending until the source
@@ -50,8 +64,13 @@ public sealed interface AdminCommand {
      * @param copyBytesPerSecond 0 for no limit, or {@link #DEFAULT_COPY_RATE}
      * @param catchUpBytesPerSecond 0 for no limit
      */
+    @Tag(11)
     record MoveShard(
-            int shardId, int targetGroupId, long maxFreezeNanos, long copyBytesPerSecond, long catchUpBytesPerSecond)
+            @Tag(1) int shardId,
+            @Tag(2) int targetGroupId,
+            @Tag(3) long maxFreezeNanos,
+            @Tag(4) long copyBytesPerSecond,
+            @Tag(5) long catchUpBytesPerSecond)
             implements AdminCommand {
         public static final long DEFAULT_COPY_RATE = -1;
 
@@ -61,25 +80,35 @@ public sealed interface AdminCommand {
     }
 
     /** Returns {@link AdminResult.Move} at once. */
-    record GetMove(long moveId) implements AdminCommand {}
+    @Tag(12)
+    record GetMove(@Tag(1) long moveId) implements AdminCommand {}
 
     /** Returns {@link AdminResult.Move} as soon as the move has ended, or with its progress after 500 ms. */
-    record AwaitMove(long moveId) implements AdminCommand {}
+    @Tag(13)
+    record AwaitMove(@Tag(1) long moveId) implements AdminCommand {}
 
     /** Returns {@link AdminResult.Moves}: the running moves and the most recent ended ones, by ID. */
+    @Tag(14)
     record ListMoves() implements AdminCommand {}
 
     /** Aborts a move and returns {@link AdminResult.Move} once it has ended. Fails if the handoff came first. */
-    record CancelMove(long moveId) implements AdminCommand {}
+    @Tag(15)
+    record CancelMove(@Tag(1) long moveId) implements AdminCommand {}
 
     /** Returns {@link AdminResult.Balancer}. */
-    record SetBalancer(boolean isEnabled) implements AdminCommand {}
+    @Tag(16)
+    record SetBalancer(@Tag(1) boolean isEnabled) implements AdminCommand {}
 
     /** Returns {@link AdminResult.Balancer}. */
+    @Tag(17)
     record GetBalancer() implements AdminCommand {}
 
     /** Sets a storage node's injected delays. 0 clears a delay, and {@link #UNCHANGED} keeps its last value. */
-    record SetLag(String nodeId, long applyDelayNanos, long receiveDelayNanos) implements AdminCommand {
+    @Tag(18)
+    record SetLag(
+            @Tag(1) String nodeId,
+            @Tag(2) long applyDelayNanos,
+            @Tag(3) long receiveDelayNanos) implements AdminCommand {
         public static final long UNCHANGED = -1;
     }
 }

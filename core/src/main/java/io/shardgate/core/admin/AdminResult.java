@@ -1,26 +1,36 @@
 package io.shardgate.core.admin;
 
+import io.shardgate.core.codec.Tag;
 import java.util.List;
 
 /** The answer to an {@link AdminCommand}. */
 public sealed interface AdminResult {
     /** This coordinator is not the elected one. */
+    @Tag(1)
     record NotElected() implements AdminResult {}
 
     /** The command has not finished. Repeat the request; on giving up, show {@code reason}. */
-    record Pending(String reason) implements AdminResult {}
+    @Tag(2)
+    record Pending(@Tag(1) String reason) implements AdminResult {}
 
-    record Failed(String reason) implements AdminResult {}
+    @Tag(3)
+    record Failed(@Tag(1) String reason) implements AdminResult {}
 
-    record Done(String summary) implements AdminResult {}
+    @Tag(4)
+    record Done(@Tag(1) String summary) implements AdminResult {}
 
-    record GroupAdded(int groupId) implements AdminResult {}
+    @Tag(5)
+    record GroupAdded(@Tag(1) int groupId) implements AdminResult {}
 
-    record Status(ClusterStatus status) implements AdminResult {}
+    @Tag(6)
+    record Status(@Tag(1) ClusterStatus status) implements AdminResult {}
 
-    record Move(MoveStatus move) implements AdminResult {}
+    @Tag(7)
+    record Move(@Tag(1) MoveStatus move) implements AdminResult {}
 
-    record Moves(List<MoveStatus> moves) implements AdminResult {}
+    @Tag(8)
+    record Moves(@Tag(1) List<MoveStatus> moves) implements AdminResult {}
 
-    record Balancer(BalancerStatus balancer) implements AdminResult {}
+    @Tag(9)
+    record Balancer(@Tag(1) BalancerStatus balancer) implements AdminResult {}
 }

@@ -1,5 +1,6 @@
 package io.shardgate.core.admin;
 
+import io.shardgate.core.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,16 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param moves the running moves and the most recent ended ones
  */
 public record ClusterStatus(
-        long clusterId,
-        String coordinatorId,
-        int shardCount,
-        boolean isReady,
-        int subscribedRouterCount,
-        List<GroupStatus> groups,
-        List<NodeStatus> nodes,
-        List<ShardStatus> shards,
-        List<MoveStatus> moves,
-        BalancerStatus balancer) {
+        @Tag(1) long clusterId,
+        @Tag(2) String coordinatorId,
+        @Tag(3) int shardCount,
+        @Tag(4) boolean isReady,
+        @Tag(5) int subscribedRouterCount,
+        @Tag(6) List<GroupStatus> groups,
+        @Tag(7) List<NodeStatus> nodes,
+        @Tag(8) List<ShardStatus> shards,
+        @Tag(9) List<MoveStatus> moves,
+        @Tag(10) BalancerStatus balancer) {
     /**
      * A storage group. The roles are those of {@code term}, and absent before the first appointment.
      *
@@ -30,17 +31,17 @@ public record ClusterStatus(
      * @param problem why the group is not healthy; otherwise empty
      */
     public record GroupStatus(
-            int groupId,
-            long term,
-            List<String> memberIds,
-            @Nullable String primary,
-            @Nullable String syncFollower,
-            @Nullable String asyncFollower,
-            boolean isServing,
-            boolean isHealthy,
-            boolean isDraining,
-            int shardCount,
-            String problem) {}
+            @Tag(1) int groupId,
+            @Tag(2) long term,
+            @Tag(3) List<String> memberIds,
+            @Tag(4) @Nullable String primary,
+            @Tag(5) @Nullable String syncFollower,
+            @Tag(6) @Nullable String asyncFollower,
+            @Tag(7) boolean isServing,
+            @Tag(8) boolean isHealthy,
+            @Tag(9) boolean isDraining,
+            @Tag(10) int shardCount,
+            @Tag(11) String problem) {}
 
     /**
      * A storage node that is a member of a group or has sent a heartbeat.
@@ -51,24 +52,28 @@ public record ClusterStatus(
      * @param problem why the node was refused; otherwise empty
      */
     public record NodeStatus(
-            String nodeId,
-            String address,
-            int groupId,
-            Role role,
-            boolean isRunning,
-            boolean isVerified,
-            long silenceMillis,
-            long term,
-            long lastIndex,
-            long commitIndex,
-            long lagEntryCount,
-            long unappliedEntryCount,
-            String problem) {}
+            @Tag(1) String nodeId,
+            @Tag(2) String address,
+            @Tag(3) int groupId,
+            @Tag(4) Role role,
+            @Tag(5) boolean isRunning,
+            @Tag(6) boolean isVerified,
+            @Tag(7) long silenceMillis,
+            @Tag(8) long term,
+            @Tag(9) long lastIndex,
+            @Tag(10) long commitIndex,
+            @Tag(11) long lagEntryCount,
+            @Tag(12) long unappliedEntryCount,
+            @Tag(13) String problem) {}
 
     public enum Role {
+        @Tag(1)
         PRIMARY,
+        @Tag(2)
         SYNC_FOLLOWER,
+        @Tag(3)
         ASYNC_FOLLOWER,
+        @Tag(4)
         NONE
     }
 
@@ -79,14 +84,14 @@ public record ClusterStatus(
      * @param isServed the owner has reported the shard active, and is serving
      */
     public record ShardStatus(
-            int shardId,
-            int groupId,
-            long generation,
-            int firstSlot,
-            int lastSlot,
-            boolean isServed,
-            long sequence,
-            long sizeBytes,
-            double readsPerSecond,
-            double writesPerSecond) {}
+            @Tag(1) int shardId,
+            @Tag(2) int groupId,
+            @Tag(3) long generation,
+            @Tag(4) int firstSlot,
+            @Tag(5) int lastSlot,
+            @Tag(6) boolean isServed,
+            @Tag(7) long sequence,
+            @Tag(8) long sizeBytes,
+            @Tag(9) double readsPerSecond,
+            @Tag(10) double writesPerSecond) {}
 }

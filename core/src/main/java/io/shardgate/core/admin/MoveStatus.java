@@ -1,5 +1,6 @@
 package io.shardgate.core.admin;
 
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.MoveProgress;
 import java.util.List;
 
@@ -13,29 +14,33 @@ import java.util.List;
  * @param reason why the move is blocked or was aborted; otherwise empty
  */
 public record MoveStatus(
-        long moveId,
-        int shardId,
-        int sourceGroupId,
-        int targetGroupId,
-        Initiator initiator,
-        MoveProgress.Phase phase,
-        long startedAtMillis,
-        long durationMillis,
-        long estimatedRemainingMillis,
-        long maxFreezeNanos,
-        long copiedBytes,
-        long totalBytes,
-        long backlogBytes,
-        long writeBytesPerSecond,
-        long drainBytesPerSecond,
-        long throttleBytesPerSecond,
-        List<Long> freezeNanos,
-        String reason) {
+        @Tag(1) long moveId,
+        @Tag(2) int shardId,
+        @Tag(3) int sourceGroupId,
+        @Tag(4) int targetGroupId,
+        @Tag(5) Initiator initiator,
+        @Tag(6) MoveProgress.Phase phase,
+        @Tag(7) long startedAtMillis,
+        @Tag(8) long durationMillis,
+        @Tag(9) long estimatedRemainingMillis,
+        @Tag(10) long maxFreezeNanos,
+        @Tag(11) long copiedBytes,
+        @Tag(12) long totalBytes,
+        @Tag(13) long backlogBytes,
+        @Tag(14) long writeBytesPerSecond,
+        @Tag(15) long drainBytesPerSecond,
+        @Tag(16) long throttleBytesPerSecond,
+        @Tag(17) List<Long> freezeNanos,
+        @Tag(18) String reason) {
     /** {@code UNKNOWN}: the coordinator learned of the move from its source group. */
     public enum Initiator {
+        @Tag(1)
         OPERATOR,
+        @Tag(2)
         DRAIN,
+        @Tag(3)
         BALANCER,
+        @Tag(4)
         UNKNOWN
     }
 

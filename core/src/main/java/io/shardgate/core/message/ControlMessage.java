@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.MovePlan;
@@ -26,27 +27,28 @@ public sealed interface ControlMessage extends Message {
      * @param commitStallMillis on a primary, the time for which entries have waited without commit progress
      * @param shards from a serving primary once a second, after a change, and when asked
      */
+    @Tag(70)
     record Heartbeat(
-            String nodeId,
-            String address,
-            long incarnation,
-            long clusterId,
-            int groupId,
-            long term,
-            @Nullable Membership membership,
-            boolean hasJoined,
-            boolean isVerified,
-            boolean isBlank,
-            @Nullable GroupRoute route,
-            boolean isServing,
-            long lastIndex,
-            long commitIndex,
-            long unappliedEntryCount,
-            long primarySilenceMillis,
-            boolean isPrimaryDisconnected,
-            long commitStallMillis,
-            boolean isShuttingDown,
-            @Nullable List<ShardReport> shards)
+            @Tag(1) String nodeId,
+            @Tag(2) String address,
+            @Tag(3) long incarnation,
+            @Tag(4) long clusterId,
+            @Tag(5) int groupId,
+            @Tag(6) long term,
+            @Tag(7) @Nullable Membership membership,
+            @Tag(8) boolean hasJoined,
+            @Tag(9) boolean isVerified,
+            @Tag(10) boolean isBlank,
+            @Tag(11) @Nullable GroupRoute route,
+            @Tag(12) boolean isServing,
+            @Tag(13) long lastIndex,
+            @Tag(14) long commitIndex,
+            @Tag(15) long unappliedEntryCount,
+            @Tag(16) long primarySilenceMillis,
+            @Tag(17) boolean isPrimaryDisconnected,
+            @Tag(18) long commitStallMillis,
+            @Tag(19) boolean isShuttingDown,
+            @Tag(20) @Nullable List<ShardReport> shards)
             implements ControlMessage {}
 
     /**
@@ -55,45 +57,70 @@ public sealed interface ControlMessage extends Message {
      * @param isStalled the process is running, but its event loop has not completed an iteration in time. If false, the
      *     message only keeps the connection open
      */
-    record StallReport(String nodeId, boolean isStalled) implements ControlMessage {}
+    @Tag(71)
+    record StallReport(@Tag(1) String nodeId, @Tag(2) boolean isStalled) implements ControlMessage {}
 
     /**
      * Tells a node that this coordinator is elected. After 1 s without any message from it, the node sends to every
      * coordinator again, so the coordinator acknowledges a heartbeat at least every 700 ms.
      */
-    record HeartbeatAck(boolean needsShardReports) implements ControlMessage {}
+    @Tag(72)
+    record HeartbeatAck(@Tag(1) boolean needsShardReports) implements ControlMessage {}
 
     /**
      * Answers a heartbeat that has not joined, once the node is a member of a group. {@code allocatedTerm} is read
      * linearizably after that heartbeat arrived.
      */
-    record JoinGrant(long incarnation, long clusterId, int groupId, long allocatedTerm, Membership membership)
+    @Tag(73)
+    record JoinGrant(
+            @Tag(1) long incarnation,
+            @Tag(2) long clusterId,
+            @Tag(3) int groupId,
+            @Tag(4) long allocatedTerm,
+            @Tag(5) Membership membership)
             implements ControlMessage {}
 
     /** Tells a member whose heartbeat has an outdated address for a peer the current addresses of the same members. */
-    record MembershipUpdate(long clusterId, int groupId, Membership membership) implements ControlMessage {}
+    @Tag(74)
+    record MembershipUpdate(
+            @Tag(1) long clusterId,
+            @Tag(2) int groupId,
+            @Tag(3) Membership membership) implements ControlMessage {}
 
     /** Tells a node why it cannot join, such as a disk from another cluster. The node logs it and stays idle. */
-    record JoinRefusal(long incarnation, String reason) implements ControlMessage {}
+    @Tag(75)
+    record JoinRefusal(@Tag(1) long incarnation, @Tag(2) String reason) implements ControlMessage {}
 
     /** Ends every term before {@code term} on a joined member. It may be repeated with the same attempt ID. */
-    record Fence(long clusterId, int groupId, long term, long attemptId, Membership membership)
+    @Tag(76)
+    record Fence(
+            @Tag(1) long clusterId,
+            @Tag(2) int groupId,
+            @Tag(3) long term,
+            @Tag(4) long attemptId,
+            @Tag(5) Membership membership)
             implements ControlMessage {}
 
     /** The member's durable log end. The member acknowledges no entry of an earlier term afterwards. */
+    @Tag(77)
     record FenceReply(
-            String nodeId,
-            long incarnation,
-            long term,
-            long attemptId,
-            long lastTerm,
-            long lastIndex,
-            boolean isVerified,
-            boolean isBlank)
+            @Tag(1) String nodeId,
+            @Tag(2) long incarnation,
+            @Tag(3) long term,
+            @Tag(4) long attemptId,
+            @Tag(5) long lastTerm,
+            @Tag(6) long lastIndex,
+            @Tag(7) boolean isVerified,
+            @Tag(8) boolean isBlank)
             implements ControlMessage {}
 
     /** The member has a later term, another attempt in this term, or a newer membership. */
-    record FenceRefusal(String nodeId, long attemptId, long term, Membership membership) implements ControlMessage {}
+    @Tag(78)
+    record FenceRefusal(
+            @Tag(1) String nodeId,
+            @Tag(2) long attemptId,
+            @Tag(3) long term,
+            @Tag(4) Membership membership) implements ControlMessage {}
 
     /**
      * Makes the member that answered the fence the primary. It may be repeated, to the same incarnation only.
@@ -101,40 +128,52 @@ public sealed interface ControlMessage extends Message {
      * @param initialShardIds the shards that the group creates if the appointee's log is empty
      * @param recovery present only for a forced recovery
      */
+    @Tag(79)
     record Appoint(
-            long incarnation,
-            long term,
-            long attemptId,
-            String syncFollowerId,
-            List<Integer> initialShardIds,
-            @Nullable ForcedRecovery recovery)
+            @Tag(1) long incarnation,
+            @Tag(2) long term,
+            @Tag(3) long attemptId,
+            @Tag(4) String syncFollowerId,
+            @Tag(5) List<Integer> initialShardIds,
+            @Tag(6) @Nullable ForcedRecovery recovery)
             implements ControlMessage {}
 
     /**
      * The coordinator's shard map at a forced recovery. The group drops each shard that the map places elsewhere at a
      * higher generation, and creates empty each shard that the map places in the group and that it does not hold.
      */
-    record ForcedRecovery(List<ShardRoute> shards, List<GroupRoute> groups) {}
+    record ForcedRecovery(
+            @Tag(1) List<ShardRoute> shards, @Tag(2) List<GroupRoute> groups) {}
 
     /** Asks the primary to hold writes, for at most 250 ms, and to answer when {@code nodeId} has its whole log. */
-    record PrepareSwitchover(long term, String nodeId) implements ControlMessage {}
+    @Tag(80)
+    record PrepareSwitchover(@Tag(1) long term, @Tag(2) String nodeId) implements ControlMessage {}
 
-    record SwitchoverReady(int groupId, long term, String nodeId) implements ControlMessage {}
+    @Tag(81)
+    record SwitchoverReady(
+            @Tag(1) int groupId, @Tag(2) long term, @Tag(3) String nodeId) implements ControlMessage {}
 
     /**
      * Asks the source primary to begin a move. It is ignored unless the group owns the shard in the plan's generation,
      * without another move, and the move ID is above {@link ShardReport#highestMoveId}. Repeat it until a report shows
      * the move, or shows that it can no longer begin.
      */
-    record StartMove(MovePlan plan) implements ControlMessage {}
+    @Tag(82)
+    record StartMove(@Tag(1) MovePlan plan) implements ControlMessage {}
 
     /** Asks the source primary to abort. Ignored after the handoff is appended. A move that has not begun never will. */
-    record AbortMove(MovePlan plan, String reason) implements ControlMessage {}
+    @Tag(83)
+    record AbortMove(@Tag(1) MovePlan plan, @Tag(2) String reason) implements ControlMessage {}
 
     /** Sets injected delays; 0 clears one. The node answers with {@link FaultReply}. */
-    record InjectLag(long callId, long applyDelayNanos, long receiveDelayNanos) implements ControlMessage {}
+    @Tag(84)
+    record InjectLag(
+            @Tag(1) long callId,
+            @Tag(2) long applyDelayNanos,
+            @Tag(3) long receiveDelayNanos) implements ControlMessage {}
 
-    record FaultReply(long callId, boolean isEnabled) implements ControlMessage {}
+    @Tag(85)
+    record FaultReply(@Tag(1) long callId, @Tag(2) boolean isEnabled) implements ControlMessage {}
 
     /**
      * The committed state of a shard that the group holds or has held.
@@ -147,13 +186,13 @@ public sealed interface ControlMessage extends Message {
      * @param move the running move out of this group, or else the last one
      */
     record ShardReport(
-            ShardRoute route,
-            boolean isServed,
-            boolean isImporting,
-            long highestMoveId,
-            long sequence,
-            long sizeBytes,
-            long readCount,
-            long writeCount,
-            @Nullable MoveProgress move) {}
+            @Tag(1) ShardRoute route,
+            @Tag(2) boolean isServed,
+            @Tag(3) boolean isImporting,
+            @Tag(4) long highestMoveId,
+            @Tag(5) long sequence,
+            @Tag(6) long sizeBytes,
+            @Tag(7) long readCount,
+            @Tag(8) long writeCount,
+            @Tag(9) @Nullable MoveProgress move) {}
 }

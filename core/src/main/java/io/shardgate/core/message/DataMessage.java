@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
 import org.jspecify.annotations.Nullable;
@@ -16,17 +17,18 @@ public sealed interface DataMessage extends Message {
      * @param requestId present exactly if the command is a write
      * @param floorSequence a read that is not fresh must also see this one. Unlike the token's, it is never refused
      */
+    @Tag(1)
     record DataRequest(
-            long callId,
-            long clusterId,
-            int shardId,
-            long generation,
-            long term,
-            long tokenSequence,
-            boolean isFresh,
-            byte @Nullable [] requestId,
-            byte[][] arguments,
-            long floorSequence)
+            @Tag(1) long callId,
+            @Tag(2) long clusterId,
+            @Tag(3) int shardId,
+            @Tag(4) long generation,
+            @Tag(5) long term,
+            @Tag(6) long tokenSequence,
+            @Tag(7) boolean isFresh,
+            @Tag(8) byte @Nullable [] requestId,
+            @Tag(9) byte[][] arguments,
+            @Tag(10) long floorSequence)
             implements DataMessage {
         /** Creates a request without a floor. */
         public DataRequest(
@@ -61,7 +63,13 @@ public sealed interface DataMessage extends Message {
      * @param isDuplicate the reply is a stored one: a missing token entry stays missing
      * @param hints the node's position and view of its group
      */
-    record DataReply(long callId, byte[] reply, long sequence, boolean isDuplicate, RoutingHints hints)
+    @Tag(2)
+    record DataReply(
+            @Tag(1) long callId,
+            @Tag(2) byte[] reply,
+            @Tag(3) long sequence,
+            @Tag(4) boolean isDuplicate,
+            @Tag(5) RoutingHints hints)
             implements DataMessage {}
 
     /**
@@ -70,19 +78,22 @@ public sealed interface DataMessage extends Message {
      * @param shardRoute the newest owner that the node knows, if any
      * @param groupRoute the newest roles that the node knows: of the group in {@code shardRoute}, or else its own
      */
+    @Tag(3)
     record DataRefusal(
-            long callId,
-            RefusalReason reason,
-            @Nullable ShardRoute shardRoute,
-            @Nullable GroupRoute groupRoute,
-            RoutingHints hints)
+            @Tag(1) long callId,
+            @Tag(2) RefusalReason reason,
+            @Tag(3) @Nullable ShardRoute shardRoute,
+            @Tag(4) @Nullable GroupRoute groupRoute,
+            @Tag(5) RoutingHints hints)
             implements DataMessage {}
 
     /** Asks any member for its group's roles. It also opens a connection ahead of its first use. */
+    @Tag(4)
     record RouteRequest() implements DataMessage {}
 
     /** Answers a {@link RouteRequest}; a member that knows no primary sends nothing. */
-    record RouteReply(long clusterId, GroupRoute route) implements DataMessage {}
+    @Tag(5)
+    record RouteReply(@Tag(1) long clusterId, @Tag(2) GroupRoute route) implements DataMessage {}
 
     /**
      * Sent with every answer, so that routers need no periodic messages.
@@ -92,29 +103,37 @@ public sealed interface DataMessage extends Message {
      * @param moveTargetGroupId the group that the shard is moving to, or -1
      */
     record RoutingHints(
-            long term,
-            int roleVersion,
-            long committedSequence,
-            boolean isAsyncFollowerLagging,
-            int utilizationPercent,
-            int moveTargetGroupId) {}
+            @Tag(1) long term,
+            @Tag(2) int roleVersion,
+            @Tag(3) long committedSequence,
+            @Tag(4) boolean isAsyncFollowerLagging,
+            @Tag(5) int utilizationPercent,
+            @Tag(6) int moveTargetGroupId) {}
 
     enum RefusalReason {
         /** The epoch is old, or the node is not the shard's primary or owner. Retry with the attached routes. */
+        @Tag(1)
         STALE_ROUTE,
         /** The replica has not reached the token or the read index. Try a replica that is further ahead. */
+        @Tag(2)
         BEHIND,
         /** The node is unverified, out of contact or between primaries. Try another member. */
+        @Tag(3)
         UNAVAILABLE,
         /** An admission limit refused the request. */
+        @Tag(4)
         OVERLOADED,
         /** A move throttles the shard. The client gets TRYAGAIN at once. */
+        @Tag(5)
         THROTTLED,
         /** The token is ahead of the shard, or from a history that a forced recovery lost. */
+        @Tag(6)
         BAD_TOKEN,
         /** The write was logged, and the primary lost its term before the commit. Retry with the same request ID. */
+        @Tag(7)
         OUTCOME_UNKNOWN,
         /** The request needs the disk, which has a persistent queue. The node still answers requests for cached rows. */
+        @Tag(8)
         DISK_BUSY
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MapChecksums;
 import io.shardgate.core.topology.ShardRoute;
@@ -13,7 +14,11 @@ public sealed interface MapMessage extends Message {
      *
      * @param checksums the router's {@link MapChecksums}, which replace {@code version} in another stream
      */
-    record MapSubscribe(long streamId, long version, List<Integer> checksums) implements MapMessage {}
+    @Tag(120)
+    record MapSubscribe(
+            @Tag(1) long streamId,
+            @Tag(2) long version,
+            @Tag(3) List<Integer> checksums) implements MapMessage {}
 
     /**
      * The routes that changed after {@code baseVersion}, or, if that is 0, all routes of the buckets whose checksums
@@ -21,14 +26,15 @@ public sealed interface MapMessage extends Message {
      * its own route and the listed one. Shard boundaries follow from {@code shardCount}, which is 0 before the cluster is
      * initialized.
      */
+    @Tag(121)
     record MapUpdate(
-            long clusterId,
-            int shardCount,
-            long streamId,
-            long baseVersion,
-            long version,
-            List<ShardRoute> shards,
-            List<GroupRoute> groups,
-            List<Integer> removedGroupIds)
+            @Tag(1) long clusterId,
+            @Tag(2) int shardCount,
+            @Tag(3) long streamId,
+            @Tag(4) long baseVersion,
+            @Tag(5) long version,
+            @Tag(6) List<ShardRoute> shards,
+            @Tag(7) List<GroupRoute> groups,
+            @Tag(8) List<Integer> removedGroupIds)
             implements MapMessage {}
 }

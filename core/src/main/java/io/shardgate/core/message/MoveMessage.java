@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
@@ -13,25 +14,44 @@ public sealed interface MoveMessage extends Message {
     long moveId();
 
     /** Source primary to a source member: create a checkpoint at or after the move's pin. */
-    record ExportRequest(int shardId, long moveId) implements MoveMessage {}
+    @Tag(40)
+    record ExportRequest(@Tag(1) int shardId, @Tag(2) long moveId) implements MoveMessage {}
 
-    record ExportReply(int shardId, long moveId, String nodeId, CheckpointLocation checkpoint) implements MoveMessage {}
+    @Tag(41)
+    record ExportReply(
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) String nodeId,
+            @Tag(4) CheckpointLocation checkpoint) implements MoveMessage {}
 
     /** Source primary to the target members, repeated until the target imports. */
+    @Tag(42)
     record MoveOffer(
-            int shardId,
-            long moveId,
-            MovePlan plan,
-            List<SequenceRange> lostRanges,
-            @Nullable CheckpointLocation checkpoint)
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) MovePlan plan,
+            @Tag(4) List<SequenceRange> lostRanges,
+            @Tag(5) @Nullable CheckpointLocation checkpoint)
             implements MoveMessage {}
 
     /** Target primary to a target member: copy the checkpoint, unless the member holds one of this move. */
-    record CopyRequest(int shardId, long moveId, CheckpointLocation checkpoint, long bytesPerSecond)
+    @Tag(43)
+    record CopyRequest(
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) CheckpointLocation checkpoint,
+            @Tag(4) long bytesPerSecond)
             implements MoveMessage {}
 
     /** {@code sequence} is that of the member's durable checkpoint, or -1 while it has none. */
-    record CopyReply(int shardId, long moveId, String nodeId, long sequence, long copiedBytes) implements MoveMessage {}
+    @Tag(44)
+    record CopyReply(
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) String nodeId,
+            @Tag(4) long sequence,
+            @Tag(5) long copiedBytes)
+            implements MoveMessage {}
 
     /**
      * Target primary to the source, repeated until it learns the outcome.
@@ -40,20 +60,27 @@ public sealed interface MoveMessage extends Message {
      * @param streamId changes when the target needs the stream to restart after {@code appendedSequence}
      * @param peakCommitLatencyNanos the slowest recent commit of the target, discounted by its age
      */
+    @Tag(45)
     record ImportStatus(
-            int shardId,
-            long moveId,
-            GroupRoute target,
-            long copiedBytes,
-            long committedSequence,
-            long appendedSequence,
-            long streamId,
-            long peakCommitLatencyNanos,
-            String blockingReason)
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) GroupRoute target,
+            @Tag(4) long copiedBytes,
+            @Tag(5) long committedSequence,
+            @Tag(6) long appendedSequence,
+            @Tag(7) long streamId,
+            @Tag(8) long peakCommitLatencyNanos,
+            @Tag(9) String blockingReason)
             implements MoveMessage {}
 
     /** Source primary to the target primary: the committed writes that follow {@code previousSequence}. */
-    record ChangeBatch(int shardId, long moveId, long streamId, long previousSequence, List<byte[]> writes)
+    @Tag(46)
+    record ChangeBatch(
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) long streamId,
+            @Tag(4) long previousSequence,
+            @Tag(5) List<byte[]> writes)
             implements MoveMessage {}
 
     /**
@@ -61,13 +88,20 @@ public sealed interface MoveMessage extends Message {
      *
      * @param finalWrites end at {@code sequence}, and may be uncommitted on the source; the coordinator's notice has none
      */
-    record HandoffNotice(int shardId, long moveId, long sequence, List<byte[]> finalWrites) implements MoveMessage {}
+    @Tag(47)
+    record HandoffNotice(
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) long sequence,
+            @Tag(4) List<byte[]> finalWrites) implements MoveMessage {}
 
     /** Source primary to the target: the move has ended, and no handoff of it awaits activation. */
-    record AbortNotice(int shardId, long moveId) implements MoveMessage {}
+    @Tag(48)
+    record AbortNotice(@Tag(1) int shardId, @Tag(2) long moveId) implements MoveMessage {}
 
     /** Target primary or coordinator to the source: the activation has committed. */
-    record ActivationNotice(int shardId, long moveId) implements MoveMessage {}
+    @Tag(49)
+    record ActivationNotice(@Tag(1) int shardId, @Tag(2) long moveId) implements MoveMessage {}
 
     /**
      * The sequences from {@code first} to {@code last}, inclusive, which a forced recovery skipped.
@@ -75,7 +109,10 @@ public sealed interface MoveMessage extends Message {
      * @param firstRefused at most {@code first}. The writes between the two are kept, but clients may have seen others with
      *     their sequences, so their tokens are refused too
      */
-    record SequenceRange(long firstRefused, long first, long last) {
+    record SequenceRange(
+            @Tag(1) long firstRefused,
+            @Tag(2) long first,
+            @Tag(3) long last) {
         /** The term separates recoveries of one group. The clock covers a shard whose sequence is unknown. */
         public static SequenceRange createLostRange(long firstRefused, long first, long term, long wallClockMillis) {
             return new SequenceRange(

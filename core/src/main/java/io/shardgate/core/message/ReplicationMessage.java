@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
@@ -11,51 +12,97 @@ public sealed interface ReplicationMessage extends Message {
     long term();
 
     /** Primary to a follower without a session: announces the term. */
-    record PrimaryAnnouncement(long term, long clusterId, GroupRoute route, Membership membership, long recoveryTerm)
+    @Tag(10)
+    record PrimaryAnnouncement(
+            @Tag(1) long term,
+            @Tag(2) long clusterId,
+            @Tag(3) GroupRoute route,
+            @Tag(4) Membership membership,
+            @Tag(5) long recoveryTerm)
             implements ReplicationMessage {}
 
     /** Follower to primary: starts a session, and describes the follower's log. */
+    @Tag(11)
     record FollowRequest(
-            long term, String nodeId, long requestId, List<TermStart> termStarts, long lastIndex, boolean needsSnapshot)
+            @Tag(1) long term,
+            @Tag(2) String nodeId,
+            @Tag(3) long requestId,
+            @Tag(4) List<TermStart> termStarts,
+            @Tag(5) long lastIndex,
+            @Tag(6) boolean needsSnapshot)
             implements ReplicationMessage {}
 
     /** The logs are equal up to {@code matchIndex}, or up to the index of {@code snapshot} once it is installed. */
+    @Tag(12)
     record FollowReply(
-            long term, long requestId, long sessionId, long matchIndex, long logEndIndex, byte @Nullable [] snapshot)
+            @Tag(1) long term,
+            @Tag(2) long requestId,
+            @Tag(3) long sessionId,
+            @Tag(4) long matchIndex,
+            @Tag(5) long logEndIndex,
+            @Tag(6) byte @Nullable [] snapshot)
             implements ReplicationMessage {}
 
     /** Entries from {@code firstIndex}, possibly none. A nonzero {@code probeId} asks for an immediate {@link Ack}. */
+    @Tag(13)
     record Append(
-            long term,
-            long sessionId,
-            long firstIndex,
-            List<LogEntry> entries,
-            long commitIndex,
-            int roleVersion,
-            boolean isSyncFollower,
-            boolean isAsyncFollowerLagging,
-            long probeId)
+            @Tag(1) long term,
+            @Tag(2) long sessionId,
+            @Tag(3) long firstIndex,
+            @Tag(4) List<LogEntry> entries,
+            @Tag(5) long commitIndex,
+            @Tag(6) int roleVersion,
+            @Tag(7) boolean isSyncFollower,
+            @Tag(8) boolean isAsyncFollowerLagging,
+            @Tag(9) long probeId)
             implements ReplicationMessage {}
 
     /** The follower holds the primary's log durably up to {@code durableIndex}. */
-    record Ack(long term, long sessionId, long durableIndex, long probeId, long wallClockMillis)
+    @Tag(14)
+    record Ack(
+            @Tag(1) long term,
+            @Tag(2) long sessionId,
+            @Tag(3) long durableIndex,
+            @Tag(4) long probeId,
+            @Tag(5) long wallClockMillis)
             implements ReplicationMessage {}
 
-    record ReadIndexRequest(long term, long sessionId, long batchId) implements ReplicationMessage {}
+    @Tag(15)
+    record ReadIndexRequest(
+            @Tag(1) long term,
+            @Tag(2) long sessionId,
+            @Tag(3) long batchId) implements ReplicationMessage {}
 
-    record ReadIndexReply(long term, long sessionId, long batchId, long commitIndex) implements ReplicationMessage {}
+    @Tag(16)
+    record ReadIndexReply(
+            @Tag(1) long term,
+            @Tag(2) long sessionId,
+            @Tag(3) long batchId,
+            @Tag(4) long commitIndex) implements ReplicationMessage {}
 
     /** Follower to primary, during a snapshot: export one shard of the session's snapshot. */
-    record SnapshotShardRequest(long term, long sessionId, int shardId) implements ReplicationMessage {}
+    @Tag(17)
+    record SnapshotShardRequest(
+            @Tag(1) long term,
+            @Tag(2) long sessionId,
+            @Tag(3) int shardId) implements ReplicationMessage {}
 
-    record SnapshotShardReply(long term, long sessionId, int shardId, CheckpointLocation checkpoint)
-            implements ReplicationMessage {}
+    @Tag(18)
+    record SnapshotShardReply(
+            @Tag(1) long term,
+            @Tag(2) long sessionId,
+            @Tag(3) int shardId,
+            @Tag(4) CheckpointLocation checkpoint) implements ReplicationMessage {}
 
     /** Follower to primary: the reads answered for each shard since the last report. */
-    record ReadLoadReport(long term, List<Integer> shardIds, List<Long> readCounts) implements ReplicationMessage {}
+    @Tag(19)
+    record ReadLoadReport(
+            @Tag(1) long term,
+            @Tag(2) List<Integer> shardIds,
+            @Tag(3) List<Long> readCounts) implements ReplicationMessage {}
 
-    record LogEntry(long term, byte[] payload) {}
+    record LogEntry(@Tag(1) long term, @Tag(2) byte[] payload) {}
 
     /** The first log index of {@code term}. */
-    record TermStart(long term, long index) {}
+    record TermStart(@Tag(1) long term, @Tag(2) long index) {}
 }

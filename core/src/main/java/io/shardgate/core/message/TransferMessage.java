@@ -1,27 +1,47 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.codec.Tag;
 import java.util.List;
 
 /** Messages that copy checkpoint files, on connections of their own. The receiver pulls, and chooses the copy ID. */
 public sealed interface TransferMessage extends Message {
     long copyId();
 
-    record FileListRequest(long copyId, String checkpointId) implements TransferMessage {}
+    @Tag(140)
+    record FileListRequest(@Tag(1) long copyId, @Tag(2) String checkpointId) implements TransferMessage {}
 
-    record FileListReply(long copyId, List<CheckpointFile> files) implements TransferMessage {}
+    @Tag(141)
+    record FileListReply(@Tag(1) long copyId, @Tag(2) List<CheckpointFile> files) implements TransferMessage {}
 
     /** {@code fileIndex} is a position in the file list. Replies may come in any order. */
-    record ChunkRequest(long copyId, String checkpointId, int fileIndex, long offset, int byteCount)
+    @Tag(142)
+    record ChunkRequest(
+            @Tag(1) long copyId,
+            @Tag(2) String checkpointId,
+            @Tag(3) int fileIndex,
+            @Tag(4) long offset,
+            @Tag(5) int byteCount)
             implements TransferMessage {}
 
     /** {@code checksum} is the CRC32C of {@code data}. */
-    record ChunkReply(long copyId, int fileIndex, long offset, byte[] data, int checksum) implements TransferMessage {}
+    @Tag(143)
+    record ChunkReply(
+            @Tag(1) long copyId,
+            @Tag(2) int fileIndex,
+            @Tag(3) long offset,
+            @Tag(4) byte[] data,
+            @Tag(5) int checksum) implements TransferMessage {}
 
     /** Source to receiver: a request cannot be served. */
-    record TransferRefusal(long copyId, String reason) implements TransferMessage {}
+    @Tag(144)
+    record TransferRefusal(@Tag(1) long copyId, @Tag(2) String reason) implements TransferMessage {}
 
     /** Receiver to source: a file arrived intact but is not a valid table, so the source verifies its own. */
-    record CorruptFileReport(long copyId, String checkpointId, int fileIndex) implements TransferMessage {}
+    @Tag(145)
+    record CorruptFileReport(
+            @Tag(1) long copyId,
+            @Tag(2) String checkpointId,
+            @Tag(3) int fileIndex) implements TransferMessage {}
 
-    record CheckpointFile(String name, long byteCount) {}
+    record CheckpointFile(@Tag(1) String name, @Tag(2) long byteCount) {}
 }

@@ -1,4 +1,6 @@
 package io.shardgate.core.topology;
 
+import io.shardgate.core.codec.Tag;
+
 /** A storage node and its advertised {@code host:port} address. */
-public record Member(String nodeId, String address) {}
+public record Member(@Tag(1) String nodeId, @Tag(2) String address) {}

@@ -1,5 +1,7 @@
 package io.shardgate.core.topology;
 
+import io.shardgate.core.codec.Tag;
+
 /**
  * The parameters of a move, fixed when it begins.
  *
@@ -9,11 +11,11 @@ package io.shardgate.core.topology;
  * @param catchUpBytesPerSecond limit of the change stream; 0 for none
  */
 public record MovePlan(
-        long moveId,
-        int shardId,
-        long generation,
-        GroupRoute source,
-        GroupRoute target,
-        long maxFreezeNanos,
-        long copyBytesPerSecond,
-        long catchUpBytesPerSecond) {}
+        @Tag(1) long moveId,
+        @Tag(2) int shardId,
+        @Tag(3) long generation,
+        @Tag(4) GroupRoute source,
+        @Tag(5) GroupRoute target,
+        @Tag(6) long maxFreezeNanos,
+        @Tag(7) long copyBytesPerSecond,
+        @Tag(8) long catchUpBytesPerSecond) {}

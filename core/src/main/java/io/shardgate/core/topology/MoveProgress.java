@@ -1,5 +1,6 @@
 package io.shardgate.core.topology;
 
+import io.shardgate.core.codec.Tag;
 import java.util.List;
 
 /**
@@ -10,16 +11,16 @@ import java.util.List;
  * @param reason why the move is blocked or was aborted; otherwise empty
  */
 public record MoveProgress(
-        MovePlan plan,
-        Phase phase,
-        long copiedBytes,
-        long totalBytes,
-        long backlogBytes,
-        long writeBytesPerSecond,
-        long drainBytesPerSecond,
-        long throttleBytesPerSecond,
-        List<Long> freezeNanos,
-        String reason) {
+        @Tag(1) MovePlan plan,
+        @Tag(2) Phase phase,
+        @Tag(3) long copiedBytes,
+        @Tag(4) long totalBytes,
+        @Tag(5) long backlogBytes,
+        @Tag(6) long writeBytesPerSecond,
+        @Tag(7) long drainBytesPerSecond,
+        @Tag(8) long throttleBytesPerSecond,
+        @Tag(9) List<Long> freezeNanos,
+        @Tag(10) String reason) {
     /** Returns the progress of a move that was aborted before anything was measured. */
     public static MoveProgress createAborted(MovePlan plan, String reason) {
         return new MoveProgress(plan, Phase.ABORTED, 0, 0, 0, 0, 0, 0, List.of(), reason);
@@ -34,11 +35,17 @@ public record MoveProgress(
      * activation.
      */
     public enum Phase {
+        @Tag(1)
         COPYING,
+        @Tag(2)
         CATCHING_UP,
+        @Tag(3)
         SWITCHING,
+        @Tag(4)
         SWITCHED,
+        @Tag(5)
         COMPLETED,
+        @Tag(6)
         ABORTED
     }
 }

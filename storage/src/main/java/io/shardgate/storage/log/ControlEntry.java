@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.RecordCodec;
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
@@ -30,25 +31,36 @@ public sealed interface ControlEntry {
     }
 
     /** The first entry of each term. The first entry of a group also creates its shards. */
-    record TermBegin(List<Integer> createdShardIds) implements ControlEntry {}
+    @Tag(1)
+    record TermBegin(@Tag(1) List<Integer> createdShardIds) implements ControlEntry {}
 
     /** Measures the commit latency of an idle group. */
+    @Tag(2)
     record NoOperation() implements ControlEntry {}
 
     /** The first entry of a term that began with a forced recovery. */
-    record RecoveryBegin(List<RecoveredShard> keptShards, List<DroppedShard> droppedShards) implements ControlEntry {}
+    @Tag(3)
+    record RecoveryBegin(
+            @Tag(1) List<RecoveredShard> keptShards, @Tag(2) List<DroppedShard> droppedShards)
+            implements ControlEntry {}
 
     /** A shard that continues in the store of {@code storeMoveId}, or its handoff, after the sequences that may be lost. */
-    record RecoveredShard(int shardId, long generation, long storeMoveId, SequenceRange lostRange) {}
+    record RecoveredShard(
+            @Tag(1) int shardId,
+            @Tag(2) long generation,
+            @Tag(3) long storeMoveId,
+            @Tag(4) SequenceRange lostRange) {}
 
-    record DroppedShard(ShardRoute route, @Nullable GroupRoute owner) {}
+    record DroppedShard(
+            @Tag(1) ShardRoute route, @Tag(2) @Nullable GroupRoute owner) {}
 
     /** A step of one shard's move. */
     sealed interface MoveEntry extends ControlEntry {
         int shardId();
     }
 
-    record MoveOutBegin(MovePlan plan) implements MoveEntry {
+    @Tag(4)
+    record MoveOutBegin(@Tag(1) MovePlan plan) implements MoveEntry {
         @Override
         public int shardId() {
             return plan.shardId();
@@ -62,7 +74,12 @@ public sealed interface ControlEntry {
      * @param sequence that of the last write before this entry
      * @param finalWrites the writes that the target had not committed, so that any source member can complete the move
      */
-    record Handoff(MoveProgress progress, long sequence, List<byte[]> finalWrites, GroupRoute target)
+    @Tag(5)
+    record Handoff(
+            @Tag(1) MoveProgress progress,
+            @Tag(2) long sequence,
+            @Tag(3) List<byte[]> finalWrites,
+            @Tag(4) GroupRoute target)
             implements MoveEntry {
         @Override
         public int shardId() {
@@ -70,7 +87,8 @@ public sealed interface ControlEntry {
         }
     }
 
-    record MoveOutEnd(MoveProgress progress) implements MoveEntry {
+    @Tag(6)
+    record MoveOutEnd(@Tag(1) MoveProgress progress) implements MoveEntry {
         @Override
         public int shardId() {
             return progress.plan().shardId();
@@ -78,10 +96,15 @@ public sealed interface ControlEntry {
     }
 
     /** Ends a move without a handoff, or prevents it from beginning. */
-    record MoveOutAbort(int shardId, long moveId, @Nullable MoveProgress progress) implements MoveEntry {}
+    @Tag(7)
+    record MoveOutAbort(
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) @Nullable MoveProgress progress) implements MoveEntry {}
 
     /** Records the move before any file is copied, so that the target asks for its outcome and frees its files. */
-    record MoveInPrepare(MovePlan plan, List<SequenceRange> lostRanges) implements MoveEntry {
+    @Tag(8)
+    record MoveInPrepare(@Tag(1) MovePlan plan, @Tag(2) List<SequenceRange> lostRanges) implements MoveEntry {
         @Override
         public int shardId() {
             return plan.shardId();
@@ -89,9 +112,15 @@ public sealed interface ControlEntry {
     }
 
     /** Every member holds a checkpoint of the move at or after {@code sequence}; the source's later writes follow. */
-    record MoveInBegin(int shardId, long moveId, long sequence) implements MoveEntry {}
+    @Tag(9)
+    record MoveInBegin(
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) long sequence) implements MoveEntry {}
 
-    record Activate(int shardId, long moveId) implements MoveEntry {}
+    @Tag(10)
+    record Activate(@Tag(1) int shardId, @Tag(2) long moveId) implements MoveEntry {}
 
-    record MoveInAbort(int shardId, long moveId) implements MoveEntry {}
+    @Tag(11)
+    record MoveInAbort(@Tag(1) int shardId, @Tag(2) long moveId) implements MoveEntry {}
 }

@@ -1,6 +1,7 @@
 package io.shardgate.storage.state;
 
 import io.shardgate.core.codec.RecordCodec;
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.ReplicationMessage.TermStart;
 import io.shardgate.core.topology.GroupRoute;
@@ -20,23 +21,27 @@ import org.jspecify.annotations.Nullable;
  * @param recoveryTerm the term of the last forced recovery, or 0
  */
 public record GroupSnapshot(
-        long index, List<TermStart> termStarts, long replayIndex, long recoveryTerm, List<Shard> shards) {
+        @Tag(1) long index,
+        @Tag(2) List<TermStart> termStarts,
+        @Tag(3) long replayIndex,
+        @Tag(4) long recoveryTerm,
+        @Tag(5) List<Shard> shards) {
     public static final RecordCodec<GroupSnapshot> CODEC = new RecordCodec<>(GroupSnapshot.class);
     public static final String FILE_NAME = "group";
 
     /** The fields of a {@link ShardState}. */
     public record Shard(
-            ShardRoute route,
-            @Nullable GroupRoute owner,
-            ShardPhase phase,
-            long highestMoveId,
-            long storeMoveId,
-            long sequence,
-            List<SequenceRange> lostRanges,
-            @Nullable MovePlan plan,
-            long pinIndex,
-            List<byte[]> finalWrites,
-            @Nullable MoveProgress lastMove) {
+            @Tag(1) ShardRoute route,
+            @Tag(2) @Nullable GroupRoute owner,
+            @Tag(3) ShardPhase phase,
+            @Tag(4) long highestMoveId,
+            @Tag(5) long storeMoveId,
+            @Tag(6) long sequence,
+            @Tag(7) List<SequenceRange> lostRanges,
+            @Tag(8) @Nullable MovePlan plan,
+            @Tag(9) long pinIndex,
+            @Tag(10) List<byte[]> finalWrites,
+            @Tag(11) @Nullable MoveProgress lastMove) {
         public StoreId getStoreId() {
             return new StoreId(route.shardId(), storeMoveId);
         }

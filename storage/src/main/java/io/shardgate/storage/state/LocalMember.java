@@ -1,6 +1,7 @@
 package io.shardgate.storage.state;
 
 import io.shardgate.core.codec.RecordCodec;
+import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
@@ -14,13 +15,13 @@ public final class LocalMember {
 
     /** {@code fenceAttemptId} is the attempt answered in {@code term}, or 0. */
     private record Saved(
-            String nodeId,
-            long clusterId,
-            int groupId,
-            long term,
-            long fenceAttemptId,
-            @Nullable Membership membership,
-            boolean isBlank) {}
+            @Tag(1) String nodeId,
+            @Tag(2) long clusterId,
+            @Tag(3) int groupId,
+            @Tag(4) long term,
+            @Tag(5) long fenceAttemptId,
+            @Tag(6) @Nullable Membership membership,
+            @Tag(7) boolean isBlank) {}
 
     private final NodeContext context;
     private final long incarnation;

@@ -1,0 +1,19 @@
+package io.shardgate.core.codec;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * The number that identifies a record component, an enum constant, or a record of a sealed interface in messages and
+ * files. Names and declaration order are not part of the format. A released number never changes its meaning.
+ *
+ * <p>A component that the writer did not know is read as 0, false, empty or null, so that value must be safe.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target({ElementType.TYPE, ElementType.RECORD_COMPONENT, ElementType.FIELD})
+public @interface Tag {
+    /** A positive number that is unique in its record, enum or outermost sealed interface. */
+    int value();
+}
