@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Removes each safety rule in mutants.toml from a temporary copy of the checkout, and runs the simulator on it.
+"""Removes each safety rule in mutants/*.toml from a temporary copy of the checkout, and runs tests on it.
+
+Each TOML table is one mutant. Its `edits` name a class as <module>.<simple class name>. Its optional `tests` list
+test classes in the same way, of which one must fail. Without `tests`, the simulator must catch the mutant.
 
 Prints one Markdown table row for each mutant, and exits with 1 if a mutant is not caught.
 """
@@ -44,11 +47,15 @@ class Mutant:
     name: str
     rule: str
     edits: list[Edit]
+    tests: list[str]
 
 
 def load_mutants() -> list[Mutant]:
-    tables = tomllib.loads((ROOT_DIRECTORY / "tools/mutants.toml").read_text())
-    return [Mutant(name, table["rule"], [Edit(**edit) for edit in table["edits"]]) for name, table in tables.items()]
+    return [
+        Mutant(name, table["rule"], [Edit(**edit) for edit in table["edits"]], table.get("tests", []))
+        for path in sorted(ROOT_DIRECTORY.glob("tools/mutants/*.toml"))
+        for name, table in tomllib.loads(path.read_text()).items()
+    ]
 
 
 def compute_mutated_sources(checkout: Path, mutant: Mutant) -> dict[Path, str]:
@@ -137,15 +144,42 @@ def find_failure(checkout: Path, class_path: str, arguments: argparse.Namespace)
     return find_failing_seed(checkout, class_path, arguments) or find_failing_test(checkout, class_path)
 
 
+def find_failing_maven_test(checkout: Path, tests: list[str]) -> str | None:
+    """Builds `checkout`, and runs the test classes in `tests` until one fails."""
+    modules = ",".join(sorted({test.split(".")[0] for test in tests}))
+    class_names = ",".join(sorted({test.split(".")[1] for test in tests}))
+    options = ["--batch-mode", "--quiet", "-Dquick", "-Dsurefire.skipAfterFailureCount=1", f"-Dtest={class_names}"]
+    result = run_jdk_command(checkout, ["mvn", *options, f"--projects={modules}", "--also-make", "test"])
+    if result.returncode == 0:
+        return None
+    failure = re.search(r"(\w+Test\.\w+).* <<< (?:FAILURE|ERROR)!$", result.stdout, re.MULTILINE)
+    if failure is None:
+        raise ToolError(f"{class_names} did not finish:\n{result.stdout}")
+    return f"`{failure[1]}`"
+
+
+def find_mutant_failure(checkout: Path, class_path: str, mutant: Mutant, arguments: argparse.Namespace) -> str | None:
+    if not mutant.tests:
+        return find_failure(checkout, compile_mutant(checkout, class_path, mutant), arguments)
+    with tempfile.TemporaryDirectory(dir=checkout.parent) as directory:
+        mutated_checkout = shutil.copytree(checkout, Path(directory) / "checkout")
+        for path, source in compute_mutated_sources(mutated_checkout, mutant).items():
+            path.write_text(source)
+        return find_failing_maven_test(mutated_checkout, mutant.tests)
+
+
 def run_mutants(checkout: Path, mutants: list[Mutant], arguments: argparse.Namespace) -> bool:
     """Returns whether every mutant is caught."""
     class_path = build_checkout(checkout)
-    if failure := find_failure(checkout, class_path, arguments):
+    tests = [test for mutant in mutants for test in mutant.tests]
+    if tests and (failure := find_failing_maven_test(checkout, tests)):
+        raise ToolError(f"the unmodified code fails: {failure}")
+    if not all(mutant.tests for mutant in mutants) and (failure := find_failure(checkout, class_path, arguments)):
         raise ToolError(f"the unmodified code fails: {failure}")
     print("| Mutant | Removed rule | Caught by |\n|---|---|---|", flush=True)
     is_every_mutant_caught = True
     for mutant in mutants:
-        failure = find_failure(checkout, compile_mutant(checkout, class_path, mutant), arguments)
+        failure = find_mutant_failure(checkout, class_path, mutant, arguments)
         is_every_mutant_caught &= failure is not None
         print(f"| {mutant.name} | {mutant.rule} | {failure or 'NOT CAUGHT'} |", flush=True)
     return is_every_mutant_caught
@@ -164,7 +198,7 @@ def main() -> int:
     arguments = parse_arguments()
     mutants = [mutant for mutant in load_mutants() if not arguments.names or mutant.name in arguments.names]
     if unknown_names := set(arguments.names) - {mutant.name for mutant in mutants}:
-        raise ToolError(f"mutants.toml has no mutants named {sorted(unknown_names)}")
+        raise ToolError(f"tools/mutants has no mutants named {sorted(unknown_names)}")
     for mutant in mutants:
         compute_mutated_sources(ROOT_DIRECTORY, mutant)
     if arguments.check:
