@@ -27,6 +27,7 @@ class ValkeyDifferentialTest {
 
     @BeforeContainer
     static void startServers() {
+        RunningCommand.findProgram("valkey-server");
         ClusterFixture cluster = ClusterFixture.getSharedCluster();
         routerPorts = List.of(cluster.getRouterPort(0), cluster.getRouterPort(1));
         valkeyPort = Ports.reserveRange(1);

@@ -1,10 +1,10 @@
 package io.shardgate.acceptance.examples;
 
+import static io.shardgate.acceptance.fixture.Prerequisites.requirePrerequisite;
 import static io.shardgate.acceptance.fixture.RunningCommand.CHECKOUT_DIRECTORY;
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgramWithEnvironment;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ class ClientArtifactTest {
     @Test
     void runsApplicationThatDependsOnClient() {
         String javaHome = runProgram("bash", "-c", FIND_JDK_SCRIPT).stdout().strip();
-        assumeFalse(javaHome.isEmpty(), "/usr/lib/jvm has no JDK 17");
+        requirePrerequisite(!javaHome.isEmpty(), "/usr/lib/jvm has no JDK 17");
         runProgram("bash", "-c", COPY_SCRIPT, CHECKOUT_DIRECTORY, sourceDirectory)
                 .assertSuccess();
         String router =
