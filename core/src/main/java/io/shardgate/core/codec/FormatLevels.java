@@ -1,0 +1,15 @@
+package io.shardgate.core.codec;
+
+/**
+ * The format levels that this build supports. A level names a set of messages and stored records. Two processes can
+ * connect if their ranges overlap.
+ */
+public final class FormatLevels {
+    /** The oldest level at which this build can run. Format 1 is only read by the migration. */
+    public static final int MIN_SUPPORTED = 2;
+
+    /** The newest level that this build can read and write. */
+    public static final int MAX_SUPPORTED = 2;
+
+    private FormatLevels() {}
+}
