@@ -112,7 +112,12 @@ final class FakeEnvironment implements Environment, Metrics, MetadataStore {
     }
 
     @Override
-    public Peer getPeer(String address) {
+    public Peer getPeer(String nodeId, String address) {
+        return getCoordinatorPeer(address);
+    }
+
+    @Override
+    public Peer getCoordinatorPeer(String address) {
         throw new AssertionError("the coordinator opens no connection, but asked for " + address);
     }
 

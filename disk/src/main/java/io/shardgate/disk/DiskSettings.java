@@ -8,7 +8,7 @@ import java.nio.file.Path;
  * @param memoryBytes native memory for the block cache and the memtables of all stores together
  * @param transferAddress the advertised {@code host:port} of the transfer service
  */
-public record DiskSettings(Path dataDirectory, long memoryBytes, String transferAddress) {
+public record DiskSettings(Path dataDirectory, long memoryBytes, String nodeId, String transferAddress) {
     public static final long MIN_MEMORY_BYTES = 4 << 20;
 
     public DiskSettings {

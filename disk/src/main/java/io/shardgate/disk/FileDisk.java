@@ -54,6 +54,7 @@ public final class FileDisk implements Disk, AutoCloseable {
                 liveDirectory.resolve("stores"),
                 temporaryDirectory,
                 settings.memoryBytes(),
+                settings.nodeId(),
                 settings.transferAddress(),
                 STORE_IDLE_DELAY);
         stores = new StoreCatalog(storeSettings, deleter);

@@ -26,7 +26,7 @@ class FileDiskTest {
     Path directory;
 
     private FileDisk openDisk() {
-        return FileDisk.openDisk(new DiskSettings(directory, 16 << 20, "127.0.0.1:1"));
+        return FileDisk.openDisk(new DiskSettings(directory, 16 << 20, "storage-0-0", "127.0.0.1:1"));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.shardgate.router;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.Member;
 import io.shardgate.protocol.command.CommandType;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiFunction;
@@ -52,13 +53,12 @@ final class Group {
         ownerProbeLimit = new ProbeLimit(OWNER_PROBE_INTERVAL_MILLIS, nowNanos);
     }
 
-    /** Adopts {@code newRoute}; {@code nodeResolver} returns the node for an address and its role. */
-    void setRoute(GroupRoute newRoute, BiFunction<String, Role, Node> nodeResolver) {
+    /** Adopts {@code newRoute}; {@code nodeResolver} returns the node for a member and its role. */
+    void setRoute(GroupRoute newRoute, BiFunction<Member, Role, Node> nodeResolver) {
         route = newRoute;
         isAsyncLagReported = false;
         for (Role role : Role.values()) {
-            String address = newRoute.listMembers().get(role.ordinal()).address();
-            Node node = nodeResolver.apply(address, role);
+            Node node = nodeResolver.apply(newRoute.listMembers().get(role.ordinal()), role);
             node.group = this;
             node.role = role;
             nodesByRole[role.ordinal()] = node;

@@ -80,7 +80,7 @@ final class MapSubscription {
         }
         electedCoordinator = null;
         for (String address : coordinatorAddresses) {
-            Peer coordinator = environment.getPeer(address);
+            Peer coordinator = environment.getCoordinatorPeer(address);
             if (coordinator.isWritable()) {
                 coordinator.sendMessage(subscription);
             }

@@ -87,8 +87,9 @@ final class RoutingTable {
         groupsById.put(route.groupId(), group);
         group.setRoute(
                 route,
-                (address, role) -> nodesByPeer.computeIfAbsent(
-                        environment.getPeer(address), peer -> new Node(peer, group, role, nowNanos)));
+                (member, role) -> nodesByPeer.computeIfAbsent(
+                        environment.getPeer(member.nodeId(), member.address()),
+                        peer -> new Node(peer, group, role, nowNanos)));
         return true;
     }
 

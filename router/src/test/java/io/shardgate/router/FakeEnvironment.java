@@ -110,7 +110,12 @@ public final class FakeEnvironment implements Environment, Metrics {
     }
 
     @Override
-    public Peer getPeer(String address) {
+    public Peer getPeer(String nodeId, String address) {
+        return getCoordinatorPeer(address);
+    }
+
+    @Override
+    public Peer getCoordinatorPeer(String address) {
         return peers.computeIfAbsent(address, _ -> new Peer() {
             @Override
             public void sendMessage(Message message) {

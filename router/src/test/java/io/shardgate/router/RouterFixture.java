@@ -109,12 +109,12 @@ public final class RouterFixture {
     }
 
     public void deliverMessage(String address, Message message) {
-        router.handleMessage(environment.getPeer(address), message);
+        router.handleMessage(environment.getPeer(address, address), message);
         environment.runDeferredTasks();
     }
 
     public void disconnectPeer(String address) {
-        router.handleDisconnect(environment.getPeer(address));
+        router.handleDisconnect(environment.getPeer(address, address));
         environment.runDeferredTasks();
     }
 

@@ -44,6 +44,7 @@ public final class StorageProcess extends ServerProcess {
         this.diskSettings = new DiskSettings(
                 settings.dataDirectory(),
                 settings.getDiskMemoryBytes(),
+                settings.process().nodeId(),
                 settings.process()
                         .advertisedAddress()
                         .addPortOffset(TRANSFER_PORT_OFFSET)

@@ -18,7 +18,7 @@ final class ProbeHost extends ClientHost {
     }
 
     void sendMessage(Host receiver, Message message) {
-        getProcess().getPeer(receiver.getAddress()).sendMessage(message);
+        getProcess().getPeer(receiver.getNodeId(), receiver.getAddress()).sendMessage(message);
     }
 
     @Override

@@ -60,7 +60,7 @@ final class CoordinatorLink {
             elected.sendMessage(heartbeat);
         } else {
             for (String address : context.settings().coordinatorAddresses()) {
-                context.environment().getPeer(address).sendMessage(heartbeat);
+                context.environment().getCoordinatorPeer(address).sendMessage(heartbeat);
             }
         }
     }

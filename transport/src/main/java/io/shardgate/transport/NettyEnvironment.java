@@ -223,7 +223,12 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     }
 
     @Override
-    public Peer getPeer(String address) {
+    public Peer getPeer(String nodeId, String address) {
+        return getCoordinatorPeer(address);
+    }
+
+    @Override
+    public Peer getCoordinatorPeer(String address) {
         return getOutboundPeer(address, ConnectionRole.PROCESS);
     }
 

@@ -49,8 +49,8 @@ public final class StallReporter {
         if (isStalled || checkCount % CHECKS_PER_KEEP_ALIVE == 0) {
             StallReport report = new StallReport(nodeId, isStalled);
             for (String address : coordinatorAddresses) {
-                if (environment.getPeer(address).isWritable()) {
-                    environment.getPeer(address).sendMessage(report);
+                if (environment.getCoordinatorPeer(address).isWritable()) {
+                    environment.getCoordinatorPeer(address).sendMessage(report);
                 }
             }
         }

@@ -97,7 +97,8 @@ class ConnectionTest {
         try (TestNode server = new TestNode(settings);
                 TestNode client = new TestNode(settings)) {
             String address = server.startEchoServer();
-            client.environment.execute(() -> requests.forEach(client.environment.getPeer(address)::sendMessage));
+            client.environment.execute(
+                    () -> requests.forEach(client.environment.getPeer(TestNode.NODE_ID, address)::sendMessage));
             List<DataRequest> echoes = new ArrayList<>();
             while (echoes.size() < requests.size()) {
                 echoes.add((DataRequest) takeElement(client.messages));
@@ -154,7 +155,7 @@ class ConnectionTest {
             }
             assertThat(takeElement(client.disconnects))
                     .isSameAs(client.environment
-                            .callAsync(() -> client.environment.getPeer(address))
+                            .callAsync(() -> client.environment.getPeer(TestNode.NODE_ID, address))
                             .join());
             await().until(() -> {
                 client.sendMessage(address, createRequest(2, 1));
@@ -178,7 +179,9 @@ class ConnectionTest {
                 boolean wasReportedDuringSend = client.environment
                         .callAsync(() -> {
                             for (int i = 0; i < 100; i++) {
-                                client.environment.getPeer("missing-port").sendMessage(createRequest(i, 1));
+                                client.environment
+                                        .getPeer(TestNode.NODE_ID, "missing-port")
+                                        .sendMessage(createRequest(i, 1));
                             }
                             return !client.disconnects.isEmpty();
                         })
@@ -244,8 +247,9 @@ class ConnectionTest {
             List<String> addresses = List.of(first.startEchoServer(), second.startEchoServer());
             BatchingEventLoop eventLoop = client.environment.getBatchingEventLoop();
             CompletableFuture<Long> retainedBytes = client.environment.callAsync(() -> {
-                addresses.forEach(
-                        address -> client.environment.getPeer(address).sendMessage(createRequest(1, 13 * MEBIBYTE)));
+                addresses.forEach(address -> client.environment
+                        .getPeer(TestNode.NODE_ID, address)
+                        .sendMessage(createRequest(1, 13 * MEBIBYTE)));
                 return eventLoop.addRetainedBytes(0);
             });
             assertThat(retainedBytes.join()).isBetween(13L * MEBIBYTE, 14L * MEBIBYTE);

@@ -39,7 +39,7 @@ class NettyEnvironmentTest {
             takeElement(node.messages);
             server.messages.clear();
             environment.execute(() -> {
-                environment.getPeer(address).sendMessage(createRequest(1, 1));
+                environment.getPeer(TestNode.NODE_ID, address).sendMessage(createRequest(1, 1));
                 environment.deferTask(() -> environment.deferTask(() -> {
                     await().during(Duration.ofMillis(100)).until(server.messages::isEmpty);
                     events.add("deferred");

@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 
 /** An environment whose state machine records its events. */
 final class TestNode implements StateMachine, AutoCloseable {
+    static final String NODE_ID = "storage-0-0";
     static final HostPort ANY_PORT = new HostPort("127.0.0.1", 0);
 
     final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
@@ -62,7 +63,7 @@ final class TestNode implements StateMachine, AutoCloseable {
     }
 
     void sendMessage(String address, Message message) {
-        environment.execute(() -> environment.getPeer(address).sendMessage(message));
+        environment.execute(() -> environment.getPeer(NODE_ID, address).sendMessage(message));
     }
 
     Throwable awaitConnectionFailure() throws InterruptedException {

@@ -23,8 +23,14 @@ public interface Environment {
     /** Runs {@code task} after the events that are ready now, and before buffered messages are flushed. */
     void deferTask(Runnable task);
 
-    /** Returns the outbound peer for a {@code host:port} address; the same object for the same address. */
-    Peer getPeer(String address);
+    /**
+     * Returns the outbound peer for storage node {@code nodeId} at a {@code host:port} address; the same object for the
+     * same arguments. A connection that reaches another node fails before it delivers a message.
+     */
+    Peer getPeer(String nodeId, String address);
+
+    /** Like {@link #getPeer}, for whichever coordinator listens on {@code address}. */
+    Peer getCoordinatorPeer(String address);
 
     /**
      * Runs {@code task} on a worker thread of {@code lane}, then {@code callback} on the state machine's thread. If

@@ -24,13 +24,20 @@ public final class Checkpoints {
     public record ServedCheckpoint(Path directory, List<CheckpointFile> files) {}
 
     private final Path parentDirectory;
+    private final String nodeId;
     private final String transferAddress;
     private final RocksResources resources;
     private final FileDeleter deleter;
     private final Map<String, ServedCheckpoint> checkpointsById = new ConcurrentHashMap<>();
 
-    Checkpoints(Path parentDirectory, String transferAddress, RocksResources resources, FileDeleter deleter) {
+    Checkpoints(
+            Path parentDirectory,
+            String nodeId,
+            String transferAddress,
+            RocksResources resources,
+            FileDeleter deleter) {
         this.parentDirectory = parentDirectory;
+        this.nodeId = nodeId;
         this.transferAddress = transferAddress;
         this.resources = resources;
         this.deleter = deleter;
@@ -86,7 +93,7 @@ public final class Checkpoints {
             long byteCount = files.stream().mapToLong(CheckpointFile::byteCount).sum();
             long sequence = readSequence(directory);
             checkpointsById.put(checkpointId, new ServedCheckpoint(directory, files));
-            return new CheckpointLocation(transferAddress, checkpointId, sequence, byteCount);
+            return new CheckpointLocation(transferAddress, checkpointId, sequence, byteCount, nodeId);
         } catch (RocksDBException e) {
             throw RocksErrors.convertException(e, "create checkpoint", directory);
         } catch (IOException e) {

@@ -39,7 +39,12 @@ public final class StoreCatalog implements AutoCloseable {
 
     /** A store without a write for {@code idleDelay} is flushed, and compacted if that frees enough space. */
     public record Settings(
-            Path directory, Path temporaryDirectory, long memoryBytes, String transferAddress, Duration idleDelay) {}
+            Path directory,
+            Path temporaryDirectory,
+            long memoryBytes,
+            String nodeId,
+            String transferAddress,
+            Duration idleDelay) {}
 
     /** Deletes the directories of incomplete and replaced stores. */
     public StoreCatalog(Settings settings, FileDeleter deleter) throws IOException {
@@ -52,7 +57,12 @@ public final class StoreCatalog implements AutoCloseable {
         context = new RocksShardStore.Context(
                 resources,
                 new StoreMaintenance(openStoresById.values(), resources, settings.idleDelay()),
-                new Checkpoints(settings.temporaryDirectory(), settings.transferAddress(), resources, deleter));
+                new Checkpoints(
+                        settings.temporaryDirectory(),
+                        settings.nodeId(),
+                        settings.transferAddress(),
+                        resources,
+                        deleter));
     }
 
     /** Marks a directory of durable RocksDB files as complete, and syncs the directory. */

@@ -75,7 +75,7 @@ final class CopyReceiver {
         bytesPerSecond = request.bytesPerSecond();
         copy = request.copy();
         writer = new CopyWriter(copy.getDirectory());
-        source = environment.getPeer(location.address());
+        source = environment.getPeer(location.nodeId(), location.address());
         lastProgressNanos = environment.getNanoTime();
         nextRequestNanos = lastProgressNanos;
     }

@@ -20,6 +20,7 @@ record CatalogFixture(FileDeleter deleter, StoreCatalog catalog) implements Auto
                 directory.resolve("stores"),
                 Files.createDirectories(directory.resolve("temporary")),
                 MEMORY_BYTES,
+                "storage-0-0",
                 "127.0.0.1:1",
                 idleDelay);
         return new CatalogFixture(deleter, new StoreCatalog(settings, deleter));

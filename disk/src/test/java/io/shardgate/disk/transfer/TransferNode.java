@@ -29,7 +29,7 @@ final class TransferNode implements AutoCloseable {
 
     TransferNode(Path directory) {
         this.directory = directory;
-        disk = FileDisk.openDisk(new DiskSettings(directory, 32 << 20, "unused:1"));
+        disk = FileDisk.openDisk(new DiskSettings(directory, 32 << 20, "storage-0-0", "unused:1"));
         environment = new NettyEnvironment(
                 "transfer",
                 TransportSettings.createDefault(SecuritySettings.NONE),
@@ -42,7 +42,11 @@ final class TransferNode implements AutoCloseable {
     /** Inserts the port, which was not known when the disk was opened. */
     CheckpointLocation resolveLocation(CheckpointLocation location) {
         return new CheckpointLocation(
-                address.toString(), location.checkpointId(), location.sequence(), location.byteCount());
+                address.toString(),
+                location.checkpointId(),
+                location.sequence(),
+                location.byteCount(),
+                location.nodeId());
     }
 
     @Override

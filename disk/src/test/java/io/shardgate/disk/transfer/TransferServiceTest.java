@@ -203,7 +203,9 @@ class TransferServiceTest {
     @Test
     void failsOnUnexpectedSequence() {
         assertCopyFails(target.disk.startCopy(
-                new CheckpointLocation(location.address(), location.checkpointId(), 3, location.byteCount()), 0));
+                new CheckpointLocation(
+                        location.address(), location.checkpointId(), 3, location.byteCount(), location.nodeId()),
+                0));
     }
 
     @Test

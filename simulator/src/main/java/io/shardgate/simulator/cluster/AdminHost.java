@@ -89,7 +89,7 @@ public final class AdminHost extends ClientHost {
 
     private void sendAttempt(Call call) {
         requireNonNull(getProcess())
-                .getPeer(coordinatorAddresses.get(call.coordinatorIndex))
+                .getCoordinatorPeer(coordinatorAddresses.get(call.coordinatorIndex))
                 .sendMessage(call.request);
         boolean isRefused = !network.getHost(coordinatorAddresses.get(call.coordinatorIndex))
                 .isRunning();

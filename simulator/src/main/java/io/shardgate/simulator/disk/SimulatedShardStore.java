@@ -116,7 +116,11 @@ final class SimulatedShardStore implements ShardStore {
         });
         Rows checkpoint = requireNonNull(disk.checkpoints.get(checkpointId));
         return new CheckpointLocation(
-                disk.host.getAddress(), checkpointId, checkpoint.getSequence(), checkpoint.getSizeBytes());
+                disk.host.getAddress(),
+                checkpointId,
+                checkpoint.getSequence(),
+                checkpoint.getSizeBytes(),
+                disk.host.getNodeId());
     }
 
     @Override

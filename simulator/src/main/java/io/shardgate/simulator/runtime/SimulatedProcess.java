@@ -175,7 +175,12 @@ public final class SimulatedProcess implements Environment {
     }
 
     @Override
-    public Peer getPeer(String address) {
+    public Peer getPeer(String nodeId, String address) {
+        return getCoordinatorPeer(address);
+    }
+
+    @Override
+    public Peer getCoordinatorPeer(String address) {
         return peersByAddress.computeIfAbsent(address, _ -> new OutboundPeer(this, address));
     }
 

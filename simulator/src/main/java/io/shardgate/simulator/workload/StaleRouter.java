@@ -124,7 +124,7 @@ public final class StaleRouter extends ClientHost implements NetworkObserver {
     /** {@code requestId} is empty for a read. */
     private void sendRequest(Host receiver, Route route, long tokenSequence, String requestId, String... command) {
         Objects.requireNonNull(getProcess())
-                .getPeer(receiver.getAddress())
+                .getPeer(receiver.getNodeId(), receiver.getAddress())
                 .sendMessage(new DataRequest(
                         ++requestCount,
                         route.clusterId,

@@ -17,6 +17,6 @@ record MoveContext(
 
     void sendToMember(Member member, Message message) {
         boolean isSelf = member.nodeId().equals(data.member().getNodeId());
-        (isSelf ? self : node.environment().getPeer(member.address())).sendMessage(message);
+        (isSelf ? self : node.environment().getPeer(member.nodeId(), member.address())).sendMessage(message);
     }
 }

@@ -73,7 +73,7 @@ final class FollowerLink {
         this.log = data.log();
         this.primary = primary;
         this.member = member;
-        this.peer = context.environment().getPeer(member.address());
+        this.peer = context.environment().getPeer(member.nodeId(), member.address());
         this.heardNanos = context.getNanoTime();
         this.behindSinceNanos = heardNanos;
     }
@@ -87,7 +87,7 @@ final class FollowerLink {
             return false;
         }
         member = current;
-        peer = context.environment().getPeer(member.address());
+        peer = context.environment().getPeer(member.nodeId(), member.address());
         return true;
     }
 

@@ -185,7 +185,7 @@ public final class RoleManager {
     private void connectToMembers() {
         for (Member other : requireNonNull(member.getMembership()).members()) {
             if (!other.nodeId().equals(member.getNodeId())) {
-                context.environment().getPeer(other.address()).sendMessage(new RouteRequest());
+                context.environment().getPeer(other.nodeId(), other.address()).sendMessage(new RouteRequest());
             }
         }
     }
