@@ -4,6 +4,7 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.clock.ClockReading;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceRefusal;
@@ -61,7 +62,14 @@ class FailoverRuleTest {
         follower.setClockOffsetMillis(Duration.ofDays(1).toMillis());
         scenario.submitDeposit();
 
-        scenario.sendProbe(newPrimary, new Ack(scenario.getRoute(0).term(), 0, 0, 0, follower.getWallClockMillis()));
+        scenario.sendProbe(
+                newPrimary,
+                new Ack(
+                        scenario.getRoute(0).term(),
+                        0,
+                        0,
+                        0,
+                        new ClockReading(follower.getWallClockMillis(), 0, true)));
         scenario.runForMillis(10);
 
         scenario.completeWrite(scenario.players.createWrite(scenario.player, Write.Kind.DEPOSIT, 100, true));

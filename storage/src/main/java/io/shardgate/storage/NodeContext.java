@@ -1,12 +1,13 @@
 package io.shardgate.storage;
 
+import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.disk.Disk;
 
 /** What every part of a storage node needs. */
-public record NodeContext(Environment environment, Disk disk, StorageSettings settings) {
+public record NodeContext(Environment environment, Disk disk, StorageSettings settings, ProcessClock clock) {
     public static final long MILLISECOND = 1_000_000;
     public static final long SECOND = 1_000 * MILLISECOND;
 

@@ -2,6 +2,7 @@ package io.shardgate.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
@@ -16,7 +17,7 @@ public final class StorageNode implements StateMachine {
     private @Nullable RunningNode running;
 
     public StorageNode(Environment environment, Disk disk, StorageSettings settings) {
-        this.context = new NodeContext(environment, disk, settings);
+        this.context = new NodeContext(environment, disk, settings, new ProcessClock(environment));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.clock.ClockReading;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
@@ -64,7 +65,7 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(2) long sessionId,
             @Tag(3) long durableIndex,
             @Tag(4) long probeId,
-            @Tag(5) long wallClockMillis)
+            @Tag(6) ClockReading clock)
             implements ReplicationMessage {}
 
     @Tag(15)

@@ -430,7 +430,7 @@ public final class Follower implements Role {
                 sessionId,
                 acknowledgedIndex,
                 probeId,
-                context.environment().getWallClockMillis()));
+                context.clock().getReading()));
     }
 
     private void checkVerification() {

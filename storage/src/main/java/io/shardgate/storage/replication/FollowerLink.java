@@ -64,8 +64,6 @@ final class FollowerLink {
     private long pendingProbeId;
     private long confirmedProbeId;
     private long pendingReadBatchId;
-    private long wallClockMillis;
-    private long wallClockNanos;
 
     FollowerLink(NodeContext context, MemberData data, Primary primary, Member member) {
         this.context = context;
@@ -124,11 +122,6 @@ final class FollowerLink {
     /** Returns the lag of the last acknowledged batch, or 0 if the follower has every entry. */
     long getLastLagNanos() {
         return durableIndex >= log.getSubmittedIndex() ? 0 : lastLagNanos;
-    }
-
-    /** Returns the follower's clock, extrapolated from its last acknowledgement; 0 before the first. */
-    long estimateWallClockMillis() {
-        return wallClockMillis == 0 ? 0 : wallClockMillis + (context.getNanoTime() - wallClockNanos) / MILLISECOND;
     }
 
     void requestProbe(long probeId) {
@@ -262,8 +255,7 @@ final class FollowerLink {
         durableIndex = Math.max(durableIndex, ack.durableIndex());
         retainedIndex = Math.max(retainedIndex, durableIndex + 1);
         confirmedProbeId = Math.max(confirmedProbeId, ack.probeId());
-        wallClockMillis = ack.wallClockMillis();
-        wallClockNanos = nowNanos;
+        primary.getGroupClock().recordReading(member.nodeId(), ack.clock());
         while (!unacknowledgedBatches.isEmpty()
                 && unacknowledgedBatches.element().index() <= durableIndex) {
             SentBatch batch = unacknowledgedBatches.remove();

@@ -3,6 +3,7 @@ package io.shardgate.storage.replication;
 import static io.shardgate.storage.NodeContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.ForcedRecovery;
 import io.shardgate.core.message.ReplicationMessage;
@@ -47,6 +48,7 @@ public final class Primary implements Role {
     private final GroupState state;
     private final Listener listener;
     private final PrimaryMetrics metrics;
+    private final GroupClock groupClock;
     private final @Nullable RecoveryPlanner recoveryPlanner;
 
     private final long term;
@@ -80,6 +82,7 @@ public final class Primary implements Role {
         this.state = data.state();
         this.listener = listener;
         this.metrics = metrics;
+        this.groupClock = new GroupClock(context.environment(), context.clock());
         this.term = appointment.term();
         this.initialShardIds = appointment.initialShardIds();
         ForcedRecovery recovery = appointment.recovery();
@@ -172,12 +175,8 @@ public final class Primary implements Role {
         return Math.max(index, log.findIndexBeforeEnd(context.settings().pinnedLogBytes()));
     }
 
-    /** Returns a time that the clocks of two members have reached, so that no single clock can advance it. */
-    public long getAgreedTimeMillis() {
-        long first = context.environment().getWallClockMillis();
-        long second = syncLink.estimateWallClockMillis();
-        long third = asyncLink.estimateWallClockMillis();
-        return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
+    public GroupClock getGroupClock() {
+        return groupClock;
     }
 
     /** Appends an entry to the next batch, and returns its index. */

@@ -75,7 +75,7 @@ final class WriteExecutor {
             return;
         }
         boolean isLarge = largeWrites.isLarge(call, rows);
-        long timeMillis = primary.getAgreedTimeMillis();
+        long timeMillis = primary.getGroupClock().getTimeMillis();
         StagedValue unstagedValue = staging.findIncompleteValue(call);
         if (isLarge && rows == null && unstagedValue == null) {
             // Fetching first keeps the disk out of the time for which the shard's other writes wait.
@@ -111,7 +111,7 @@ final class WriteExecutor {
 
     /** Fetches the rows of {@code call} and discards them. Nothing is logged. */
     void fetchWithoutExecuting(Call call, ShardReplica replica) {
-        fetchAndRetry(call, replica, null, null, primary.getAgreedTimeMillis(), (_, _) -> {});
+        fetchAndRetry(call, replica, null, null, primary.getGroupClock().getTimeMillis(), (_, _) -> {});
     }
 
     private WriteResult runEngine(RowReader reader, Call call, long timeMillis) {
@@ -158,7 +158,7 @@ final class WriteExecutor {
     /** Frees the shard's expired request records and unused staged values, as long as {@code isWritable} holds. */
     void freeUnusedRows(ShardState shard, BooleanSupplier isWritable) {
         logCleanup(shard, null, isWritable, () -> {
-            long timeMillis = primary.getAgreedTimeMillis();
+            long timeMillis = primary.getGroupClock().getTimeMillis();
             return reader -> engine.expireRequestIds(reader, timeMillis);
         });
         logCleanup(shard, null, isWritable, () -> {

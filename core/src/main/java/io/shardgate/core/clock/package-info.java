@@ -1,0 +1,2 @@
+/** Unix time that tolerates wrong wall clocks. */
+package io.shardgate.core.clock;
