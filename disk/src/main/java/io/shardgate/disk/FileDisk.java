@@ -8,6 +8,7 @@ import io.shardgate.disk.file.DataDirectory;
 import io.shardgate.disk.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.FileTask;
+import io.shardgate.disk.file.Quarantines;
 import io.shardgate.disk.file.StateFiles;
 import io.shardgate.disk.log.SegmentedLog;
 import io.shardgate.disk.store.StoreCatalog;
@@ -16,6 +17,7 @@ import io.shardgate.disk.transfer.TransferService;
 import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.Disk;
 import io.shardgate.storage.disk.LogStore;
+import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
@@ -36,6 +38,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final Path temporaryDirectory;
     private final StateFiles stateFiles;
     private final StoreCatalog stores;
+    private final Quarantines quarantines;
     private final CloseGuard guard = new CloseGuard("disk");
     private volatile @Nullable SegmentedLog log;
     private volatile @Nullable TransferService transferService;
@@ -45,7 +48,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.deleter = deleter;
         Path liveDirectory = DurableFiles.createDirectories(dataDirectory.getLiveDirectory());
         dataDirectory.syncDirectories();
-        dataDirectory.deleteOldQuarantines(deleter);
+        quarantines = new Quarantines(dataDirectory.getRoot(), deleter);
         temporaryDirectory = liveDirectory.resolve("temporary");
         deleter.deleteIfExists(temporaryDirectory);
         DurableFiles.createDirectories(temporaryDirectory);
@@ -81,8 +84,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /**
      * Returns the state machine that transfers checkpoints. The caller runs it on an environment of its own, which
-     * listens on the transfer address, and closes that before this disk. It stops with a CorruptionException if one of
-     * this node's files turns out to be damaged.
+     * listens on the transfer address, and closes that before this disk.
      *
      * @param executor runs tasks on the thread of {@code environment}
      */
@@ -133,6 +135,23 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public void quarantineStore(StoreId storeId, String reason) {
+        runOperation(
+                "quarantine " + storeId,
+                () -> stores.removeStore(storeId, path -> quarantines.quarantineDirectory(path, storeId, reason)));
+    }
+
+    @Override
+    public List<Quarantine> listQuarantines() {
+        return callOperation("list the quarantines", quarantines::listQuarantines);
+    }
+
+    @Override
+    public void deleteQuarantine(String name) {
+        runOperation("delete quarantine=" + name, () -> quarantines.deleteQuarantine(name));
+    }
+
+    @Override
     public CheckpointCopy startCopy(CheckpointLocation checkpoint, long bytesPerSecond) {
         TransferService service = transferService;
         if (service == null) {
@@ -154,15 +173,15 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /**
      * Closes this disk and quarantines all of its files with one rename, so that the next {@link #openDisk} finds an empty
-     * node. Only that open deletes the previous quarantine. Returns the new quarantine directory.
+     * node. Returns the new quarantine directory.
      */
-    public Path quarantineFiles() {
+    public Path quarantineFiles(String reason) {
         if (!guard.markClosed()) {
             throw new IllegalStateException("a closed disk cannot be quarantined, because it holds no lock");
         }
         try (dataDirectory) {
             closeFiles();
-            return dataDirectory.quarantineLiveDirectory();
+            return quarantines.quarantineDirectory(dataDirectory.getLiveDirectory(), null, reason);
         } catch (IOException e) {
             throw convertException("quarantine " + dataDirectory.getLiveDirectory(), e);
         }

@@ -78,12 +78,11 @@ class FileDiskTest {
     }
 
     @Test
-    void keepsOnlyNewestQuarantine() {
+    void keepsEveryQuarantine() {
         Path first = fillAndQuarantine();
         Path second = fillAndQuarantine();
-        assertThat(first.resolve("state/member")).exists();
         openDisk().close();
-        assertThat(first).doesNotExist();
+        assertThat(first.resolve("state/member")).exists();
         assertThat(second.resolve("state/member")).exists();
     }
 
@@ -96,7 +95,7 @@ class FileDiskTest {
             log.appendEntries(List.of(new LogEntry(1, new byte[10])));
             disk.writeStateFile("member", new byte[1]);
             writeRows(disk.openStore(new StoreId(1, 0)), 10);
-            return disk.quarantineFiles();
+            return disk.quarantineFiles("checksum mismatch");
         }
     }
 

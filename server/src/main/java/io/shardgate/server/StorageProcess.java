@@ -133,7 +133,7 @@ public final class StorageProcess extends ServerProcess {
                     "dataDirectory=" + settings.dataDirectory() + " was damaged " + quarantineCount + " times",
                     corruption);
         }
-        Path quarantineDirectory = FileDisk.openDisk(diskSettings).quarantineFiles();
+        Path quarantineDirectory = FileDisk.openDisk(diskSettings).quarantineFiles(String.valueOf(corruption));
         LOGGER.error("Moved damaged data to {}; restarting as a blank member", quarantineDirectory, corruption);
         startOrQuarantine();
     }

@@ -2,17 +2,13 @@ package io.shardgate.disk.file;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A locked data directory. A storage node's live files are in one subdirectory, so one rename removes them. */
 public final class DataDirectory implements AutoCloseable {
-    private static final String QUARANTINE_PREFIX = "quarantine-";
-
     /** Closing any descriptor of a file releases the process's POSIX lock, so a second open must be prevented. */
     private static final Set<Path> LOCKED_ROOTS = ConcurrentHashMap.newKeySet();
 
@@ -46,32 +42,16 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
+    public Path getRoot() {
+        return root;
+    }
+
     public Path getLiveDirectory() {
         return root.resolve("live");
     }
 
     public Path getTrashDirectory() {
         return root.resolve("trash");
-    }
-
-    /** Renames the live directory to a new quarantine directory, and returns that. */
-    public Path quarantineLiveDirectory() throws IOException {
-        List<Path> quarantines = listQuarantines();
-        int lastNumber = quarantines.isEmpty()
-                ? 0
-                : Integer.parseInt(
-                        quarantines.getLast().getFileName().toString().substring(QUARANTINE_PREFIX.length()));
-        Path quarantine = root.resolve(QUARANTINE_PREFIX + String.format("%06d", lastNumber + 1));
-        DurableFiles.renameFile(getLiveDirectory(), quarantine);
-        return quarantine;
-    }
-
-    /** Deletes all quarantine directories except the newest. */
-    public void deleteOldQuarantines(FileDeleter deleter) throws IOException {
-        List<Path> quarantines = listQuarantines();
-        for (int i = 0; i < quarantines.size() - 1; i++) {
-            deleter.deleteDurably(quarantines.get(i));
-        }
     }
 
     /** Makes renames durable that an earlier process performed but was killed before it synced. */
@@ -90,12 +70,5 @@ public final class DataDirectory implements AutoCloseable {
         } finally {
             LOCKED_ROOTS.remove(root);
         }
-    }
-
-    private List<Path> listQuarantines() throws IOException {
-        return DurableFiles.listDirectory(root).stream()
-                .filter(path -> path.getFileName().toString().matches(QUARANTINE_PREFIX + "[0-9]{6}"))
-                .filter(Files::isDirectory)
-                .toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.shardgate.disk.file;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -39,10 +40,26 @@ public final class DurableFiles {
         }
     }
 
+    /** Replaces the file atomically and durably. Calls for the same path must not overlap. */
+    public static void replaceFile(Path path, byte[] content) throws IOException {
+        Path temporaryPath = path.resolveSibling("." + path.getFileName() + ".tmp");
+        try (FileChannel channel = FileChannel.open(
+                temporaryPath,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.TRUNCATE_EXISTING)) {
+            writeFully(channel, ByteBuffer.wrap(content), 0);
+            channel.force(true);
+        }
+        renameFile(temporaryPath, path);
+    }
+
     /** Returns the entries of {@code directory}, sorted by name. */
     public static List<Path> listDirectory(Path directory) throws IOException {
         try (Stream<Path> paths = Files.list(directory)) {
             return paths.sorted().toList();
+        } catch (UncheckedIOException e) {
+            throw new IOException("cannot list directory=" + directory, e);
         }
     }
 

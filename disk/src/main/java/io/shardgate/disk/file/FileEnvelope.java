@@ -3,11 +3,9 @@ package io.shardgate.disk.file;
 import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -59,16 +57,7 @@ public final class FileEnvelope {
 
     /** Replaces the file atomically and durably. Calls for the same path must not overlap. */
     public void writeFile(Path path, byte[] content) throws IOException {
-        Path temporaryPath = path.resolveSibling("." + path.getFileName() + ".tmp");
-        try (FileChannel channel = FileChannel.open(
-                temporaryPath,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.TRUNCATE_EXISTING)) {
-            DurableFiles.writeFully(channel, ByteBuffer.wrap(encodeContent(content)), 0);
-            channel.force(true);
-        }
-        DurableFiles.renameFile(temporaryPath, path);
+        DurableFiles.replaceFile(path, encodeContent(content));
     }
 
     private static int computeChecksum(byte[] bytes) {

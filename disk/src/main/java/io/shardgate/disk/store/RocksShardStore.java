@@ -8,6 +8,8 @@ import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.CloseGuard;
 import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.storage.disk.StoreDamageException;
+import io.shardgate.storage.disk.StoreId;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +39,8 @@ final class RocksShardStore implements ShardStore {
     /** What the stores of a node have in common. */
     record Context(RocksResources resources, StoreMaintenance maintenance, Checkpoints checkpoints) {}
 
+    private final StoreId storeId;
+    private volatile @Nullable String damage;
     private final Path directory;
     private final Context context;
     private final Runnable closeListener;
@@ -62,7 +66,8 @@ final class RocksShardStore implements ShardStore {
     /** An error that background work found. The next write or flush throws it. */
     private volatile @Nullable RocksDBException backgroundFailure;
 
-    RocksShardStore(Path directory, boolean isNew, Context context, Runnable closeListener) {
+    RocksShardStore(StoreId storeId, Path directory, boolean isNew, Context context, Runnable closeListener) {
+        this.storeId = storeId;
         this.directory = directory;
         this.context = context;
         this.closeListener = closeListener;
@@ -80,7 +85,7 @@ final class RocksShardStore implements ShardStore {
             if (opened != null) {
                 Databases.closeDatabase(opened);
             }
-            throw RocksErrors.convertException(e, "open", directory);
+            throw convertException(e, "open");
         }
     }
 
@@ -131,7 +136,7 @@ final class RocksShardStore implements ShardStore {
             probePolicy.recordProbe(key, value == NOT_CACHED);
             return value;
         } catch (RocksDBException e) {
-            throw RocksErrors.convertException(e, "read", directory);
+            throw convertException(e, "read");
         } finally {
             guard.endCall();
         }
@@ -260,6 +265,27 @@ final class RocksShardStore implements ShardStore {
     }
 
     @Override
+    public @Nullable String findDamage() {
+        return damage;
+    }
+
+    @Override
+    public synchronized long verifyNextFiles(long maxBytes) {
+        runOperation("verify", () -> database.verifyChecksum());
+        return 0;
+    }
+
+    private RuntimeException convertException(RocksDBException cause, String operation) {
+        RuntimeException failure = RocksErrors.convertException(cause, operation, directory);
+        if (failure instanceof CorruptionException) {
+            String reason = String.valueOf(failure.getMessage());
+            damage = reason;
+            return new StoreDamageException(storeId, reason, cause);
+        }
+        return failure;
+    }
+
+    @Override
     public void closeStore() {
         if (guard.markClosed()) {
             // Aborting also waits for queued compactions, which closing the database would just remove.
@@ -377,7 +403,7 @@ final class RocksShardStore implements ShardStore {
         try {
             operation.runOperation();
         } catch (RocksDBException e) {
-            throw RocksErrors.convertException(e, name, directory);
+            throw convertException(e, name);
         } finally {
             guard.endCall();
         }

@@ -5,6 +5,7 @@ import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.FileEnvelope;
 import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -98,11 +99,21 @@ public final class StoreCatalog implements AutoCloseable {
     }
 
     public void deleteStore(StoreId storeId) throws IOException {
+        removeStore(storeId, deleter::deleteDurably);
+    }
+
+    /** Removes a directory from its parent, atomically and durably. */
+    public interface DirectoryRemover {
+        void removeDirectory(Path path) throws IOException;
+    }
+
+    /** Passes the directory of a store that is not open to {@code remover}, if the store exists. */
+    public void removeStore(StoreId storeId, DirectoryRemover remover) throws IOException {
         synchronized (getLock(storeId)) {
             checkNotOpen(storeId);
             Long revision = revisionsById.get(storeId);
             if (revision != null) {
-                deleter.deleteDurably(getPath(storeId, revision));
+                remover.removeDirectory(getPath(storeId, revision));
                 revisionsById.remove(storeId);
             }
         }
@@ -153,9 +164,13 @@ public final class StoreCatalog implements AutoCloseable {
 
     private ShardStore openExistingStore(StoreId storeId, long revision) throws IOException {
         Path path = getPath(storeId, revision);
-        if (FORMAT_ENVELOPE.readFile(path.resolve(FORMAT_FILE_NAME)) == null || !hasManifest(path)) {
-            throw new CorruptionException(
-                    "store=" + path + " lacks FORMAT, CURRENT or the manifest that CURRENT names");
+        try {
+            if (FORMAT_ENVELOPE.readFile(path.resolve(FORMAT_FILE_NAME)) == null || !hasManifest(path)) {
+                throw new StoreDamageException(
+                        storeId, "store=" + path + " lacks FORMAT, CURRENT or the manifest that CURRENT names");
+            }
+        } catch (CorruptionException e) {
+            throw new StoreDamageException(storeId, String.valueOf(e.getMessage()));
         }
         return openInstance(storeId, path, false);
     }
@@ -170,7 +185,8 @@ public final class StoreCatalog implements AutoCloseable {
     }
 
     private RocksShardStore openInstance(StoreId storeId, Path path, boolean isNew) {
-        RocksShardStore store = new RocksShardStore(path, isNew, context, () -> openStoresById.remove(storeId));
+        RocksShardStore store =
+                new RocksShardStore(storeId, path, isNew, context, () -> openStoresById.remove(storeId));
         openStoresById.put(storeId, store);
         context.maintenance().recordWrite(0);
         return store;

@@ -20,8 +20,8 @@ import static org.awaitility.Awaitility.await;
 import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowChange.Kind;
 import io.shardgate.core.topology.CheckpointLocation;
-import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -315,9 +315,9 @@ class RocksShardStoreTest {
         writeRows(store, 1000);
         store.flushStore();
         invertByte(listFiles(directory, ".sst").getFirst(), 500_000);
-        assertThatThrownBy(() -> listKeys(store)).isInstanceOf(CorruptionException.class);
+        assertThatThrownBy(() -> listKeys(store)).isInstanceOf(StoreDamageException.class);
         assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(i -> store.getRow(createKey(i))))
-                .isInstanceOf(CorruptionException.class);
+                .isInstanceOf(StoreDamageException.class);
     }
 
     @Test

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -120,7 +120,7 @@ class StoreCatalogTest {
                 ShardStore store = fixture.catalog().openStore(STORE_ID);
                 assertThat(listKeys(store)).hasSize(store.getAppliedSequence() == 0 ? 0 : 10);
                 openedCount++;
-            } catch (CorruptionException e) {
+            } catch (StoreDamageException e) {
                 assertThat(e).hasMessageContaining(imageStoreDirectory.toString());
             }
         }
@@ -136,7 +136,7 @@ class StoreCatalogTest {
 
     private void assertOpenReportsCorruption() throws IOException {
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
-            assertThatThrownBy(() -> fixture.catalog().openStore(STORE_ID)).isInstanceOf(CorruptionException.class);
+            assertThatThrownBy(() -> fixture.catalog().openStore(STORE_ID)).isInstanceOf(StoreDamageException.class);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.shardgate.simulator.disk;
 
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.StoreId;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class DiskImage {
     final Map<String, byte[]> stateFiles = new TreeMap<>();
     final Map<StoreId, Rows> stores = new TreeMap<>();
+    final List<Quarantine> quarantines = new ArrayList<>();
     final List<LogEntry> logEntries = new ArrayList<>();
     long firstLogIndex = 1;
 
@@ -19,6 +21,7 @@ public final class DiskImage {
         DiskImage copy = new DiskImage();
         copy.stateFiles.putAll(stateFiles);
         stores.forEach((storeId, rows) -> copy.stores.put(storeId, new Rows(rows)));
+        copy.quarantines.addAll(quarantines);
         copy.logEntries.addAll(logEntries);
         copy.firstLogIndex = firstLogIndex;
         return copy;

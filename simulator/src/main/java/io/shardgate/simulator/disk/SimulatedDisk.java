@@ -9,6 +9,7 @@ import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.Disk;
 import io.shardgate.storage.disk.LogStore;
+import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
@@ -86,6 +87,31 @@ public final class SimulatedDisk implements Disk {
             checkClosed(storeId, "deleteStore");
             image.stores.remove(storeId);
         });
+    }
+
+    @Override
+    public void quarantineStore(StoreId storeId, String reason) {
+        performWrite(DiskOperation.DELETE_STORE, () -> {
+            checkClosed(storeId, "quarantineStore");
+            Rows rows = image.stores.remove(storeId);
+            if (rows != null) {
+                String name = "quarantine-" + Long.toHexString(context.random().nextLong());
+                image.quarantines.add(new Quarantine(name, storeId, reason, rows.getSizeBytes()));
+            }
+        });
+    }
+
+    @Override
+    public List<Quarantine> listQuarantines() {
+        beginBlockingCall();
+        return List.copyOf(image.quarantines);
+    }
+
+    @Override
+    public void deleteQuarantine(String name) {
+        performWrite(
+                DiskOperation.DELETE_STORE,
+                () -> image.quarantines.removeIf(quarantine -> quarantine.name().equals(name)));
     }
 
     @Override

@@ -124,6 +124,19 @@ final class SimulatedShardStore implements ShardStore {
     }
 
     @Override
+    public @Nullable String findDamage() {
+        checkOpen();
+        return null;
+    }
+
+    @Override
+    public long verifyNextFiles(long maxBytes) {
+        disk.beginRead();
+        checkOpen();
+        return 0;
+    }
+
+    @Override
     public long getSizeBytes() {
         checkOpen();
         return rows.getSizeBytes();

@@ -2,7 +2,10 @@ package io.shardgate.storage.disk;
 
 /** A running copy of a checkpoint. No method blocks. A restart deletes the files of a copy that is not installed. */
 public interface CheckpointCopy {
-    /** {@code FAILED}: the source is unreachable, stalled for seconds, lacks the checkpoint or sent damaged data. */
+    /**
+     * {@code COMPLETED}: every file was read back from the device, and matched the checksums of its original writer.
+     * {@code FAILED}: the source is unreachable, stalled for seconds, lacks the checkpoint or sent damaged data.
+     */
     enum State {
         RUNNING,
         COMPLETED,

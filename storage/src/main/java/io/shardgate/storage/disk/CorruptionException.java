@@ -1,6 +1,6 @@
 package io.shardgate.storage.disk;
 
-/** Stored data is damaged. The process quarantines its files and restarts as a blank member. */
+/** The log or a state file is damaged. The process quarantines its files and restarts as a blank member. */
 public final class CorruptionException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one storage node. Methods block and are thread-safe, unless stated otherwise, and their effects are
- * durable when they return. Damaged data throws {@link CorruptionException}; any other failure, UncheckedIOException.
+ * durable when they return. A damaged log or state file throws {@link CorruptionException}, a damaged store {@link
+ * StoreDamageException}, and any other failure UncheckedIOException.
  */
 public interface Disk {
     /** Returns the content of a small named file, or null if it was never written. */
@@ -21,11 +22,23 @@ public interface Disk {
     /** Lists the stores that were completely created or copied, and not deleted. */
     List<StoreId> listStores();
 
-    /** Opens a listed store, or creates an empty one at sequence 0. */
+    /**
+     * Opens a listed store, or creates an empty one at sequence 0. After a {@link StoreDamageException} the store is
+     * still listed, and not open.
+     */
     ShardStore openStore(StoreId storeId);
 
     /** Deletes a store that is not open. The space may be freed later. */
     void deleteStore(StoreId storeId);
+
+    /** Atomically makes a store that is not open a new quarantine. Does nothing if the store is not listed. */
+    void quarantineStore(StoreId storeId, String reason);
+
+    /** Lists the quarantines, oldest first. The disk never deletes one by itself. */
+    List<Quarantine> listQuarantines();
+
+    /** Deletes the quarantine {@code name}, if it exists. The space may be freed later. */
+    void deleteQuarantine(String name);
 
     /**
      * Starts to copy a checkpoint from another node, verifying checksums, and returns at once. Called on the state
@@ -35,7 +48,7 @@ public interface Disk {
 
     /**
      * Makes a completed copy the store {@code storeId}, atomically replacing a store of that ID that is not open, and
-     * opens it.
+     * opens it as {@link #openStore} does.
      */
     ShardStore installCopy(CheckpointCopy copy, StoreId storeId);
 

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The applied rows of one shard. A crash returns it to the state after some earlier batch, no earlier than the last
  * flush. No row key is empty or starts with four bytes of 0xFF. Methods block and are thread-safe, unless stated otherwise.
+ * The methods that read or write files throw {@link StoreDamageException} if they meet damage, and may do so whenever
+ * {@link #findDamage} reports some. A damaged store can still be closed.
  */
 public interface ShardStore {
     /** Returned, and compared by identity, when {@link #getRowIfCached} would, or probably would, need the disk. */
@@ -35,8 +37,25 @@ public interface ShardStore {
     /** Makes the batches applied before the call durable. */
     void flushStore();
 
-    /** Creates a checkpoint of at least the batches applied before the call, and serves it until it is deleted. */
+    /**
+     * Creates a checkpoint of at least the batches applied before the call, and serves it until it is deleted. The
+     * store stays usable after a {@link CheckpointFailedException}.
+     */
     CheckpointLocation createCheckpoint();
+
+    /**
+     * Describes the first damage that any thread found, including compactions and the transfer service, or returns null.
+     * Does not block.
+     */
+    @Nullable
+    String findDamage();
+
+    /**
+     * Verifies about {@code maxBytes} further bytes of the store's files against the checksums that were recorded when
+     * they were written. It reads from the device, bypassing every cache. Returns the bytes that remain in this pass, or
+     * 0 at its end; the next call then begins another pass.
+     */
+    long verifyNextFiles(long maxBytes);
 
     /** Returns an estimate of the size on disk and in memory. Does not block. */
     long getSizeBytes();

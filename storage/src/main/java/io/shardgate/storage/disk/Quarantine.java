@@ -1,0 +1,11 @@
+package io.shardgate.storage.disk;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files that were taken out of use, and are kept until {@link Disk#deleteQuarantine} is called.
+ *
+ * @param name unique among the existing quarantines of the disk; it may be reused after its deletion
+ * @param storeId the store that the files were, or null if they were all files of the node
+ */
+public record Quarantine(String name, @Nullable StoreId storeId, String reason, long byteCount) {}
