@@ -177,6 +177,8 @@ def start_cluster(settings: Settings, directory: Path) -> None:
         raise PeerError(f"directory='{directory}' must not exist")
     if settings.system == "shardgate":
         options = ["--dir", str(directory), "--base-port", str(settings.base_port), *settings.get_arguments("options")]
+        # The `plain` measurement sends HINCRBY through valkey-benchmark.
+        options.append("--allow-plain-increments")
         run_program([SHARDGATE, "cluster", "up", "--detach", *options], settings.server_cpus)
         return
     directory.mkdir(parents=True)

@@ -125,7 +125,9 @@ class Cluster:
         if self.authority:
             certificate_path, key_path = self.authority.get_host_paths(node.host)
             command += [f"--tls-certificate={certificate_path}", f"--tls-key={key_path}"]
-        if node.role != "router":
+        if node.role == "router":
+            command.append("--allow-plain-increments")
+        else:
             command.append(f"--data-dir={node.data_directory}")
         if node.role == "storage":
             command.append(f"--request-id-retention={self.retention_seconds:.0f}s")

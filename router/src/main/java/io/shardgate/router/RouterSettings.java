@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param isSimpleReadPolicyEnabled tokens record the replica's position, and a read that a follower is behind for goes
  *     to the primary. It gains nothing and overloads primaries during a lag spike, so it is off; turn it on only to
  *     repeat the comparison in journal/read-placement.md
+ * @param arePlainIncrementsAllowed whether an increment may lack a request ID. Stock clients resend commands after a lost
+ *     connection, so such an increment can be applied twice
  * @param maxCallCount limit of unanswered requests. Reads may use half of it, and one group a quarter of each limit, so that a
  *     stalled group does not block the others
  * @param maxReadsPerNode limit of unanswered reads on one follower; a primary gets a quarter of it
@@ -20,6 +22,7 @@ public record RouterSettings(
         @Nullable String clientPassword,
         boolean isFaultInjectionEnabled,
         boolean isSimpleReadPolicyEnabled,
+        boolean arePlainIncrementsAllowed,
         int maxCallCount,
         int maxReadsPerNode) {
     public static final long DEFAULT_REQUEST_TIMEOUT_MILLIS = 1_500;
@@ -49,19 +52,33 @@ public record RouterSettings(
             long requestTimeoutMillis,
             @Nullable String clientPassword,
             boolean isFaultInjectionEnabled,
-            boolean isSimpleReadPolicyEnabled) {
+            boolean isSimpleReadPolicyEnabled,
+            boolean arePlainIncrementsAllowed) {
         this(
                 coordinatorAddresses,
                 requestTimeoutMillis,
                 clientPassword,
                 isFaultInjectionEnabled,
                 isSimpleReadPolicyEnabled,
+                arePlainIncrementsAllowed,
                 DEFAULT_MAX_CALL_COUNT,
                 DEFAULT_MAX_READS_PER_NODE);
     }
 
     public static RouterSettings createDefault(List<String> coordinatorAddresses) {
-        return new RouterSettings(coordinatorAddresses, DEFAULT_REQUEST_TIMEOUT_MILLIS, null, false, false);
+        return new RouterSettings(coordinatorAddresses, DEFAULT_REQUEST_TIMEOUT_MILLIS, null, false, false, false);
+    }
+
+    public RouterSettings allowPlainIncrements() {
+        return new RouterSettings(
+                coordinatorAddresses,
+                requestTimeoutMillis,
+                clientPassword,
+                isFaultInjectionEnabled,
+                isSimpleReadPolicyEnabled,
+                true,
+                maxCallCount,
+                maxReadsPerNode);
     }
 
     /** Omits the password. */

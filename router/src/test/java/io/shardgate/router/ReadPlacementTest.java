@@ -97,7 +97,7 @@ class ReadPlacementTest {
 
     @Test
     void refusesExcessReadsAtOnceAndRecoversAtOnce() {
-        fixture = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, null, false, false, 1_000, 8));
+        fixture = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, null, false, false, false, 1_000, 8));
         for (int i = 0; i < 100; i++) {
             fixture.submitCommand("GET b");
         }
@@ -139,7 +139,7 @@ class ReadPlacementTest {
 
     @Test
     void simplePolicyRecordsReplicaPositionAndFallsBackToPrimary() {
-        fixture = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, null, false, true));
+        fixture = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, null, false, true, false));
         fixture.sendRefusal(submitReadTo("a2"), BEHIND);
         var retry = fixture.takeOnlyRequest();
         assertThat(retry.address()).isEqualTo("a0");

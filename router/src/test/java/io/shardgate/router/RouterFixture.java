@@ -46,7 +46,7 @@ public final class RouterFixture {
     public final List<CallResult> results = new ArrayList<>();
 
     public RouterFixture() {
-        this(RouterSettings.createDefault(COORDINATORS));
+        this(RouterSettings.createDefault(COORDINATORS).allowPlainIncrements());
     }
 
     public RouterFixture(RouterSettings settings) {

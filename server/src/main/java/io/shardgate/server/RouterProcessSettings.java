@@ -10,13 +10,15 @@ import java.time.Duration;
  *
  * @param eventLoopCount the number of threads, each with its own clients and its own connections to storage nodes
  * @param isSimpleReadPolicyEnabled see {@link RouterSettings}
+ * @param arePlainIncrementsAllowed see {@link RouterSettings}
  */
 public record RouterProcessSettings(
         ProcessSettings process,
         int eventLoopCount,
         Duration requestTimeout,
         boolean isFaultInjectionEnabled,
-        boolean isSimpleReadPolicyEnabled) {
+        boolean isSimpleReadPolicyEnabled,
+        boolean arePlainIncrementsAllowed) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT =
             Duration.ofMillis(RouterSettings.DEFAULT_REQUEST_TIMEOUT_MILLIS);
 
@@ -38,7 +40,7 @@ public record RouterProcessSettings(
 
     public RouterProcessSettings(
             ProcessSettings process, int eventLoopCount, Duration requestTimeout, boolean isFaultInjectionEnabled) {
-        this(process, eventLoopCount, requestTimeout, isFaultInjectionEnabled, false);
+        this(process, eventLoopCount, requestTimeout, isFaultInjectionEnabled, false, false);
     }
 
     RouterSettings createRouterSettings() {
@@ -48,6 +50,7 @@ public record RouterProcessSettings(
                 requestTimeout.toMillis(),
                 password == null ? null : password.getText(),
                 isFaultInjectionEnabled,
-                isSimpleReadPolicyEnabled);
+                isSimpleReadPolicyEnabled,
+                arePlainIncrementsAllowed);
     }
 }

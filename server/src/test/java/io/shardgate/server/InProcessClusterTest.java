@@ -58,7 +58,8 @@ class InProcessClusterTest {
     void startCluster() {
         coordinator = CoordinatorProcess.startProcess(
                 new CoordinatorProcessSettings(createSettings("coordinator"), directory.resolve("coordinator"), null));
-        router = RouterProcess.startProcess(new RouterProcessSettings(createSettings("router"), 2, TIMEOUT, false));
+        router = RouterProcess.startProcess(
+                new RouterProcessSettings(createSettings("router"), 2, TIMEOUT, false, false, true));
         STORAGE_IDS.forEach(this::startStorage);
         runCommand(new AdminCommand.AddGroup(STORAGE_IDS, true));
         runCommand(new AdminCommand.InitCluster(2));

@@ -27,7 +27,7 @@ class AdminCommandsTest {
 
     @BeforeAll
     static void createCluster() {
-        cluster = ClusterFixture.startCluster(2, 1, 4);
+        cluster = ClusterFixture.startCluster(2, 1, 4, "--allow-plain-increments");
     }
 
     @BeforeEach

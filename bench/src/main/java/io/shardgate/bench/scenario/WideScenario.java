@@ -17,9 +17,12 @@ import io.shardgate.bench.wide.WideCase.Script;
 import io.shardgate.client.Command;
 import io.shardgate.client.Session;
 import io.shardgate.client.ShardgateClient;
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +30,7 @@ import java.util.PrimitiveIterator;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -40,6 +44,8 @@ final class WideScenario implements Scenario {
     private static final double MAX_P99_RATIO = 2;
 
     private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final byte[][] SESSION_PREFIX = Step.encodeArguments("SESSION", "NEW", "REQID");
 
     private List<String> routers = List.of();
 
@@ -67,7 +73,7 @@ final class WideScenario implements Scenario {
             Session session = getClient(run).createSession();
             run.runPhase("alone", false);
             for (WideCase wideCase : run.scenarioOptions.getWideCases()) {
-                runCase(run, wideCase, true, connection::executeCommands);
+                runCase(run, wideCase, true, commands -> executePipeline(connection, commands));
                 runCase(run, wideCase, false, commands -> executeConcurrently(session, commands));
             }
         } finally {
@@ -150,6 +156,28 @@ final class WideScenario implements Scenario {
                     || CommandTable.parseCommand(step.commands().getFirst()).isWrite();
             Measurements.recordNanos(isWrite ? measurements.writeMicros : measurements.readMicros, latencyNanos);
         }
+    }
+
+    /** Sends a step as plain commands, or through {@code SESSION} if it consists of increments, which need request IDs. */
+    private static List<@Nullable Object> executePipeline(PipelinedConnection connection, List<byte[][]> commands)
+            throws IOException, InterruptedException {
+        byte[][] first = commands.getFirst();
+        CommandType type = CommandTable.findClientCommand(first[0]);
+        if (type == null || !(type.isIncrement() || type == CommandType.TXN)) {
+            return connection.executeCommands(commands);
+        }
+        List<@Nullable Object> replies = new ArrayList<>(connection.executeCommands(
+                commands.stream().map(WideScenario::addRequestId).toList()));
+        replies.replaceAll(reply -> reply instanceof List<?> tokenAndReply ? tokenAndReply.getLast() : reply);
+        return replies;
+    }
+
+    private static byte[][] addRequestId(byte[][] command) {
+        byte[][] arguments = Arrays.copyOf(SESSION_PREFIX, SESSION_PREFIX.length + 1 + command.length);
+        arguments[SESSION_PREFIX.length] =
+                RequestIds.generateUuidV7(System.currentTimeMillis(), ThreadLocalRandom.current());
+        System.arraycopy(command, 0, arguments, SESSION_PREFIX.length + 1, command.length);
+        return arguments;
     }
 
     /** Concurrent calls have no order, so integer replies are sorted. */

@@ -59,9 +59,9 @@ final class CommandRounds {
                         List.of(
                                 encodeArguments("WATCH", hash),
                                 encodeArguments("MULTI"),
-                                encodeArguments("INCR", counter),
+                                encodeArguments("SET", counter, 6),
                                 encodeArguments("EXEC")),
-                        List.of("OK", "OK", "QUEUED", List.of(6L))::equals,
+                        List.of("OK", "OK", "QUEUED", List.of("OK"))::equals,
                         true),
                 createStep(2L, "EXISTS", hash, string),
                 createStep("string", "TYPE", string),

@@ -32,7 +32,7 @@ public record Step(String name, List<byte[][]> commands, Predicate<List<@Nullabl
     }
 
     /** Encodes each argument as text. A list stands for its elements. */
-    static byte[][] encodeArguments(Object... arguments) {
+    public static byte[][] encodeArguments(Object... arguments) {
         return Arrays.stream(arguments)
                 .flatMap(argument -> (argument instanceof List<?> list ? list : List.of(argument)).stream())
                 .map(argument -> argument.toString().getBytes(UTF_8))

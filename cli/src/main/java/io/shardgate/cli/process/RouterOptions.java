@@ -19,6 +19,12 @@ public final class RouterOptions {
     @Nullable
     Integer eventLoopCount;
 
+    @Option(
+            names = "--allow-plain-increments",
+            description = "Accept INCR, HINCRBY and the like without a request ID, although a client that resends one"
+                    + " after a lost connection then applies it twice.")
+    boolean arePlainIncrementsAllowed;
+
     /** See {@link io.shardgate.router.RouterSettings}. */
     @Option(names = "--simple-read-policy", hidden = true)
     boolean isSimpleReadPolicyEnabled;
@@ -30,6 +36,7 @@ public final class RouterOptions {
                 Objects.requireNonNullElse(eventLoopCount, resources.coreCount()),
                 requestTimeout,
                 commonOptions.isFaultInjectionEnabled,
-                isSimpleReadPolicyEnabled);
+                isSimpleReadPolicyEnabled,
+                arePlainIncrementsAllowed);
     }
 }

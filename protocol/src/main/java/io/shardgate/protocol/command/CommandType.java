@@ -93,6 +93,14 @@ public enum CommandType {
         return category != Category.GUARD && category != Category.INTERNAL;
     }
 
+    /** Returns whether a repetition of this command changes the data again. */
+    public boolean isIncrement() {
+        return switch (this) {
+            case HINCRBY, INCR, INCRBY, DECR, DECRBY -> true;
+            default -> false;
+        };
+    }
+
     public String getLowerCaseName() {
         return name().toLowerCase(Locale.ROOT);
     }

@@ -43,6 +43,11 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
         return getKeyCount(type, arguments) == 0 ? null : arguments[1];
     }
 
+    /** Returns whether the command, or one of its steps, is an {@linkplain CommandType#isIncrement increment}. */
+    public boolean hasIncrement() {
+        return steps.isEmpty() ? type.isIncrement() : steps.stream().anyMatch(DataCommand::hasIncrement);
+    }
+
     static int getKeyCount(CommandType type, byte[][] arguments) {
         return switch (type.getLayout()) {
             case NO_KEY -> 0;

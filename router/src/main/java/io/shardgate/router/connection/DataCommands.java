@@ -56,7 +56,17 @@ final class DataCommands {
         }
     }
 
+    /** Throws {@code REQIDREQUIRED} if {@code command}, which has no request ID, is unsafe for a client to resend. */
+    static void checkPlainIncrement(Router router, DataCommand command) {
+        if (command.isWrite() && !router.getSettings().arePlainIncrementsAllowed() && command.hasIncrement()) {
+            throw new CommandException("REQIDREQUIRED an increment is applied twice if the client resends it. Send"
+                    + " SESSION NEW REQID <request-id> <command> [argument ...], with TXN instead of MULTI, or start"
+                    + " the router with --allow-plain-increments");
+        }
+    }
+
     void addPlainCommand(DataCommand command, boolean isResp3) {
+        checkPlainIncrement(router, command);
         checkReady(router);
         addCommand(command, null, isResp3);
     }

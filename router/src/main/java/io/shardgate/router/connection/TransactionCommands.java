@@ -174,6 +174,7 @@ final class TransactionCommands {
             pipeline.addReply(insertLocalReplies(queued, RespValues.EMPTY_ARRAY), isResp3);
             return;
         }
+        queued.commands.forEach(command -> DataCommands.checkPlainIncrement(router, command));
         DataCommands.checkReady(router);
         List<byte[]> keys = new ArrayList<>();
         queued.watchedKeys.forEach(watchedKey -> keys.add(watchedKey.key));

@@ -14,6 +14,7 @@ import io.shardgate.router.RouterSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientConnectionTest {
     private static final SessionToken EMPTY_TOKEN = SessionToken.createEmpty(CLUSTER_ID);
@@ -54,9 +55,39 @@ class ClientConnectionTest {
         assertThat(fixture.takeRequests()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INCR b",
+                "INCRBY b 2",
+                "DECR b",
+                "DECRBY b 2",
+                "HINCRBY b gold -100",
+                "TXN 3 SET {b}x 1 2 INCR b",
+                "MULTI,SET {b}x 1,INCR b,EXEC",
+                "MULTI,TXN 2 DECR b,EXEC"
+            })
+    void refusesPlainIncrementByDefault(String commands) {
+        RouterFixture defaultFixture = new RouterFixture(RouterSettings.createDefault(COORDINATORS));
+        RecordingClient defaultClient = new RecordingClient(defaultFixture.router);
+        assertThat(defaultClient
+                        .sendCommands(commands.split(",", -1))
+                        .lines()
+                        .toList()
+                        .getLast())
+                .startsWith("-REQIDREQUIRED")
+                .contains("SESSION NEW REQID <request-id>", "--allow-plain-increments");
+        assertThat(defaultFixture.takeRequests()).isEmpty();
+
+        defaultClient.sendCommands("SESSION NEW REQID order-1 INCR b", "SET a 1");
+        assertThat(defaultFixture.takeRequests())
+                .map(RouterFixture::formatCommand)
+                .containsExactly("INCR b", "SET a 1");
+    }
+
     @Test
     void requiresThePassword() {
-        RouterSettings settings = new RouterSettings(COORDINATORS, 1_500, "secret-1", false, false);
+        RouterSettings settings = new RouterSettings(COORDINATORS, 1_500, "secret-1", false, false, false);
         Router router = new RouterFixture(settings).router;
         RecordingClient first = new RecordingClient(router);
         assertThat(first.sendCommands("GET b", "HELLO 3", "AUTH secret-", "AUTH other secret-1", "MULTIPLEX"))

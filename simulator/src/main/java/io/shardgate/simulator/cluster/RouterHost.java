@@ -17,7 +17,7 @@ public final class RouterHost extends Host {
 
     RouterHost(Network network, int index, List<String> coordinatorAddresses) {
         super(network, "router-" + index);
-        settings = RouterSettings.createDefault(coordinatorAddresses);
+        settings = RouterSettings.createDefault(coordinatorAddresses).allowPlainIncrements();
     }
 
     @Override
