@@ -15,22 +15,38 @@ record KeyHead(Encoding encoding, long version, ObjectId objectId, long fieldCou
     static final ObjectId NO_OBJECT = new ObjectId(0, 0);
     static final byte[] NO_PAYLOAD = {};
 
-    private static final Encoding[] ENCODINGS = Encoding.values();
-
-    /** Stored by ordinal: add new constants at the end. */
+    /** The code is the first byte of the row. */
     enum Encoding {
         /** The payload is the value. */
-        INLINE_STRING,
+        INLINE_STRING(0),
         /** The body row is the value. */
-        BODY_STRING,
+        BODY_STRING(1),
         /** The payload is the {@link PackedFields}. */
-        INLINE_HASH,
+        INLINE_HASH(2),
         /** The payload is a {@link BodyPatch} that turns the body row into the {@link PackedFields}. */
-        BODY_HASH,
+        BODY_HASH(3),
         /** Each field has a row. The payload is the {@link ChunkedFields}. */
-        ROW_HASH,
+        ROW_HASH(4),
         /** The chunk rows of a {@link StagedValue} are the value. */
-        CHUNKED_STRING;
+        CHUNKED_STRING(5);
+
+        private final byte code;
+
+        Encoding(int code) {
+            this.code = (byte) code;
+        }
+
+        static Encoding fromCode(byte code) {
+            return switch (code) {
+                case 0 -> INLINE_STRING;
+                case 1 -> BODY_STRING;
+                case 2 -> INLINE_HASH;
+                case 3 -> BODY_HASH;
+                case 4 -> ROW_HASH;
+                case 5 -> CHUNKED_STRING;
+                default -> throw new IllegalArgumentException("code=" + code + " names no key encoding");
+            };
+        }
 
         boolean isHash() {
             return this == INLINE_HASH || this == BODY_HASH || this == ROW_HASH;
@@ -43,7 +59,7 @@ record KeyHead(Encoding encoding, long version, ObjectId objectId, long fieldCou
 
     static KeyHead decodeRow(byte[] row) {
         ByteBuffer input = ByteBuffer.wrap(row);
-        Encoding encoding = ENCODINGS[input.get()];
+        Encoding encoding = Encoding.fromCode(input.get());
         long version = RowNumbers.readNumber(input);
         ObjectId objectId = new ObjectId(RowNumbers.readNumber(input), RowNumbers.readInt(input));
         long fieldCount = RowNumbers.readNumber(input);
@@ -54,7 +70,7 @@ record KeyHead(Encoding encoding, long version, ObjectId objectId, long fieldCou
 
     byte[] encodeRow() {
         ByteBuffer output = ByteBuffer.allocate(1 + 4 * RowNumbers.MAX_BYTES + payload.length);
-        output.put((byte) encoding.ordinal());
+        output.put(encoding.code);
         RowNumbers.writeNumber(output, version);
         RowNumbers.writeNumber(output, objectId.sequence());
         RowNumbers.writeNumber(output, objectId.index());

@@ -12,15 +12,36 @@ public record RowChange(Kind kind, byte[] key, byte[] value) {
     }
 
     public enum Kind {
-        PUT,
+        PUT(0),
         /** A PUT of a row that is rarely read again, and therefore not cached. */
-        PUT_UNCACHED,
+        PUT_UNCACHED(1),
         /** {@code value} is empty. */
-        DELETE,
+        DELETE(2),
         /**
          * Frees the rows from {@code key}, inclusive, to {@code value}, exclusive. They stay visible for an undefined
          * time, so no command at this or a later sequence may depend on that range or write to it.
          */
-        DISCARD_RANGE
+        DISCARD_RANGE(3);
+
+        private final byte code;
+
+        Kind(int code) {
+            this.code = (byte) code;
+        }
+
+        public static Kind fromCode(byte code) {
+            return switch (code) {
+                case 0 -> PUT;
+                case 1 -> PUT_UNCACHED;
+                case 2 -> DELETE;
+                case 3 -> DISCARD_RANGE;
+                default -> throw new IllegalArgumentException("code=" + code + " names no kind of row change");
+            };
+        }
+
+        /** Returns the byte that identifies this kind in the log. */
+        public byte getCode() {
+            return code;
+        }
     }
 }

@@ -28,7 +28,7 @@ final class Move {
         this.context = context;
         this.requestId = stored.requestId();
         this.initiator = stored.initiator();
-        this.progress = stored.progress();
+        this.progress = stored.summary().toProgress();
         this.abortReason = stored.abortReason();
         this.durationMillis = stored.durationMillis();
         this.startedAtWallClockMillis = stored.startedAtMillis();
@@ -71,7 +71,13 @@ final class Move {
     }
 
     MoveRecord toRecord() {
-        return new MoveRecord(progress, requestId, initiator, startedAtWallClockMillis, durationMillis, abortReason);
+        return new MoveRecord(
+                MoveRecord.Summary.fromProgress(progress),
+                requestId,
+                initiator,
+                startedAtWallClockMillis,
+                durationMillis,
+                abortReason);
     }
 
     /** @param coordinatorReason shown if the source gives no reason of its own */

@@ -61,7 +61,7 @@ final class MoveTracker {
         this.state = state;
         storedMoves.stream()
                 .sorted(Comparator.comparing(
-                        stored -> new MoveKey(stored.progress().plan()), MoveKey.ORDER))
+                        stored -> new MoveKey(stored.summary().plan()), MoveKey.ORDER))
                 .forEach(stored -> addMove(stored).isStored = true);
     }
 
@@ -123,7 +123,8 @@ final class MoveTracker {
                 target.id,
                 initiator);
         MoveProgress progress = new MoveProgress(plan, Phase.COPYING, 0, 0, 0, 0, 0, 0, List.of(), "");
-        Move move = addMove(new MoveRecord(progress, requestId, initiator, context.getWallClockMillis(), 0, ""));
+        Move move = addMove(new MoveRecord(
+                MoveRecord.Summary.fromProgress(progress), requestId, initiator, context.getWallClockMillis(), 0, ""));
         saveAndSend(move);
         return move;
     }
@@ -209,7 +210,13 @@ final class MoveTracker {
             endMove(move, move.progress, Phase.ABORTED, "another move of the shard has moveId=" + plan.moveId());
         }
         if (move == null && !Move.isFinal(progress.phase()) && plan.moveId() > shard.highestEndedMoveId) {
-            move = addMove(new MoveRecord(progress, 0, Initiator.UNKNOWN, context.getWallClockMillis(), 0, ""));
+            move = addMove(new MoveRecord(
+                    MoveRecord.Summary.fromProgress(progress),
+                    0,
+                    Initiator.UNKNOWN,
+                    context.getWallClockMillis(),
+                    0,
+                    ""));
             saveAndSend(move);
         }
         if (move == null || move.hasEnded()) {

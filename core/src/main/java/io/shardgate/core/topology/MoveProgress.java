@@ -4,7 +4,7 @@ import io.shardgate.core.codec.Tag;
 import java.util.List;
 
 /**
- * The source primary's view of a move. Measurements cover the current term only.
+ * The source primary's view of a move. It is never stored, so its measurements cover the current term only.
  *
  * @param throttleBytesPerSecond the admitted write rate; 0 if the shard is not throttled
  * @param freezeNanos the time from the source's last admission of writes until it hears of the target's first commit
@@ -21,15 +21,6 @@ public record MoveProgress(
         @Tag(8) long throttleBytesPerSecond,
         @Tag(9) List<Long> freezeNanos,
         @Tag(10) String reason) {
-    /** Returns the progress of a move that was aborted before anything was measured. */
-    public static MoveProgress createAborted(MovePlan plan, String reason) {
-        return new MoveProgress(plan, Phase.ABORTED, 0, 0, 0, 0, 0, 0, List.of(), reason);
-    }
-
-    public MoveProgress withOutcome(Phase outcome, String outcomeReason) {
-        return new MoveProgress(plan, outcome, copiedBytes, totalBytes, 0, 0, 0, 0, freezeNanos, outcomeReason);
-    }
-
     /**
      * {@code SWITCHING}: the handoff is appended. {@code SWITCHED}: it has committed. {@code COMPLETED}: so has the target's
      * activation.

@@ -8,7 +8,7 @@ import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
-import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -76,22 +76,21 @@ public sealed interface ControlEntry {
      */
     @Tag(5)
     record Handoff(
-            @Tag(1) MoveProgress progress,
+            @Tag(1) MovePlan plan,
             @Tag(2) long sequence,
             @Tag(3) List<byte[]> finalWrites,
-            @Tag(4) GroupRoute target)
-            implements MoveEntry {
+            @Tag(4) GroupRoute target) implements MoveEntry {
         @Override
         public int shardId() {
-            return progress.plan().shardId();
+            return plan.shardId();
         }
     }
 
     @Tag(6)
-    record MoveOutEnd(@Tag(1) MoveProgress progress) implements MoveEntry {
+    record MoveOutEnd(@Tag(1) MovePlan plan) implements MoveEntry {
         @Override
         public int shardId() {
-            return progress.plan().shardId();
+            return plan.shardId();
         }
     }
 
@@ -100,7 +99,7 @@ public sealed interface ControlEntry {
     record MoveOutAbort(
             @Tag(1) int shardId,
             @Tag(2) long moveId,
-            @Tag(3) @Nullable MoveProgress progress) implements MoveEntry {}
+            @Tag(3) @Nullable MoveState move) implements MoveEntry {}
 
     /** Records the move before any file is copied, so that the target asks for its outcome and frees its files. */
     @Tag(8)

@@ -17,7 +17,6 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
     private static final int SHARD_ID_OFFSET = 1;
     private static final int SEQUENCE_OFFSET = 5;
     private static final int HEADER_BYTES = 13;
-    private static final RowChange.Kind[] KINDS = RowChange.Kind.values();
 
     public static boolean isWrite(byte[] payload) {
         return payload[0] == 0;
@@ -48,7 +47,8 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
         ByteBuf input = Unpooled.wrappedBuffer(payload).skipBytes(HEADER_BYTES);
         List<RowChange> changes = new ArrayList<>(6);
         while (input.isReadable()) {
-            changes.add(new RowChange(KINDS[input.readByte()], Varints.readBytes(input), Varints.readBytes(input)));
+            changes.add(new RowChange(
+                    RowChange.Kind.fromCode(input.readByte()), Varints.readBytes(input), Varints.readBytes(input)));
         }
         return new ShardWrite(readShardId(payload), readSequence(payload), changes);
     }
@@ -62,7 +62,7 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
         ByteBuf output = Unpooled.wrappedBuffer(payload).clear();
         output.writeByte(0).writeInt(shardId).writeLong(sequence);
         for (RowChange change : changes) {
-            output.writeByte(change.kind().ordinal());
+            output.writeByte(change.kind().getCode());
             Varints.writeBytes(output, change.key());
             Varints.writeBytes(output, change.value());
         }

@@ -17,6 +17,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.core.topology.MoveState;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.MoveInPrepare;
@@ -48,6 +49,7 @@ public final class MoveManager implements ShardAccess {
     /** The highest move ID of each shard for which this primary has appended a first entry. */
     private final Map<Integer, Long> appendedMoveIds = new HashMap<>();
 
+    private final Map<Integer, @Nullable MoveProgress> finalProgressByShardId = new HashMap<>();
     private final CoalescedTask tickTask;
     private boolean isClosed;
 
@@ -83,7 +85,14 @@ public final class MoveManager implements ShardAccess {
     /** Returns the running move out of the group, or else the last one. */
     public @Nullable MoveProgress findProgress(ShardState shard) {
         OutgoingMove move = outgoingMoves.get(shard.getShardId());
-        return move != null ? move.getProgress() : shard.getLastMove();
+        MoveState lastMove = shard.getLastMove();
+        if (move != null) {
+            return move.getProgress();
+        } else if (lastMove == null) {
+            return null;
+        }
+        MoveProgress measured = finalProgressByShardId.get(shard.getShardId());
+        return measured != null && measured.plan().equals(lastMove.plan()) ? measured : lastMove.toProgress();
     }
 
     /** Creates and removes moves so that they match the committed state of {@code shard}. */
@@ -93,6 +102,7 @@ public final class MoveManager implements ShardAccess {
         IncomingMove incoming = incomingMoves.get(shardId);
         if (outgoing != null && !shard.getPhase().isMoveSource()) {
             outgoingMoves.remove(shardId);
+            finalProgressByShardId.put(shardId, outgoing.getFinalProgress());
             outgoing.finishMove();
         } else if (outgoing != null && shard.getPhase() == ShardPhase.HANDED_OFF) {
             outgoing.handleHandoffCommit();
@@ -144,7 +154,7 @@ public final class MoveManager implements ShardAccess {
         if (move != null) {
             move.abortMove(reason);
         } else {
-            preventMove(plan.shardId(), plan.moveId(), MoveProgress.createAborted(plan, reason));
+            preventMove(plan.shardId(), plan.moveId(), MoveState.createAborted(plan, reason));
         }
     }
 
@@ -223,10 +233,10 @@ public final class MoveManager implements ShardAccess {
         return new HandoffNotice(status.shardId(), status.moveId(), gapEnd.sequence(), List.of(gapEnd.encodePayload()));
     }
 
-    private void preventMove(int shardId, long moveId, @Nullable MoveProgress progress) {
+    private void preventMove(int shardId, long moveId, @Nullable MoveState move) {
         ShardState shard = state.findShard(shardId);
         if (shard != null && shard.getPhase() == ShardPhase.OWNED) {
-            appendFirstEntry(shardId, moveId, new MoveOutAbort(shardId, moveId, progress));
+            appendFirstEntry(shardId, moveId, new MoveOutAbort(shardId, moveId, move));
         }
     }
 

@@ -14,6 +14,7 @@ import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.core.topology.MoveState;
 import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
@@ -50,6 +51,7 @@ final class OutgoingMove {
     private final List<Long> freezeDurations = new ArrayList<>();
     private @Nullable ImportStatus status;
     private @Nullable ChangeStream stream;
+    private @Nullable MoveProgress finalProgress;
     private long importedSequence = -1;
     private long maxCopiedBytes;
     private long minBacklog = Long.MAX_VALUE;
@@ -171,7 +173,8 @@ final class OutgoingMove {
             freezeDurations.add(context.getNanoTime() - freezeStartNanos);
             context.metrics().freezeTimer().accept(freezeDurations.getLast());
             context.metrics().completionCounter().accept(1);
-            context.primary().appendControlEntry(new MoveOutEnd(createProgress(MoveProgress.Phase.COMPLETED, "")));
+            finalProgress = createProgress(MoveProgress.Phase.COMPLETED, "");
+            context.primary().appendControlEntry(new MoveOutEnd(plan));
         }
     }
 
@@ -180,8 +183,10 @@ final class OutgoingMove {
             LOGGER.warn("Aborting moveId={} of shardId={}: {}", plan.moveId(), plan.shardId(), reason);
             isDecided = true;
             context.metrics().abortCounter().accept(1);
-            MoveProgress progress = createProgress(MoveProgress.Phase.ABORTED, reason);
-            context.primary().appendControlEntry(new MoveOutAbort(plan.shardId(), plan.moveId(), progress));
+            finalProgress = createProgress(MoveProgress.Phase.ABORTED, reason);
+            context.primary()
+                    .appendControlEntry(
+                            new MoveOutAbort(plan.shardId(), plan.moveId(), MoveState.createAborted(plan, reason)));
             closeStream();
             gate.openGate();
         }
@@ -201,6 +206,12 @@ final class OutgoingMove {
         gate.openGate();
     }
 
+    /** Returns the measurements at the move's end, if this primary ended it. */
+    @Nullable
+    MoveProgress getFinalProgress() {
+        return finalProgress;
+    }
+
     MoveProgress getProgress() {
         if (isHandedOff()) {
             return createProgress(MoveProgress.Phase.SWITCHED, "");
@@ -214,9 +225,7 @@ final class OutgoingMove {
     private void appendHandoff(List<byte[]> finalWrites) {
         isDecided = true;
         gate.beginSwitch();
-        MoveProgress progress = createProgress(MoveProgress.Phase.SWITCHED, "");
-        context.primary()
-                .appendControlEntry(new Handoff(progress, getAppendedSequence(), finalWrites, target.getRoute()));
+        context.primary().appendControlEntry(new Handoff(plan, getAppendedSequence(), finalWrites, target.getRoute()));
     }
 
     private void sendOffer() {

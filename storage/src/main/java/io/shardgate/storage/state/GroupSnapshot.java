@@ -6,7 +6,7 @@ import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.ReplicationMessage.TermStart;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
-import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.TermHistory;
@@ -41,7 +41,7 @@ public record GroupSnapshot(
             @Tag(8) @Nullable MovePlan plan,
             @Tag(9) long pinIndex,
             @Tag(10) List<byte[]> finalWrites,
-            @Tag(11) @Nullable MoveProgress lastMove) {
+            @Tag(11) @Nullable MoveState lastMove) {
         public StoreId getStoreId() {
             return new StoreId(route.shardId(), storeMoveId);
         }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
-import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.shard.ShardReplica;
@@ -35,7 +35,7 @@ public final class ShardState {
     final List<byte[]> finalWrites = new ArrayList<>();
 
     @Nullable
-    MoveProgress lastMove;
+    MoveState lastMove;
 
     @Nullable
     ShardReplica replica;
@@ -147,7 +147,7 @@ public final class ShardState {
         return Collections.unmodifiableList(finalWrites);
     }
 
-    public @Nullable MoveProgress getLastMove() {
+    public @Nullable MoveState getLastMove() {
         return lastMove;
     }
 

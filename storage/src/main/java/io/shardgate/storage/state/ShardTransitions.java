@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.MovePlan;
-import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.core.topology.MoveState;
+import io.shardgate.core.topology.MoveState.Stage;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.DroppedShard;
@@ -42,7 +43,7 @@ final class ShardTransitions {
         switch (moveEntry) {
             case MoveOutBegin entry -> beginMoveOut(shard, entry.plan(), index);
             case Handoff entry -> applyHandoff(shard, entry);
-            case MoveOutEnd entry -> endMoveOut(shard, entry.progress());
+            case MoveOutEnd entry -> endMoveOut(shard, entry.plan());
             case MoveOutAbort entry -> abortMoveOut(shard, entry);
             case MoveInPrepare entry -> prepareMoveIn(shard, entry);
             case MoveInBegin entry -> beginMoveIn(shard, entry);
@@ -63,7 +64,7 @@ final class ShardTransitions {
     }
 
     private static void applyHandoff(ShardState shard, Handoff entry) {
-        MovePlan plan = entry.progress().plan();
+        MovePlan plan = entry.plan();
         if (!shard.isInMove(plan.moveId(), ShardPhase.EXPORTING) || shard.sequence != entry.sequence()) {
             throw new IllegalStateException(entry + " found phase=" + shard.phase + " sequence=" + shard.sequence);
         }
@@ -72,12 +73,12 @@ final class ShardTransitions {
                 plan.shardId(), plan.generation() + 1, plan.target().groupId());
         shard.owner = entry.target();
         shard.finalWrites.addAll(entry.finalWrites());
-        shard.lastMove = entry.progress();
+        shard.lastMove = new MoveState(plan, Stage.SWITCHED, "");
     }
 
-    private static void endMoveOut(ShardState shard, MoveProgress progress) {
-        if (shard.isInMove(progress.plan().moveId(), ShardPhase.HANDED_OFF)) {
-            shard.lastMove = progress;
+    private static void endMoveOut(ShardState shard, MovePlan plan) {
+        if (shard.isInMove(plan.moveId(), ShardPhase.HANDED_OFF)) {
+            shard.lastMove = new MoveState(plan, Stage.COMPLETED, "");
             endMove(shard, ShardPhase.ABSENT);
         }
     }
@@ -89,7 +90,7 @@ final class ShardTransitions {
             return;
         }
         shard.highestMoveId = entry.moveId();
-        shard.lastMove = entry.progress();
+        shard.lastMove = entry.move();
     }
 
     /** A move begins only after the previous one was aborted or activated, so this entry also ends an earlier one. */
@@ -99,7 +100,7 @@ final class ShardTransitions {
             return;
         }
         if (shard.phase == ShardPhase.HANDED_OFF) {
-            shard.lastMove = requireNonNull(shard.lastMove).withOutcome(MoveProgress.Phase.COMPLETED, "");
+            shard.lastMove = new MoveState(requireNonNull(shard.plan), Stage.COMPLETED, "");
         }
         endMove(shard, ShardPhase.PREPARING);
         shard.route =
@@ -143,7 +144,7 @@ final class ShardTransitions {
                     ShardWrite.createGapEnd(entry.shardId(), entry.lostRange()).encodePayload());
             return;
         } else if (shard.phase == ShardPhase.EXPORTING) {
-            shard.lastMove = MoveProgress.createAborted(requireNonNull(shard.plan), "the source group was recovered");
+            shard.lastMove = MoveState.createAborted(requireNonNull(shard.plan), "the source group was recovered");
         }
         endMove(shard, ShardPhase.OWNED);
         shard.route = new ShardRoute(entry.shardId(), entry.generation(), groupId);
