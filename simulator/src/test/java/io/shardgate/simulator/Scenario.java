@@ -25,6 +25,7 @@ import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -254,6 +255,23 @@ final class Scenario {
         cluster.waitUntilResolved(() ->
                 getPrimary(groupId).equals(formerPrimary) ? Optional.of("no failover happened") : Optional.empty());
         return getPrimary(groupId);
+    }
+
+    /** Starts a second process with the node ID of {@code formerHost}, which keeps running on its connections. */
+    StorageHost startDuplicate(StorageHost formerHost, DiskImage image, boolean hasSameAddress) {
+        StorageHost duplicate = cluster.addDuplicateHost(formerHost, image, hasSameAddress);
+        duplicate.startProcess();
+        return duplicate;
+    }
+
+    /** Restarts {@code host} at a new address, and {@code otherHost} at the former address of {@code host}. */
+    void reuseAddress(StorageHost host, StorageHost otherHost) {
+        String formerAddress = host.getAddress();
+        host.changeAddress(network.allocateAddress());
+        otherHost.changeAddress(formerAddress);
+        otherHost.startProcess();
+        runForMillis(1_000);
+        host.startProcess();
     }
 
     Host getElectedCoordinator() {

@@ -8,12 +8,14 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.DiskObserver;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -64,10 +66,24 @@ public final class SimulatedCluster {
 
     /** Adds a stopped host with an empty disk, which can replace a member of {@code groupId}. */
     public StorageHost addStorageHost(int groupId) {
-        StorageHost host = new StorageHost(this, groupId, groups.get(groupId).size());
+        StorageHost host = new StorageHost(
+                this, groupId, "storage-" + groupId + "-" + groups.get(groupId).size());
         groups.get(groupId).add(host);
         hosts.add(host);
         return host;
+    }
+
+    /**
+     * Adds a stopped host with the node ID of {@code formerHost}, and lists it instead of that host. The former process
+     * keeps running on its connections. With {@code hasSameAddress}, new connections reach the duplicate.
+     */
+    public StorageHost addDuplicateHost(StorageHost formerHost, DiskImage image, boolean hasSameAddress) {
+        StorageHost duplicate = new StorageHost(this, formerHost.getGroupId(), formerHost.getNodeId());
+        duplicate.replaceImage(image);
+        duplicate.changeAddress(hasSameAddress ? formerHost.getAddress() : network.allocateAddress());
+        Collections.replaceAll(groups.get(formerHost.getGroupId()), formerHost, duplicate);
+        Collections.replaceAll(hosts, formerHost, duplicate);
+        return duplicate;
     }
 
     /** Starts all processes, adds the groups and initializes the cluster. It does not wait for the first primaries. */

@@ -26,17 +26,17 @@ public final class StorageHost extends DiskHost {
     };
 
     private final int groupId;
-    private final StorageSettings settings;
+    private final SimulatedCluster cluster;
 
-    StorageHost(SimulatedCluster cluster, int groupId, int memberIndex) {
-        super(
-                cluster.getNetwork(),
-                "storage-" + groupId + "-" + memberIndex,
-                cluster.getSettings().disk(),
-                cluster.diskObservers);
+    StorageHost(SimulatedCluster cluster, int groupId, String nodeId) {
+        super(cluster.getNetwork(), nodeId, cluster.getSettings().disk(), cluster.diskObservers);
         this.groupId = groupId;
+        this.cluster = cluster;
+    }
+
+    private StorageSettings createSettings() {
         StorageLimits limits = cluster.getSettings().limits();
-        this.settings = new StorageSettings(
+        return new StorageSettings(
                 getNodeId(),
                 getAddress(),
                 cluster.coordinatorAddresses,
@@ -51,7 +51,7 @@ public final class StorageHost extends DiskHost {
 
     @Override
     protected StateMachine createStateMachine(SimulatedProcess newProcess) {
-        return new StorageNode(newProcess, openDisk(newProcess), settings);
+        return new StorageNode(newProcess, openDisk(newProcess), createSettings());
     }
 
     public int getGroupId() {

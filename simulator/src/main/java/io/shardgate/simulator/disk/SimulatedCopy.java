@@ -16,7 +16,7 @@ final class SimulatedCopy implements CheckpointCopy {
 
     private final SimulatedDisk disk;
     private final CheckpointLocation checkpoint;
-    private final DiskHost source;
+    private final @Nullable DiskHost source;
     private final long rateLimitNanos;
     private State state = State.RUNNING;
     private @Nullable Rows copiedRows;
@@ -26,7 +26,10 @@ final class SimulatedCopy implements CheckpointCopy {
     SimulatedCopy(SimulatedDisk disk, CheckpointLocation checkpoint, long bytesPerSecond) {
         this.disk = disk;
         this.checkpoint = checkpoint;
-        this.source = (DiskHost) disk.host.network.getHost(checkpoint.address());
+        this.source = disk.host.network.resolveAddress(disk.host, checkpoint.address()) instanceof DiskHost host
+                        && host.getNodeId().equals(checkpoint.nodeId())
+                ? host
+                : null;
         this.rateLimitNanos = bytesPerSecond == 0 ? 0 : checkpoint.byteCount() * SECOND / bytesPerSecond;
         scheduleStep(chooseStepNanos());
     }
@@ -62,6 +65,10 @@ final class SimulatedCopy implements CheckpointCopy {
 
     private void runStep() {
         if (state != State.RUNNING) {
+            return;
+        }
+        if (source == null) {
+            state = State.FAILED;
             return;
         }
         SimulatedDisk sourceDisk = source.getDisk();

@@ -5,10 +5,12 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.NetworkObserver;
 import io.shardgate.simulator.runtime.SeededRandom;
@@ -18,6 +20,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The faults that lose durable state, kept within the design's limits: a group has at most one member that lost its
@@ -28,10 +32,17 @@ final class DiskLosses implements NetworkObserver {
     private final SeededRandom random;
     private final ActiveFaults activeFaults;
     /** A new member is blank, and therefore counts as one that lost its disk. */
-    private final Set<StorageHost> recoveringHosts = new HashSet<>();
+    private final Set<String> recoveringNodeIds = new HashSet<>();
 
+    /** The recovering nodes that lost nothing, because their disk is only unmounted. */
+    private final Set<String> unmountedNodeIds = new HashSet<>();
+
+    /** A node ID occurs once for each fault that can still change the node's disk or process. */
+    private final List<String> suspendedNodeIds = new ArrayList<>();
+
+    private final Map<String, Host> lastGrantedHostsByNodeId = new HashMap<>();
     private final Set<StorageHost> replacedHosts = new HashSet<>();
-    private final Map<StorageHost, List<DiskImage>> oldImagesByHost = new HashMap<>();
+    private final Map<String, List<DiskImage>> oldImagesByNodeId = new HashMap<>();
     private final List<Map<String, byte[]>> oldMetadata = new ArrayList<>();
     private boolean isMetadataRolledBack;
 
@@ -39,16 +50,23 @@ final class DiskLosses implements NetworkObserver {
         this.cluster = cluster;
         this.random = cluster.getContext().random();
         this.activeFaults = activeFaults;
-        recoveringHosts.addAll(cluster.listStorageHosts());
+        cluster.listStorageHosts().forEach(host -> recoveringNodeIds.add(host.getNodeId()));
     }
 
     @Override
     public void handleSend(Envelope envelope) {
-        if (envelope.message() instanceof Heartbeat heartbeat
+        if (envelope.message() instanceof JoinGrant) {
+            lastGrantedHostsByNodeId.put(envelope.receiver().getNodeId(), envelope.receiver());
+        } else if (envelope.message() instanceof Heartbeat heartbeat
                 && heartbeat.isVerified()
+                && !heartbeat.isBlank()
                 && envelope.sender() instanceof StorageHost host
+                && host.equals(lastGrantedHostsByNodeId.get(host.getNodeId()))
+                && !suspendedNodeIds.contains(host.getNodeId())
+                && cluster.getGroupHosts(host.getGroupId()).contains(host)
                 && !host.isCorrupt()) {
-            recoveringHosts.remove(host);
+            unmountedNodeIds.remove(host.getNodeId());
+            recoveringNodeIds.remove(host.getNodeId());
         }
     }
 
@@ -66,9 +84,41 @@ final class DiskLosses implements NetworkObserver {
     }
 
     boolean restoreOldDisk(StorageHost host) {
+        DiskImage image = chooseOldImage(host);
+        return image != null && replaceImage(host, image);
+    }
+
+    @Nullable
+    DiskImage chooseOldImage(StorageHost host) {
         List<DiskImage> images = getOldImages(host);
-        return !images.isEmpty()
-                && replaceImage(host, chooseMostlyRecent(images).createCopy());
+        return images.isEmpty() ? null : chooseMostlyRecent(images).createCopy();
+    }
+
+    /** Any number of a group's members may be blank in this way at once. */
+    boolean unmountDisk(StorageHost host) {
+        boolean isAllowed = !isMetadataRolledBack
+                && !replacedHosts.contains(host)
+                && !recoveringNodeIds.contains(host.getNodeId())
+                && listOtherRecoveringNodeIds(host).allMatch(unmountedNodeIds::contains);
+        if (isAllowed) {
+            recoveringNodeIds.add(host.getNodeId());
+            unmountedNodeIds.add(host.getNodeId());
+            Fault suspension = suspendRecovery(host);
+            DiskImage formerImage = host.getImage();
+            host.replaceImage(new DiskImage());
+            host.startProcess();
+            activeFaults.scheduleEnd(() -> {
+                host.replaceImage(formerImage);
+                suspension.endFault();
+            });
+        }
+        return isAllowed;
+    }
+
+    /** Until the fault ends, the node of {@code host} counts as recovering even if it is verified, and loses no disk. */
+    Fault suspendRecovery(StorageHost host) {
+        suspendedNodeIds.add(host.getNodeId());
+        return () -> suspendedNodeIds.remove(host.getNodeId());
     }
 
     boolean corruptDisk(StorageHost host) {
@@ -86,7 +136,7 @@ final class DiskLosses implements NetworkObserver {
             return false;
         }
         StorageHost newHost = cluster.addStorageHost(oldHost.getGroupId());
-        recoveringHosts.add(newHost);
+        recoveringNodeIds.add(newHost.getNodeId());
         activeFaults.superviseHost(newHost);
         newHost.startProcess();
         if (random.nextBoolean(0.7)) {
@@ -97,14 +147,14 @@ final class DiskLosses implements NetworkObserver {
         cluster.getAdmin().sendCommand(command, 120 * SECOND, result -> {
             cluster.getAdmin().recordResult(command, result);
             if (result instanceof AdminResult.Done) {
-                recoveringHosts.remove(oldHost);
+                recoveringNodeIds.remove(oldHost.getNodeId());
             }
         });
         return true;
     }
 
     boolean rollBackMetadata() {
-        if (oldMetadata.isEmpty() || !recoveringHosts.isEmpty()) {
+        if (oldMetadata.isEmpty() || !recoveringNodeIds.isEmpty()) {
             return false;
         }
         isMetadataRolledBack = true;
@@ -121,18 +171,25 @@ final class DiskLosses implements NetworkObserver {
         return isAllowed;
     }
 
-    private boolean reserveLoss(StorageHost host) {
+    boolean reserveLoss(StorageHost host) {
         boolean isAllowed = canLoseDisk(host) && !replacedHosts.contains(host);
         if (isAllowed) {
-            recoveringHosts.add(host);
+            recoveringNodeIds.add(host.getNodeId());
         }
         return isAllowed;
     }
 
     private boolean canLoseDisk(StorageHost host) {
         return !isMetadataRolledBack
-                && cluster.getGroupHosts(host.getGroupId()).stream()
-                        .noneMatch(other -> !other.equals(host) && recoveringHosts.contains(other));
+                && !suspendedNodeIds.contains(host.getNodeId())
+                && !unmountedNodeIds.contains(host.getNodeId())
+                && listOtherRecoveringNodeIds(host).findAny().isEmpty();
+    }
+
+    private Stream<String> listOtherRecoveringNodeIds(StorageHost host) {
+        return cluster.getGroupHosts(host.getGroupId()).stream()
+                .map(Host::getNodeId)
+                .filter(nodeId -> !nodeId.equals(host.getNodeId()) && recoveringNodeIds.contains(nodeId));
     }
 
     private <T> T chooseMostlyRecent(List<T> versions) {
@@ -140,6 +197,6 @@ final class DiskLosses implements NetworkObserver {
     }
 
     private List<DiskImage> getOldImages(StorageHost host) {
-        return oldImagesByHost.computeIfAbsent(host, _ -> new ArrayList<>());
+        return oldImagesByNodeId.computeIfAbsent(host.getNodeId(), _ -> new ArrayList<>());
     }
 }

@@ -158,7 +158,7 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
         if (isStopped) {
             return;
         }
-        if (profile.kinds().contains(FaultKind.OLD_DISK)) {
+        if (profile.kinds().contains(FaultKind.OLD_DISK) || profile.kinds().contains(FaultKind.DUPLICATE_ON_OLD_DISK)) {
             diskLosses.saveDiskImage(random.chooseElement(cluster.listStorageHosts()));
         }
         if (profile.kinds().contains(FaultKind.ROLL_BACK_METADATA)) {

@@ -39,6 +39,16 @@ public enum FaultKind {
     FAIL_COPIES,
     EMPTY_DISK,
     OLD_DISK,
+    /** The host restarts on an empty disk, as if its volume failed to mount. Its former disk returns later. */
+    UNMOUNT_DISK,
+    /** A second process with the faulty host's node ID starts on an empty disk, while the first keeps running. */
+    DUPLICATE_ON_EMPTY_DISK,
+    DUPLICATE_ON_OLD_DISK,
+    DUPLICATE_ON_CLONED_DISK,
+    /** The faulty host restarts at another address, and another storage node at its former one. */
+    REUSE_ADDRESS,
+    /** On some hosts, the faulty host's name resolves to another storage node. */
+    STALE_NAME,
     CORRUPT_DISK,
     LAG,
     OVERLOAD,

@@ -9,6 +9,7 @@ import io.shardgate.storage.log.ControlEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
  */
 record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
     private static final FaultProfile EVERYTHING = new FaultProfile(
-            List.of(FaultKind.values()),
+            List.copyOf(EnumSet.complementOf(EnumSet.range(FaultKind.UNMOUNT_DISK, FaultKind.STALE_NAME))),
             listVariants(
                     ControlMessage.class,
                     DataMessage.class,
@@ -52,6 +53,24 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
                     ReplicationMessage.Ack.class,
                     DataMessage.DataReply.class,
                     ControlEntry.TermBegin.class));
+    private static final FaultProfile IDENTITIES = new FaultProfile(
+            List.of(
+                    FaultKind.KILL,
+                    FaultKind.PAUSE,
+                    FaultKind.ISOLATE_WITH_ROUTER,
+                    FaultKind.CUT_SOME_LINKS,
+                    FaultKind.HOLD_MESSAGES,
+                    FaultKind.REPLAY_MESSAGES,
+                    FaultKind.LAG,
+                    FaultKind.DEPOSE_COORDINATOR,
+                    FaultKind.UNMOUNT_DISK,
+                    FaultKind.DUPLICATE_ON_EMPTY_DISK,
+                    FaultKind.DUPLICATE_ON_OLD_DISK,
+                    FaultKind.DUPLICATE_ON_CLONED_DISK,
+                    FaultKind.REUSE_ADDRESS,
+                    FaultKind.STALE_NAME),
+            FAILOVERS.messageTypes);
+
     private static final FaultProfile MOVES = new FaultProfile(
             List.of(
                     FaultKind.KILL,
@@ -73,6 +92,9 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
     static FaultProfile createRandom(SeededRandom random, int groupCount) {
         FaultProfile base =
                 random.nextBoolean(0.4) ? EVERYTHING : groupCount == 1 || random.nextBoolean(0.25) ? FAILOVERS : MOVES;
+        if (Boolean.getBoolean("simulator.identityFaults")) {
+            base = IDENTITIES;
+        }
         List<FaultKind> kinds = new ArrayList<>();
         for (long count = random.nextLogUniform(2, base.kinds.size()); count > 0; count--) {
             kinds.add(random.chooseElement(base.kinds));

@@ -12,6 +12,7 @@ import io.shardgate.simulator.cluster.CoordinatorHost;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.MessageFaults;
@@ -32,6 +33,7 @@ final class Faults {
     private final SeededRandom random;
     private final ActiveFaults activeFaults;
     private final DiskLosses diskLosses;
+    private final IdentityFaults identityFaults;
     /** Request IDs tolerate one wrong clock in each group. */
     private final Map<Integer, StorageHost> wrongClockHostsByGroupId = new HashMap<>();
 
@@ -41,6 +43,7 @@ final class Faults {
         this.random = cluster.getContext().random();
         this.activeFaults = activeFaults;
         this.diskLosses = diskLosses;
+        this.identityFaults = new IdentityFaults(cluster, activeFaults, diskLosses);
     }
 
     /** Does nothing if {@code kind} does not apply to {@code faulty host}, or would exceed the design's limits. */
@@ -148,6 +151,22 @@ final class Faults {
             case OLD_DISK -> {
                 return diskLosses.restoreOldDisk(faultyHost);
             }
+            case UNMOUNT_DISK -> {
+                return diskLosses.unmountDisk(faultyHost);
+            }
+            case DUPLICATE_ON_EMPTY_DISK -> {
+                return identityFaults.duplicateProcess(faultyHost, new DiskImage());
+            }
+            case DUPLICATE_ON_OLD_DISK -> {
+                DiskImage image = diskLosses.chooseOldImage(faultyHost);
+                return image != null && identityFaults.duplicateProcess(faultyHost, image);
+            }
+            case DUPLICATE_ON_CLONED_DISK -> {
+                return identityFaults.duplicateProcess(
+                        faultyHost, faultyHost.getImage().createCopy());
+            }
+            case REUSE_ADDRESS -> identityFaults.reuseAddress(faultyHost);
+            case STALE_NAME -> identityFaults.misdirectName(faultyHost);
             case CORRUPT_DISK -> {
                 return diskLosses.corruptDisk(faultyHost);
             }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a connection. The two ends close independently, so a message may arrive after its sender's disconnect. */
 final class Endpoint implements Peer {
-    private static final long CONNECT_TIMEOUT_NANOS = SECOND;
+    static final long CONNECT_TIMEOUT_NANOS = SECOND;
 
     private final SimulatedProcess process;
     private final Host remoteHost;
@@ -27,6 +27,7 @@ final class Endpoint implements Peer {
     private long sentCount;
     private long deliveredNumber;
     private boolean isClosed;
+    private boolean hasNoReceiver;
 
     private Endpoint(SimulatedProcess process, Host remoteHost, long connectionId, @Nullable Peer outboundPeer) {
         this.connectionId = connectionId;
@@ -53,6 +54,14 @@ final class Endpoint implements Peer {
         return client;
     }
 
+    /** Returns an endpoint that delivers no message, and closes after {@code delayNanos}. */
+    static Endpoint failConnection(SimulatedProcess process, Peer outboundPeer, Host remoteHost, long delayNanos) {
+        Endpoint client = new Endpoint(process, remoteHost, remoteHost.network.allocateConnectionId(), outboundPeer);
+        client.hasNoReceiver = true;
+        client.scheduleClose(delayNanos);
+        return client;
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -68,7 +77,7 @@ final class Endpoint implements Peer {
 
     @Override
     public void sendMessage(Message message) {
-        if (process.isStopped()) {
+        if (process.isStopped() || hasNoReceiver) {
             return;
         }
         Envelope envelope = new Envelope(process.host, remoteHost, connectionId, message);

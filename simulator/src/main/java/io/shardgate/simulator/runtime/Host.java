@@ -17,7 +17,8 @@ public abstract class Host {
     protected final SimulationContext context;
     public final Network network;
     private final String nodeId;
-    private final String address;
+    private final String name;
+    private String address;
     private @Nullable SimulatedProcess process;
     private long clockOffsetMillis;
     private long taskDelayNanos;
@@ -31,7 +32,8 @@ public abstract class Host {
         this.network = network;
         this.nodeId = nodeId;
         this.address = nodeId + ":7000";
-        network.addHost(address, this);
+        int hostCount = network.addHost(this);
+        this.name = hostCount == 1 ? nodeId : nodeId + "#" + hostCount;
     }
 
     protected abstract StateMachine createStateMachine(SimulatedProcess newProcess);
@@ -51,6 +53,13 @@ public abstract class Host {
         return address;
     }
 
+    /** Stops the process. New connections to {@code newAddress} reach this host, and those to its former address fail. */
+    public final void changeAddress(String newAddress) {
+        killProcess();
+        network.rebindHost(this, newAddress);
+        address = newAddress;
+    }
+
     public final @Nullable SimulatedProcess getProcess() {
         return process;
     }
@@ -62,7 +71,7 @@ public abstract class Host {
     /** Starts a process unless one is running. */
     public final void startProcess() {
         if (process == null) {
-            context.writeTrace(() -> "* start " + nodeId);
+            context.writeTrace(() -> "* start " + name);
             process = new SimulatedProcess(this);
             process.startProcess();
         }
@@ -124,7 +133,7 @@ public abstract class Host {
     final void stopProcess(long disconnectDelayNanos, @Nullable RuntimeException failure) {
         SimulatedProcess stoppedProcess = process;
         if (stoppedProcess != null) {
-            context.writeTrace(() -> "* exit " + nodeId + (failure == null ? "" : " " + failure));
+            context.writeTrace(() -> "* exit " + name + (failure == null ? "" : " " + failure));
             process = null;
             stoppedProcess.stopProcess(disconnectDelayNanos);
             handleExit(failure);
@@ -134,6 +143,6 @@ public abstract class Host {
 
     @Override
     public final String toString() {
-        return nodeId;
+        return name;
     }
 }

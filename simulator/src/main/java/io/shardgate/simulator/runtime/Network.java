@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The links between hosts, and their faults. */
 public final class Network {
@@ -30,15 +31,22 @@ public final class Network {
         }
     }
 
+    private record StaleName(String address, Predicate<Host> clients, Host staleHost) {}
+
     final SimulationContext context;
     final TimingSettings timing;
-    private final Map<String, Host> hostsByAddress = new HashMap<>();
+    /** The value is null for an address that its host has given up. */
+    private final Map<String, @Nullable Host> hostsByAddress = new HashMap<>();
+
+    private final Map<String, Integer> hostCountsByNodeId = new HashMap<>();
+    private final List<StaleName> staleNames = new ArrayList<>();
     private final List<NetworkObserver> observers = new ArrayList<>();
     private final List<LinkFault> linkFaults = new ArrayList<>();
     private final List<Interceptor> interceptors = new ArrayList<>();
     private final List<Endpoint> blockedEndpoints = new ArrayList<>();
     private MessageFaults messageFaults = MessageFaults.NONE;
     private long connectionCount;
+    private int allocatedAddressCount;
 
     public Network(SimulationContext context, TimingSettings timing) {
         this.context = context;
@@ -55,6 +63,28 @@ public final class Network {
             throw new InvariantViolation("KnownAddress", "address=" + address + " names no host");
         }
         return host;
+    }
+
+    /** Returns the host that a new connection from {@code client} reaches, or null if no host has the address any more. */
+    public @Nullable Host resolveAddress(Host client, String address) {
+        for (StaleName name : staleNames) {
+            if (name.address().equals(address) && name.clients().test(client)) {
+                return name.staleHost();
+            }
+        }
+        return hostsByAddress.containsKey(address) ? hostsByAddress.get(address) : getHost(address);
+    }
+
+    /** Returns an address that no host has had. */
+    public String allocateAddress() {
+        return "host-" + ++allocatedAddressCount + ":7000";
+    }
+
+    /** Lets new connections from {@code clients} to {@code address} reach {@code staleHost}, as a stale DNS entry does. */
+    public Fault misdirectAddress(String address, Predicate<Host> clients, Host staleHost) {
+        StaleName name = new StaleName(address, clients, staleHost);
+        staleNames.add(name);
+        return () -> staleNames.remove(name);
     }
 
     public void setMessageFaults(MessageFaults messageFaults) {
@@ -139,8 +169,18 @@ public final class Network {
         return ++connectionCount;
     }
 
-    void addHost(String address, Host host) {
-        hostsByAddress.put(address, host);
+    /** Returns the number of hosts with the node ID of {@code host}. Only the first gets the default address. */
+    int addHost(Host host) {
+        int hostCount = hostCountsByNodeId.merge(host.getNodeId(), 1, Integer::sum);
+        if (hostCount == 1) {
+            hostsByAddress.put(host.getAddress(), host);
+        }
+        return hostCount;
+    }
+
+    void rebindHost(Host host, String newAddress) {
+        hostsByAddress.replace(host.getAddress(), host, null);
+        hostsByAddress.put(newAddress, host);
     }
 
     void addBlockedEndpoint(Endpoint endpoint) {

@@ -39,7 +39,7 @@ public final class SimulatedProcess implements Environment {
     private final long nanoTimeOrigin;
     private final WorkerLanes lanes;
     private final SimulatedMetrics metrics;
-    private final Map<String, Peer> peersByAddress = new HashMap<>();
+    private final Map<OutboundPeer.Target, Peer> peersByTarget = new HashMap<>();
     private final ArrayDeque<Runnable> blockedEvents = new ArrayDeque<>();
     private final ArrayDeque<Runnable> blockedTimers = new ArrayDeque<>();
     private @Nullable StateMachine stateMachine;
@@ -176,12 +176,16 @@ public final class SimulatedProcess implements Environment {
 
     @Override
     public Peer getPeer(String nodeId, String address) {
-        return getCoordinatorPeer(address);
+        return getOutboundPeer(new OutboundPeer.Target(nodeId, address));
     }
 
     @Override
     public Peer getCoordinatorPeer(String address) {
-        return peersByAddress.computeIfAbsent(address, _ -> new OutboundPeer(this, address));
+        return getOutboundPeer(new OutboundPeer.Target(null, address));
+    }
+
+    private Peer getOutboundPeer(OutboundPeer.Target target) {
+        return peersByTarget.computeIfAbsent(target, _ -> new OutboundPeer(this, target));
     }
 
     @Override
