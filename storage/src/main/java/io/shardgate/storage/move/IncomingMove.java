@@ -35,6 +35,28 @@ final class IncomingMove {
     /** Leaves room in the tail index for the group's own writes. */
     private static final double IMPORT_TAIL_FRACTION = 0.5;
 
+    /** The last entry of the move in this primary's log, whether or not it has committed. */
+    enum Step implements MoveSteps.Step<Step> {
+        /** MoveInPrepare. */
+        COPYING,
+        /** MoveInBegin. */
+        IMPORTING,
+        /** Activate. */
+        ACTIVATING,
+        /** MoveInAbort, or the first entry of a later move. */
+        ABORTING;
+
+        @Override
+        public boolean canFollow(Step previous) {
+            return switch (this) {
+                case COPYING -> false;
+                case IMPORTING -> previous == COPYING;
+                case ACTIVATING -> previous == IMPORTING;
+                case ABORTING -> previous == COPYING || previous == IMPORTING;
+            };
+        }
+    }
+
     private static final class MemberCopy {
         long sequence = -1;
         long copiedBytes;
@@ -45,20 +67,19 @@ final class IncomingMove {
     private final ShardState shard;
     private final MovePlan plan;
     private final RemoteGroup source;
+    private final MoveSteps<Step> steps;
     private final TreeMap<String, MemberCopy> copiesByNodeId = new TreeMap<>();
     private @Nullable CheckpointLocation checkpoint;
     private long streamId;
     private long appendedSequence = -1;
     private long reportedSequence = -1;
-    private boolean isBeginAppended;
-    private boolean isActivationAppended;
-    private boolean isAbortAppended;
 
     IncomingMove(MoveContext context, ShardState shard) {
         this.context = context;
         this.shard = shard;
         this.plan = requireNonNull(shard.getPlan());
         this.source = new RemoteGroup(context, plan.source());
+        this.steps = new MoveSteps<>(context.node(), plan, isImporting() ? Step.IMPORTING : Step.COPYING);
         this.streamId = context.primary().getRoute().term() << 24;
     }
 
@@ -67,7 +88,7 @@ final class IncomingMove {
     }
 
     boolean isActivationAppended() {
-        return isActivationAppended;
+        return steps.getStep() == Step.ACTIVATING;
     }
 
     void updateSourceRoute(GroupRoute route) {
@@ -96,7 +117,7 @@ final class IncomingMove {
 
     void handleCopyReply(CopyReply reply) {
         MemberCopy copy = copiesByNodeId.get(reply.nodeId());
-        if (copy == null || isImporting() || isBeginAppended || isAbortAppended) {
+        if (copy == null || steps.getStep() != Step.COPYING) {
             return;
         }
         copy.sequence = reply.sequence();
@@ -107,7 +128,7 @@ final class IncomingMove {
                 .min()
                 .orElseThrow();
         if (sequence >= 0 && context.data().replicas().hasReplica(shard.getStoreId(), sequence)) {
-            isBeginAppended = true;
+            steps.transitionTo(Step.IMPORTING, "all members hold a checkpoint");
             context.primary().appendControlEntry(new MoveInBegin(plan.shardId(), plan.moveId(), sequence));
         }
     }
@@ -126,7 +147,7 @@ final class IncomingMove {
 
     void handleHandoff(HandoffNotice notice) {
         if (isTakingWrites() && importWrites(notice.finalWrites(), notice.sequence())) {
-            isActivationAppended = true;
+            steps.transitionTo(Step.ACTIVATING, "the handoff has committed, and its last write is logged");
             context.requests().retryHeldCalls();
             context.primary().appendControlEntry(new Activate(plan.shardId(), plan.moveId()));
         }
@@ -134,11 +155,13 @@ final class IncomingMove {
 
     /** Runs when the first entry of a later move of the shard is appended, which ends this one. */
     void handleSuccessor() {
-        isAbortAppended = true;
+        if (Step.ABORTING.canFollow(steps.getStep())) {
+            steps.transitionTo(Step.ABORTING, "a later move of the shard has begun");
+        }
     }
 
     private boolean isTakingWrites() {
-        return isImporting() && !isActivationAppended && !isAbortAppended;
+        return isImporting() && steps.getStep() == Step.IMPORTING;
     }
 
     /** Logs those of {@code writes} that continue the import, and returns whether it has reached {@code lastSequence}. */
@@ -161,8 +184,8 @@ final class IncomingMove {
     }
 
     void handleAbort() {
-        if (!isActivationAppended && !isAbortAppended) {
-            isAbortAppended = true;
+        if (Step.ABORTING.canFollow(steps.getStep())) {
+            steps.transitionTo(Step.ABORTING, "the move has ended without a handoff");
             context.primary().appendControlEntry(new MoveInAbort(plan.shardId(), plan.moveId()));
         }
     }
@@ -175,7 +198,7 @@ final class IncomingMove {
     }
 
     private void requestCopies() {
-        if (checkpoint == null || isImporting() || isBeginAppended || isAbortAppended) {
+        if (checkpoint == null || steps.getStep() != Step.COPYING) {
             return;
         }
         CopyRequest request = new CopyRequest(plan.shardId(), plan.moveId(), checkpoint, plan.copyBytesPerSecond());

@@ -40,10 +40,37 @@ final class OutgoingMove {
     /** Allows for creating and verifying a checkpoint, during which no byte is copied. */
     private static final long PROGRESS_TIMEOUT_NANOS_PER_BYTE = 10;
 
+    /** Only a later term can remove an appended entry, so a step is final for this primary. */
+    enum Step implements MoveSteps.Step<Step> {
+        OFFERING,
+        CATCHING_UP,
+        /** Handoff is appended. */
+        SWITCHING,
+        /** Handoff has committed. */
+        SWITCHED,
+        /** MoveOutEnd is appended. */
+        COMPLETING,
+        /** MoveOutAbort is appended. */
+        ABORTING;
+
+        @Override
+        public boolean canFollow(Step previous) {
+            return switch (this) {
+                case OFFERING -> false;
+                case CATCHING_UP -> previous == OFFERING;
+                case SWITCHING -> previous == CATCHING_UP;
+                case SWITCHED -> previous == SWITCHING;
+                case COMPLETING -> previous == SWITCHED;
+                case ABORTING -> previous == OFFERING || previous == CATCHING_UP;
+            };
+        }
+    }
+
     private final MoveContext context;
     private final ShardState shard;
     private final MovePlan plan;
     private final RemoteGroup target;
+    private final MoveSteps<Step> steps;
     private final CheckpointSelector checkpointSelector;
     private final FreezePolicy freezePolicy;
     private final WriteGate gate;
@@ -58,17 +85,13 @@ final class OutgoingMove {
     private long progressNanos;
     private long targetUnblockedNanos;
     private long freezeStartNanos;
-    /** Handoff or MoveOutAbort is in the log. Only a later term can remove it, so the decision is final here. */
-    private boolean isDecided;
-
-    private boolean isEndAppended;
 
     OutgoingMove(MoveContext context, ShardState shard) {
         this.context = context;
         this.shard = shard;
         this.plan = requireNonNull(shard.getPlan());
-        this.isDecided = isHandedOff();
-        this.target = new RemoteGroup(context, isDecided ? requireNonNull(shard.getOwner()) : plan.target());
+        this.steps = new MoveSteps<>(context.node(), plan, isHandedOff() ? Step.SWITCHED : Step.OFFERING);
+        this.target = new RemoteGroup(context, isHandedOff() ? requireNonNull(shard.getOwner()) : plan.target());
         this.checkpointSelector = new CheckpointSelector(context, plan);
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos());
@@ -98,7 +121,7 @@ final class OutgoingMove {
         }
         if (isHandedOff()) {
             announceHandoff();
-        } else if (!isDecided) {
+        } else if (isUndecided()) {
             if (importedSequence < 0) {
                 sendOffer();
             } else if (!freezePolicy.fitsBudget(context.primary().getCommitLatencyNanos())) {
@@ -119,13 +142,17 @@ final class OutgoingMove {
 
     /** Runs when the handoff has committed, which ends the source's writes. The target hears of it before any router. */
     void handleHandoffCommit() {
+        // An entry without effect that follows Handoff causes a further call.
+        if (steps.getStep() == Step.SWITCHING) {
+            steps.transitionTo(Step.SWITCHED, "the handoff has committed");
+        }
         freezeStartNanos = gate.getFreezeStartNanos();
         announceHandoff();
         gate.openGate();
     }
 
     void handleExportReply(ExportReply reply) {
-        if (checkpointSelector.handleReply(reply) && !isDecided) {
+        if (checkpointSelector.handleReply(reply) && isUndecided()) {
             sendOffer();
         }
     }
@@ -141,17 +168,20 @@ final class OutgoingMove {
         importedSequence = Math.max(importedSequence, newStatus.committedSequence());
         recordProgress(newStatus);
         if (newStatus.committedSequence() < 0) {
-            if (isFirst && !isDecided) {
+            if (isFirst && isUndecided()) {
                 sendOffer();
             }
             return;
+        }
+        if (steps.getStep() == Step.OFFERING) {
+            steps.transitionTo(Step.CATCHING_UP, "the target has copied the checkpoint");
         }
         if (stream == null || stream.getStreamId() != newStatus.streamId()) {
             closeStream();
             stream = new ChangeStream(context, shard, plan, target, newStatus);
         }
         stream.acknowledgeSequence(newStatus.committedSequence());
-        if (!isDecided
+        if (isUndecided()
                 && !context.requests().isHoldingWrites()
                 && freezePolicy.shouldFreeze(
                         context.getNanoTime(),
@@ -168,8 +198,8 @@ final class OutgoingMove {
     }
 
     void handleActivation() {
-        if (isHandedOff() && !isEndAppended) {
-            isEndAppended = true;
+        if (steps.getStep() == Step.SWITCHED) {
+            steps.transitionTo(Step.COMPLETING, "the target has activated the shard");
             freezeDurations.add(context.getNanoTime() - freezeStartNanos);
             context.metrics().freezeTimer().accept(freezeDurations.getLast());
             context.metrics().completionCounter().accept(1);
@@ -179,9 +209,9 @@ final class OutgoingMove {
     }
 
     void abortMove(String reason) {
-        if (!isDecided) {
+        if (isUndecided()) {
             LOGGER.warn("Aborting moveId={} of shardId={}: {}", plan.moveId(), plan.shardId(), reason);
-            isDecided = true;
+            steps.transitionTo(Step.ABORTING, reason);
             context.metrics().abortCounter().accept(1);
             finalProgress = createProgress(MoveProgress.Phase.ABORTED, reason);
             context.primary()
@@ -223,7 +253,7 @@ final class OutgoingMove {
     }
 
     private void appendHandoff(List<byte[]> finalWrites) {
-        isDecided = true;
+        steps.transitionTo(Step.SWITCHING, "the remaining writes fit the freeze budget");
         gate.beginSwitch();
         context.primary().appendControlEntry(new Handoff(plan, getAppendedSequence(), finalWrites, target.getRoute()));
     }
@@ -328,6 +358,10 @@ final class OutgoingMove {
                 (long) (convergence.getAdmittedPerSecond() * writeBytes),
                 List.copyOf(freezeDurations),
                 reason);
+    }
+
+    private boolean isUndecided() {
+        return Step.ABORTING.canFollow(steps.getStep());
     }
 
     private boolean isHandedOff() {

@@ -14,14 +14,21 @@ public final class WriteGate {
     private static final int MAX_QUEUED_CALLS = 16_384;
     private static final long MAX_SWITCH_UNCOMMITTED_BYTES = 1 << 20;
 
+    private enum State {
+        OPEN,
+        /** The handoff is appended, and small writes still pass. */
+        SWITCHING,
+        /** The handoff is appended, and no write passes. */
+        FROZEN
+    }
+
     private final NodeContext context;
     private final Responder responder;
     private final Consumer<Call> dispatcher;
     private final long maxThrottleWaitNanos;
     private final CoalescedTask releaseTask;
     private final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
-    private boolean isSwitching;
-    private boolean isFrozen;
+    private State state = State.OPEN;
     private long freezeStartNanos;
     /** The time between admitted writes; 0 without a throttle. */
     private long intervalNanos;
@@ -39,16 +46,16 @@ public final class WriteGate {
 
     /** Returns whether the handoff is appended and has not committed. */
     public boolean isSwitching() {
-        return isSwitching;
+        return state != State.OPEN;
     }
 
     public void beginSwitch() {
-        isSwitching = true;
+        transitionTo(State.SWITCHING);
     }
 
     /** Returns when the gate froze, or the current time if it has not. */
     public long getFreezeStartNanos() {
-        return isFrozen ? freezeStartNanos : context.getNanoTime();
+        return state == State.FROZEN ? freezeStartNanos : context.getNanoTime();
     }
 
     /** Limits the admitted writes; 0 removes the limit. */
@@ -60,24 +67,23 @@ public final class WriteGate {
     /** Dispatches the queued writes again, and admits all later ones. */
     public void openGate() {
         intervalNanos = 0;
-        isSwitching = false;
-        isFrozen = false;
+        transitionTo(State.OPEN);
         releaseCalls();
     }
 
     /** Returns true if the write may execute now. Otherwise it has been queued or refused. */
     boolean admitCall(Call call, boolean isLarge, long uncommittedBytes) {
         long nowNanos = context.getNanoTime();
-        if (isSwitching && !isFrozen && (isLarge || uncommittedBytes > MAX_SWITCH_UNCOMMITTED_BYTES)) {
-            isFrozen = true;
+        if (state == State.SWITCHING && (isLarge || uncommittedBytes > MAX_SWITCH_UNCOMMITTED_BYTES)) {
+            transitionTo(State.FROZEN);
             freezeStartNanos = nowNanos;
         }
-        if (!isFrozen && (call.isAdmitted || (queuedCalls.isEmpty() && takeAdmission(nowNanos)))) {
+        if (state != State.FROZEN && (call.isAdmitted || (queuedCalls.isEmpty() && takeAdmission(nowNanos)))) {
             call.isAdmitted = true;
             return true;
         }
         long waitNanos = nextAdmissionNanos - nowNanos + queuedCalls.size() * intervalNanos;
-        if (!isFrozen && waitNanos > maxThrottleWaitNanos) {
+        if (state != State.FROZEN && waitNanos > maxThrottleWaitNanos) {
             responder.sendRefusal(call, RefusalReason.THROTTLED);
         } else if (queuedCalls.size() >= MAX_QUEUED_CALLS) {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
@@ -86,6 +92,13 @@ public final class WriteGate {
             scheduleRelease();
         }
         return false;
+    }
+
+    private void transitionTo(State next) {
+        if (next != State.OPEN && state != (next == State.FROZEN ? State.SWITCHING : State.OPEN)) {
+            throw new IllegalStateException("the write gate cannot go from state=" + state + " to state=" + next);
+        }
+        state = next;
     }
 
     private boolean takeAdmission(long nowNanos) {
@@ -100,7 +113,7 @@ public final class WriteGate {
     }
 
     private void releaseCalls() {
-        while (!isFrozen && !queuedCalls.isEmpty() && takeAdmission(context.getNanoTime())) {
+        while (state != State.FROZEN && !queuedCalls.isEmpty() && takeAdmission(context.getNanoTime())) {
             Call call = queuedCalls.remove();
             call.isAdmitted = true;
             dispatcher.accept(call);
@@ -109,7 +122,7 @@ public final class WriteGate {
     }
 
     private void scheduleRelease() {
-        if (!isFrozen && !queuedCalls.isEmpty()) {
+        if (state != State.FROZEN && !queuedCalls.isEmpty()) {
             releaseTask.scheduleRun(Math.max(nextAdmissionNanos - context.getNanoTime(), NodeContext.MILLISECOND / 2));
         }
     }
