@@ -20,7 +20,7 @@ final class AppointmentRule {
         boolean canCompareAll = isQuorumWithoutVerification(replies.size(), blankCount, group);
         return replies.stream()
                 .filter(reply -> (canCompareAll && countNotAhead(replies, reply) == replies.size())
-                        || (!group.isRecovering && reply.isVerified() && countNotAhead(verified, reply) >= 2))
+                        || (!group.isRecovering() && reply.isVerified() && countNotAhead(verified, reply) >= 2))
                 .toList();
     }
 
@@ -35,7 +35,7 @@ final class AppointmentRule {
 
     /** A forced recovery still fences two members, since a primary cannot commit without a follower. */
     private static boolean isQuorumWithoutVerification(int memberCount, int blankCount, Group group) {
-        return group.isRecovering ? memberCount >= 2 : memberCount == 3 && (blankCount <= 1 || !group.isCreated);
+        return group.isRecovering() ? memberCount >= 2 : memberCount == 3 && (blankCount <= 1 || !group.isCreated());
     }
 
     private static long countNotAhead(List<FenceReply> replies, FenceReply candidate) {

@@ -81,7 +81,7 @@ final class Balancer {
     private BalancePlanner createPlanner() {
         Map<Integer, GroupEstimate> estimates = new TreeMap<>();
         for (Group group : state.groups.values()) {
-            if (!group.isDraining && group.shardReports != null && group.isServing()) {
+            if (!group.isDraining() && group.shardReports != null && group.isServing()) {
                 int freeMoveCount = context.settings.maxMovesPerGroup() - group.moves.size();
                 estimates.put(group.id, new GroupEstimate(group.id, freeMoveCount, group.isHealthy()));
             }

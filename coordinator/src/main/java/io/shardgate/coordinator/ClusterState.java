@@ -30,7 +30,7 @@ final class ClusterState {
         this.cluster = stored.cluster();
         for (GroupRecord group : stored.groups()) {
             if (!isRemoved(group.groupId())) {
-                indexGroup(new Group(group, nodes));
+                indexGroup(new Group(group, nodes, context.writer));
             }
             if (group.route() != null) {
                 publisher.publishGroup(group.route());
@@ -87,40 +87,35 @@ final class ClusterState {
                 + 1;
     }
 
-    Group addGroup(int groupId, Membership membership) {
-        Group group = new Group(GroupRecord.createInitial(groupId, membership), nodes);
+    Group addGroup(GroupRecord initial) {
+        Group group = new Group(initial, nodes, context.writer);
         indexGroup(group);
         shards.stream()
-                .filter(shard -> shard.route.groupId() == groupId)
+                .filter(shard -> shard.route.groupId() == group.id)
                 .forEach(shard -> group.shardIds.add(shard.id));
-        saveGroup(group);
+        context.writer.putEntry(initial);
         return group;
-    }
-
-    void saveGroup(Group group) {
-        context.writer.putEntry(group.toRecord());
     }
 
     void removeGroup(Group group) {
         saveCluster(cluster.withRemovedGroup(group.id));
         groups.remove(group.id);
         unindexMembers(group);
-        context.writer.deleteEntry(group.toRecord());
+        context.writer.deleteEntry(group.getRecord());
         publisher.publishRemoval(group.id);
     }
 
     void setMembership(Group group, Membership membership) {
         unindexMembers(group);
-        group.membership = membership;
+        group.updateRecord(stored -> stored.withMembership(membership));
         indexGroup(group);
-        saveGroup(group);
     }
 
     /** Keeps {@code route} if it is newer than the group's. */
     void learnGroupRoute(Group group, GroupRoute route) {
-        if (group.route == null || route.isNewerThan(group.route)) {
-            group.route = route;
-            saveGroup(group);
+        GroupRoute known = group.getRoute();
+        if (known == null || route.isNewerThan(known)) {
+            group.updateRecord(stored -> stored.withRoute(route));
             publisher.publishGroup(route);
         }
     }
@@ -134,7 +129,7 @@ final class ClusterState {
 
     /** Returns the shards that the group creates in its first term. Shards that are known to exist are excluded. */
     List<Integer> listInitialShardIds(Group group) {
-        if (group.isCreated || !cluster.initialGroupIds().contains(group.id)) {
+        if (group.isCreated() || !cluster.initialGroupIds().contains(group.id)) {
             return List.of();
         }
         return group.shardIds.stream()
@@ -148,7 +143,7 @@ final class ClusterState {
                 .filter(route -> route.generation() > 0)
                 .toList();
         List<GroupRoute> groupRoutes = groups.values().stream()
-                .flatMap(group -> Stream.ofNullable(group.route))
+                .flatMap(group -> Stream.ofNullable(group.getRoute()))
                 .toList();
         return new ForcedRecovery(shardRoutes, groupRoutes);
     }

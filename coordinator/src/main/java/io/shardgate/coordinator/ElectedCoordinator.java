@@ -113,7 +113,7 @@ final class ElectedCoordinator {
         boolean needsShardReports = false;
         if (group != null) {
             supervisors.getSupervisor(group).handleHeartbeat(node);
-            if (heartbeat.isServing() && node.isPrimaryOf(group.allocatedTerm)) {
+            if (heartbeat.isServing() && node.isPrimaryOf(group.getAllocatedTerm())) {
                 needsShardReports = tracker.handlePrimaryHeartbeat(group, heartbeat);
             }
         }

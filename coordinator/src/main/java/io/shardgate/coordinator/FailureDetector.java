@@ -86,11 +86,11 @@ final class FailureDetector {
         }
         Node primary = primaries.getFirst();
         if (!primary.heartbeat.hasJoined()) {
-            restartTerm = group.allocatedTerm;
+            restartTerm = group.getAllocatedTerm();
         }
-        if (!primary.isPrimaryOf(group.allocatedTerm)) {
-            boolean hasRestarted =
-                    restartTerm == group.allocatedTerm || findFollowerEvidence(followers, true) == Failure.DISCONNECTED;
+        if (!primary.isPrimaryOf(group.getAllocatedTerm())) {
+            boolean hasRestarted = restartTerm == group.getAllocatedTerm()
+                    || findFollowerEvidence(followers, true) == Failure.DISCONNECTED;
             return hasRestarted ? Failure.RESTARTED : Failure.NOT_PRIMARY;
         } else if (followers.size() < 2 || !followers.stream().allMatch(Node::isVerified)) {
             // Every pair that could commit includes the running primary.
@@ -107,7 +107,7 @@ final class FailureDetector {
         boolean hasUninformedFollower = false;
         for (Node follower : followers) {
             Heartbeat heartbeat = follower.heartbeat;
-            if (heartbeat.term() != group.allocatedTerm || heartbeat.route() == null) {
+            if (heartbeat.term() != group.getAllocatedTerm() || heartbeat.route() == null) {
                 hasUninformedFollower = true;
             } else if (isPrimaryAbsent && heartbeat.isPrimaryDisconnected()) {
                 weakest = weakest == null ? Failure.DISCONNECTED : weakest;

@@ -45,7 +45,11 @@ final class FenceAttempt {
         this.group = group;
         this.preference = preference;
         this.fence = new Fence(
-                state.getClusterId(), group.id, group.allocatedTerm, context.createRandomId(), group.membership);
+                state.getClusterId(),
+                group.id,
+                group.getAllocatedTerm(),
+                context.createRandomId(),
+                group.getMembership());
     }
 
     void handleTermDurable() {
@@ -101,7 +105,7 @@ final class FenceAttempt {
             return;
         }
         waitDeadlineMillis = Math.min(waitDeadlineMillis, context.getMillis() + preference.waitMillis());
-        boolean couldImprove = group.isRecovering
+        boolean couldImprove = group.isRecovering()
                 || isAvoided(best)
                 || (!preference.preferredNodeId().isEmpty() && !isPreferred(best));
         if (couldImprove && current.size() < activeNodes.size() && context.getMillis() < waitDeadlineMillis) {
@@ -130,7 +134,7 @@ final class FenceAttempt {
                 fence.attemptId(),
                 syncFollowerId,
                 state.listInitialShardIds(group),
-                group.isRecovering ? state.createForcedRecovery() : null);
+                group.isRecovering() ? state.createForcedRecovery() : null);
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);

@@ -11,25 +11,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's view of a storage group. */
 final class Group {
     final int id;
-    Membership membership;
-    /** The highest term that was allocated or that a member has reported. */
-    long allocatedTerm;
-    /** The newest roles that a member has reported. */
-    @Nullable
-    GroupRoute route;
-    /** All three members have been seen verified at once. */
-    boolean isCreated;
-
-    boolean isDraining;
-    /** An operator has accepted data loss, and no primary has served since. */
-    boolean isRecovering;
-    /** The last switchover or recovery request that took effect. */
-    long lastRequestId;
 
     /** The shards that the map places in this group. */
     final Set<Integer> shardIds = new TreeSet<>();
@@ -40,40 +27,83 @@ final class Group {
     List<ShardReport> shardReports;
 
     private final Map<String, Node> nodes;
+    private final MetadataWriter writer;
+    private GroupRecord stored;
 
-    Group(GroupRecord stored, Map<String, Node> nodes) {
+    Group(GroupRecord stored, Map<String, Node> nodes, MetadataWriter writer) {
         this.id = stored.groupId();
-        this.membership = stored.membership();
-        this.allocatedTerm = stored.allocatedTerm();
-        this.route = stored.route();
-        this.isCreated = stored.isCreated();
-        this.isDraining = stored.isDraining();
-        this.isRecovering = stored.isRecovering();
-        this.lastRequestId = stored.lastRequestId();
+        this.stored = stored;
         this.nodes = nodes;
+        this.writer = writer;
     }
 
-    GroupRecord toRecord() {
-        return new GroupRecord(
-                id, membership, allocatedTerm, route, isCreated, isDraining, isRecovering, lastRequestId);
+    GroupRecord getRecord() {
+        return stored;
+    }
+
+    /** Replaces the record and stores it. Node IDs change through {@link ClusterState#setMembership}, which indexes them. */
+    void updateRecord(UnaryOperator<GroupRecord> change) {
+        GroupRecord changed = change.apply(stored);
+        if (!changed.equals(stored)) {
+            stored = changed;
+            writer.putEntry(changed);
+        }
+    }
+
+    Membership getMembership() {
+        return stored.membership();
+    }
+
+    long getAllocatedTerm() {
+        return stored.allocatedTerm();
+    }
+
+    @Nullable
+    GroupRoute getRoute() {
+        return stored.route();
+    }
+
+    boolean isCreated() {
+        return stored.isCreated();
+    }
+
+    boolean isDraining() {
+        return stored.isDraining();
+    }
+
+    boolean isRecovering() {
+        return stored.isRecovering();
+    }
+
+    long getLastRequestId() {
+        return stored.lastRequestId();
+    }
+
+    long getAppointedTerm() {
+        return stored.appointedTerm();
+    }
+
+    boolean isRebuilding() {
+        return stored.isRebuilding();
     }
 
     List<String> listMemberIds() {
-        return membership.members().stream().map(Member::nodeId).toList();
+        return getMembership().members().stream().map(Member::nodeId).toList();
     }
 
     /** Returns the next version of the membership, with {@code newMember} in place of {@code oldNodeId}. */
     Membership createMembershipWith(String oldNodeId, Member newMember) {
-        List<Member> members = membership.members().stream()
+        List<Member> members = getMembership().members().stream()
                 .map(member -> member.nodeId().equals(oldNodeId) ? newMember : member)
                 .toList();
-        return new Membership(membership.version() + 1, members);
+        return new Membership(
+                getMembership().version() + 1, members, getMembership().groupIdentity());
     }
 
     /** Returns the members that have sent a heartbeat and satisfy {@code filter}. */
     List<Node> listNodes(Predicate<Node> filter) {
         List<Node> matches = new ArrayList<>(3);
-        for (Member member : membership.members()) {
+        for (Member member : getMembership().members()) {
             Node node = nodes.get(member.nodeId());
             if (node != null && filter.test(node)) {
                 matches.add(node);
@@ -84,6 +114,7 @@ final class Group {
 
     /** Returns the node ID of the last known primary, or an empty string. */
     String getPrimaryId() {
+        GroupRoute route = getRoute();
         return route == null ? "" : route.primary().nodeId();
     }
 
@@ -91,7 +122,7 @@ final class Group {
     @Nullable
     Node findServingPrimary() {
         Node node = nodes.get(getPrimaryId());
-        return node != null && node.isActive() && node.isPrimaryOf(allocatedTerm) && node.heartbeat.isServing()
+        return node != null && node.isActive() && node.isPrimaryOf(getAllocatedTerm()) && node.heartbeat.isServing()
                 ? node
                 : null;
     }
@@ -140,13 +171,13 @@ final class Group {
             } else if (!node.isVerified()) {
                 problems.add(nodeId + (node.heartbeat.isBlank() ? " is blank" : " is not verified"));
             } else if (!isCurrentMember(node)) {
-                problems.add(nodeId + " has term=" + node.heartbeat.term() + ", expected " + allocatedTerm);
+                problems.add(nodeId + " has term=" + node.heartbeat.term() + ", expected " + getAllocatedTerm());
             }
         }
         return String.join("; ", problems);
     }
 
     private boolean isCurrentMember(Node node) {
-        return node.isVerified() && node.heartbeat.term() == allocatedTerm;
+        return node.isVerified() && node.heartbeat.term() == getAllocatedTerm();
     }
 }

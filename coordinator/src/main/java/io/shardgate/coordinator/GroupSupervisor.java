@@ -51,19 +51,18 @@ final class GroupSupervisor {
 
     /** Adopts a member's term and membership where they are ahead of the metadata. */
     void learnFromMember(String nodeId, long term, Membership membership) {
-        long knownVersion = group.membership.version();
+        long knownVersion = group.getMembership().version();
         boolean winsTie = membership.version() == knownVersion
-                && term > group.allocatedTerm
-                && group.membership.hasMember(nodeId)
-                && !membership.equals(group.membership);
+                && term > group.getAllocatedTerm()
+                && group.getMembership().hasMember(nodeId)
+                && !membership.equals(group.getMembership());
         if (membership.version() > knownVersion || winsTie) {
             LOGGER.warn("groupId={}: restored {} from {}", group.id, membership, nodeId);
             state.setMembership(group, membership);
             attempt = null;
         }
-        if (term > group.allocatedTerm && group.membership.hasMember(nodeId)) {
-            group.allocatedTerm = term;
-            state.saveGroup(group);
+        if (term > group.getAllocatedTerm() && group.getMembership().hasMember(nodeId)) {
+            group.updateRecord(stored -> stored.withAllocatedTerm(term));
             attempt = null;
         }
     }
@@ -74,15 +73,13 @@ final class GroupSupervisor {
             state.learnGroupRoute(group, route);
         }
         if (node.heartbeat.hasJoined() && hasOutdatedMembership(node) && hasCurrentMemberIds(node)) {
-            MembershipUpdate update = new MembershipUpdate(state.getClusterId(), group.id, group.membership);
+            MembershipUpdate update = new MembershipUpdate(state.getClusterId(), group.id, group.getMembership());
             context.writer.runWhenDurable(() -> node.sendMessage(update));
         }
         if (group.isServing()) {
             backoffMillis = 0;
-            if (group.isRecovering || (!group.isCreated && group.isHealthy())) {
-                group.isRecovering = false;
-                group.isCreated = true;
-                state.saveGroup(group);
+            if (group.isRecovering() || (!group.isCreated() && group.isHealthy())) {
+                group.updateRecord(stored -> stored.withRecovering(false).withCreated(true));
             }
         }
         evaluateGroup();
@@ -111,7 +108,7 @@ final class GroupSupervisor {
                 && ready.nodeId().equals(current.nodeId())
                 && AppointmentRule.canAppoint(group)) {
             if (current.requestId() != 0) {
-                group.lastRequestId = current.requestId();
+                group.updateRecord(stored -> stored.withLastRequestId(current.requestId()));
             }
             context.metrics.switchovers.accept(1);
             allocateTerm(
@@ -127,7 +124,7 @@ final class GroupSupervisor {
     void replaceMember(String oldNodeId, Member newMember) {
         LOGGER.info("groupId={}: replacing {} with {}", group.id, oldNodeId, newMember);
         state.setMembership(group, group.createMembershipWith(oldNodeId, newMember));
-        if (group.allocatedTerm > 0) {
+        if (group.getAllocatedTerm() > 0) {
             allocateTerm("membership change", createPlannedPreference());
         }
     }
@@ -140,20 +137,19 @@ final class GroupSupervisor {
 
     /** Supersedes the current term, so that the recovery ends only when a primary that was told of it serves. */
     void startRecovery(long requestId) {
-        group.isRecovering = true;
-        group.lastRequestId = requestId;
+        group.updateRecord(stored -> stored.withRecovering(true).withLastRequestId(requestId));
         allocateTerm("forced recovery", createPlannedPreference());
     }
 
     void startSwitchover(long requestId, String nodeId) {
         long deadlineMillis = context.getMillis() + SWITCHOVER_TIMEOUT_MILLIS;
-        switchover = new Switchover(requestId, group.allocatedTerm, nodeId, deadlineMillis);
-        group.sendToPrimary(new PrepareSwitchover(group.allocatedTerm, nodeId));
+        switchover = new Switchover(requestId, group.getAllocatedTerm(), nodeId, deadlineMillis);
+        group.sendToPrimary(new PrepareSwitchover(group.getAllocatedTerm(), nodeId));
     }
 
     boolean isSwitching() {
         return switchover != null
-                && switchover.term() == group.allocatedTerm
+                && switchover.term() == group.getAllocatedTerm()
                 && context.getMillis() < switchover.deadlineMillis();
     }
 
@@ -163,7 +159,7 @@ final class GroupSupervisor {
 
     /** Returns the followers that could take over, the semi-synchronous one first. */
     List<String> listSuccessorIds() {
-        GroupRoute route = group.route;
+        GroupRoute route = group.getRoute();
         if (route == null) {
             return List.of();
         }
@@ -176,7 +172,7 @@ final class GroupSupervisor {
     }
 
     void evaluateGroup() {
-        boolean isAppointed = group.route != null && group.route.term() == group.allocatedTerm;
+        boolean isAppointed = group.getRoute() != null && group.getRoute().term() == group.getAllocatedTerm();
         if (attempt != null && (isAppointed || attempt.hasFailed())) {
             attempt = null;
         }
@@ -185,7 +181,7 @@ final class GroupSupervisor {
         } else if (isAppointed) {
             supervisePrimary();
         } else if (canAllocateTerm()) {
-            allocateTerm("term=" + group.allocatedTerm + " has no primary", createPlannedPreference());
+            allocateTerm("term=" + group.getAllocatedTerm() + " has no primary", createPlannedPreference());
         }
     }
 
@@ -196,7 +192,7 @@ final class GroupSupervisor {
             if (canAllocateTerm()) {
                 context.metrics.failovers.accept(1);
                 String primaryId = group.getPrimaryId();
-                long waitMillis = group.isRecovering ? RECOVERY_WAIT_MILLIS : FAILOVER_WAIT_MILLIS;
+                long waitMillis = group.isRecovering() ? RECOVERY_WAIT_MILLIS : FAILOVER_WAIT_MILLIS;
                 allocateTerm(primaryId + " " + failure.description, new Preference("", primaryId, waitMillis));
             }
         } else if (primary != null) {
@@ -210,7 +206,8 @@ final class GroupSupervisor {
 
     private boolean hasOutdatedMembership(Node node) {
         Membership membership = node.heartbeat.membership();
-        return membership != null && membership.version() < group.membership.version();
+        return membership != null
+                && membership.version() < group.getMembership().version();
     }
 
     private boolean hasCurrentMemberIds(Node node) {
@@ -224,19 +221,18 @@ final class GroupSupervisor {
     }
 
     private Preference createPlannedPreference() {
-        if (group.isRecovering) {
+        if (group.isRecovering()) {
             return new Preference("", "", RECOVERY_WAIT_MILLIS);
         }
-        String nodeId = group.route == null ? group.listMemberIds().getFirst() : group.getPrimaryId();
+        String nodeId = group.getRoute() == null ? group.listMemberIds().getFirst() : group.getPrimaryId();
         boolean isStopping = !group.listNodes(node -> node.getId().equals(nodeId) && node.heartbeat.isShuttingDown())
                 .isEmpty();
         return new Preference(isStopping ? "" : nodeId, "", PLANNED_WAIT_MILLIS);
     }
 
     private void allocateTerm(String reason, Preference preference) {
-        group.allocatedTerm++;
-        state.saveGroup(group);
-        LOGGER.info("groupId={}: allocated term={}: {}", group.id, group.allocatedTerm, reason);
+        group.updateRecord(stored -> stored.withAllocatedTerm(stored.allocatedTerm() + 1));
+        LOGGER.info("groupId={}: allocated term={}: {}", group.id, group.getAllocatedTerm(), reason);
         context.metrics.allocatedTerms.accept(1);
         allocatedAtMillis = context.getMillis();
         backoffMillis = Math.clamp(2 * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);

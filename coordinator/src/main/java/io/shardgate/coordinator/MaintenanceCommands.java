@@ -40,14 +40,14 @@ final class MaintenanceCommands {
         Group group = CommandException.requireGroup(state, command.groupId());
         GroupSupervisor supervisor = supervisors.getSupervisor(group);
         String nodeId = command.nodeId();
-        if (!nodeId.isEmpty() && !group.membership.hasMember(nodeId)) {
+        if (!nodeId.isEmpty() && !group.getMembership().hasMember(nodeId)) {
             throw new CommandException("nodeId=" + nodeId + " is not a member of groupId=" + group.id
                     + ", whose members are " + group.listMemberIds());
         } else if (!group.isServing() || supervisor.isSwitching()) {
             return new Pending("groupId=" + group.id + " is changing its primary, or has none");
-        } else if (nodeId.equals(group.getPrimaryId()) || (nodeId.isEmpty() && group.lastRequestId == requestId)) {
+        } else if (nodeId.equals(group.getPrimaryId()) || (nodeId.isEmpty() && group.getLastRequestId() == requestId)) {
             return describePrimary(group);
-        } else if (group.lastRequestId == requestId || supervisor.hasStartedSwitchover(requestId)) {
+        } else if (group.getLastRequestId() == requestId || supervisor.hasStartedSwitchover(requestId)) {
             throw new CommandException("the follower did not catch up in time; " + group.getPrimaryId()
                     + " is the primary of groupId=" + group.id);
         }
@@ -63,16 +63,13 @@ final class MaintenanceCommands {
     AdminResult recoverGroup(long requestId, RecoverGroup command) throws CommandException {
         Group group = CommandException.requireGroup(state, command.groupId());
         if (group.isServing()) {
-            if (group.lastRequestId == requestId) {
+            if (group.getLastRequestId() == requestId) {
                 return describePrimary(group);
             }
             throw new CommandException(
                     "groupId=" + group.id + " needs no recovery: " + group.getPrimaryId() + " is its primary");
-        } else if (group.isRecovering) {
-            if (group.lastRequestId != requestId) {
-                group.lastRequestId = requestId;
-                state.saveGroup(group);
-            }
+        } else if (group.isRecovering()) {
+            group.updateRecord(stored -> stored.withLastRequestId(requestId));
         } else if (!state.isInitialized()) {
             throw new CommandException("the cluster is not initialized");
         } else if (AppointmentRule.canAppoint(group)) {
@@ -147,6 +144,6 @@ final class MaintenanceCommands {
 
     private static Done describePrimary(Group group) {
         return new Done(
-                group.getPrimaryId() + " is the primary of group " + group.id + " in term " + group.allocatedTerm);
+                group.getPrimaryId() + " is the primary of group " + group.id + " in term " + group.getAllocatedTerm());
     }
 }

@@ -46,7 +46,7 @@ final class MoveCommands {
                     + shard.moves.getLast().getPlan().moveId());
         } else if (shard.route.groupId() == target.id) {
             throw new CommandException("shardId=" + shard.id + " is already in groupId=" + target.id);
-        } else if (target.isDraining) {
+        } else if (target.isDraining()) {
             throw new CommandException("target groupId=" + target.id + " is draining");
         }
         String waitReason = tracker.findWaitReason(shard, target);
@@ -79,14 +79,13 @@ final class MoveCommands {
         Group group = CommandException.requireGroup(state, command.groupId());
         boolean isEmpty = group.shardIds.isEmpty() && group.moves.isEmpty();
         List<Group> targets = state.groups.values().stream()
-                .filter(other -> other.id != group.id && !other.isDraining)
+                .filter(other -> other.id != group.id && !other.isDraining())
                 .toList();
         if (!isEmpty && targets.isEmpty()) {
             throw new CommandException("no other group can receive the shards of groupId=" + group.id);
         }
-        if (!group.isDraining) {
-            group.isDraining = true;
-            state.saveGroup(group);
+        if (!group.isDraining()) {
+            group.updateRecord(stored -> stored.withDraining(true));
             scheduler.requestDrainStep();
         }
         if (isEmpty) {
@@ -102,8 +101,7 @@ final class MoveCommands {
 
     AdminResult cancelDrain(CancelDrain command) throws CommandException {
         Group group = CommandException.requireGroup(state, command.groupId());
-        group.isDraining = false;
-        state.saveGroup(group);
+        group.updateRecord(stored -> stored.withDraining(false));
         return new Done("Group " + group.id + " can receive shards");
     }
 

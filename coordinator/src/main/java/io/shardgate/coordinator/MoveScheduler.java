@@ -54,7 +54,7 @@ final class MoveScheduler {
 
     private void startDrainMoves() {
         for (Group group : state.groups.values()) {
-            if (group.isDraining) {
+            if (group.isDraining()) {
                 drainGroup(group);
             }
         }
@@ -71,7 +71,7 @@ final class MoveScheduler {
                 continue;
             }
             Group target = state.groups.values().stream()
-                    .filter(group -> !group.isDraining && group.moves.size() < maxMoveCount && group.isHealthy())
+                    .filter(group -> !group.isDraining() && group.moves.size() < maxMoveCount && group.isHealthy())
                     .min(Comparator.comparingLong(MoveScheduler::countExpectedShards))
                     .orElse(null);
             if (target == null || !tracker.findWaitReason(shard, target).isEmpty()) {

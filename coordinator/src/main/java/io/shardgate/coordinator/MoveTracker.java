@@ -108,8 +108,8 @@ final class MoveTracker {
                 highestMoveId + 1,
                 shard.id,
                 shard.route.generation(),
-                requireNonNull(source.route),
-                requireNonNull(target.route),
+                requireNonNull(source.getRoute()),
+                requireNonNull(target.getRoute()),
                 command.maxFreezeNanos() == 0 ? context.settings.maxFreezeNanos() : command.maxFreezeNanos(),
                 command.copyBytesPerSecond() == MoveShard.DEFAULT_COPY_RATE
                         ? context.settings.copyBytesPerSecond()
@@ -248,8 +248,8 @@ final class MoveTracker {
         } else if (progress != null && !Move.isFinal(progress.phase())) {
             other = state.groups.get(progress.plan().target().groupId());
         }
-        if (other != null && other.route != null) {
-            reporter.sendToPrimary(new RouteReply(state.getClusterId(), other.route));
+        if (other != null && other.getRoute() != null) {
+            reporter.sendToPrimary(new RouteReply(state.getClusterId(), other.getRoute()));
         }
     }
 

@@ -90,9 +90,8 @@ final class NodeAdmission {
             if (!state.getRecord().hasPlacedShards()) {
                 state.saveCluster(state.getRecord().withPlacement(List.of()));
             }
-            group = state.addGroup(heartbeat.groupId(), membership);
-            group.isCreated = !heartbeat.isBlank();
-            state.saveGroup(group);
+            group = state.addGroup(
+                    GroupRecord.createInitial(heartbeat.groupId(), membership).withCreated(!heartbeat.isBlank()));
         }
         supervisors.getSupervisor(group).learnFromMember(heartbeat.nodeId(), heartbeat.term(), membership);
     }
@@ -116,7 +115,7 @@ final class NodeAdmission {
      */
     private String acceptAddress(Heartbeat heartbeat, Group group) {
         Member member = new Member(heartbeat.nodeId(), heartbeat.address());
-        if (group.membership.members().contains(member)) {
+        if (group.getMembership().members().contains(member)) {
             return "";
         } else if (heartbeat.hasJoined()) {
             // It still counts itself as verified, but lacks what its successor has acknowledged.
@@ -125,7 +124,7 @@ final class NodeAdmission {
         } else if (!heartbeat.isBlank()) {
             supervisors.getSupervisor(group).changeAddress(member);
             return "";
-        } else if (group.isCreated && !group.isRecovering && !group.canSpare(member.nodeId())) {
+        } else if (group.isCreated() && !group.isRecovering() && !group.canSpare(member.nodeId())) {
             return member.nodeId() + " is blank at the new address=" + member.address()
                     + ", and waits until the other two members are verified";
         }
@@ -140,7 +139,11 @@ final class NodeAdmission {
         }
         node.isGrantPending = true;
         JoinGrant grant = new JoinGrant(
-                node.heartbeat.incarnation(), state.getClusterId(), group.id, group.allocatedTerm, group.membership);
+                node.heartbeat.incarnation(),
+                state.getClusterId(),
+                group.id,
+                group.getAllocatedTerm(),
+                group.getMembership());
         context.writer.runWhenDurable(() -> {
             node.isGrantPending = false;
             node.sendMessage(grant);

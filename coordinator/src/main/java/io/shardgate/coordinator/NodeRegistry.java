@@ -111,7 +111,7 @@ final class NodeRegistry {
         Group group = state.findGroupOf(claim.nodeId());
         boolean isDisplaceable = !holder.refusalReason.isEmpty()
                 && group != null
-                && group.membership.members().contains(new Member(claim.nodeId(), claim.address()));
+                && group.getMembership().members().contains(new Member(claim.nodeId(), claim.address()));
         return holder.peer != null && holder.getSilenceMillis() < TAKEOVER_TIMEOUT_MILLIS && !isDisplaceable;
     }
 

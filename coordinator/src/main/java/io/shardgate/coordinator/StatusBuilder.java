@@ -55,7 +55,7 @@ final class StatusBuilder {
     }
 
     private GroupStatus describeGroup(Group group) {
-        GroupRoute route = group.route;
+        GroupRoute route = group.getRoute();
         return new GroupStatus(
                 group.id,
                 route == null ? 0 : route.term(),
@@ -65,7 +65,7 @@ final class StatusBuilder {
                 route == null ? null : route.asyncFollower().nodeId(),
                 group.isServing(),
                 group.isHealthy(),
-                group.isDraining,
+                group.isDraining(),
                 group.shardIds.size(),
                 state.isInitialized() ? group.describeProblem() : "the cluster is not initialized");
     }
@@ -74,7 +74,7 @@ final class StatusBuilder {
         Map<String, NodeStatus> statuses = new TreeMap<>();
         state.nodes.forEach((nodeId, node) -> statuses.put(nodeId, describeNode(node)));
         for (Group group : state.groups.values()) {
-            for (Member member : group.membership.members()) {
+            for (Member member : group.getMembership().members()) {
                 Role role = getRole(group, member.nodeId());
                 statuses.putIfAbsent(
                         member.nodeId(),
@@ -118,7 +118,7 @@ final class StatusBuilder {
     }
 
     private static Role getRole(Group group, String nodeId) {
-        GroupRoute route = group.route;
+        GroupRoute route = group.getRoute();
         if (route == null) {
             return Role.NONE;
         } else if (route.primary().nodeId().equals(nodeId)) {

@@ -68,7 +68,8 @@ final class TopologyCommands {
             members.add(member);
         }
         requireSeparateHosts(members, command.allowsSharedHost());
-        Group group = state.addGroup(state.getNextGroupId(), new Membership(1, List.copyOf(members)));
+        Membership membership = new Membership(1, List.copyOf(members), context.createRandomId());
+        Group group = state.addGroup(GroupRecord.createInitial(state.getNextGroupId(), membership));
         placeShards();
         return new GroupAdded(group.id);
     }
@@ -103,18 +104,18 @@ final class TopologyCommands {
             return awaitHeartbeat(newNodeId);
         }
         requireSeparateHosts(group.createMembershipWith(oldNodeId, newMember).members(), command.allowsSharedHost());
-        if (group.allocatedTerm > 0 && !group.canSpare(oldNodeId)) {
+        if (group.getAllocatedTerm() > 0 && !group.canSpare(oldNodeId)) {
             return new Pending(
                     "the other two members of groupId=" + group.id + " must be verified: " + group.describeProblem());
         }
-        group.lastRequestId = hashReplacement(command);
+        group.updateRecord(stored -> stored.withLastRequestId(hashReplacement(command)));
         supervisors.getSupervisor(group).replaceMember(oldNodeId, newMember);
         return awaitReplacement(command);
     }
 
     private AdminResult awaitReplacement(ReplaceNode command) throws CommandException {
         Group group = state.findGroupOf(command.newNodeId());
-        if (group == null || group.lastRequestId != hashReplacement(command)) {
+        if (group == null || group.getLastRequestId() != hashReplacement(command)) {
             throw new CommandException("nodeId=" + command.oldNodeId() + " is not a member of any group");
         }
         return group.isHealthy() || !state.isInitialized()

@@ -155,7 +155,8 @@ final class FakeNode extends RecordingPeer {
                 .sorted(Comparator.comparing((Member member) -> !member.nodeId().equals(id))
                         .thenComparing(member -> !member.nodeId().equals(appoint.syncFollowerId())))
                 .toList();
-        route = new GroupRoute(groupId, term, 0, ordered.get(0), ordered.get(1), ordered.get(2));
+        route = new GroupRoute(
+                groupId, term, 0, ordered.get(0), ordered.get(1), ordered.get(2), membership.groupIdentity());
         if (lastIndex == 0) {
             appoint.initialShardIds().forEach(shardId -> cluster.setOwner(new ShardRoute(shardId, 1, groupId), 0));
         }

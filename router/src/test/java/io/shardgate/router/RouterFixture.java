@@ -57,7 +57,7 @@ public final class RouterFixture {
 
     public static GroupRoute createRoute(int groupId, long term, String primary, String sync, String async) {
         return new GroupRoute(
-                groupId, term, 0, new Member(primary, primary), new Member(sync, sync), new Member(async, async));
+                groupId, term, 0, new Member(primary, primary), new Member(sync, sync), new Member(async, async), 0);
     }
 
     public static byte[][] splitArguments(String command) {

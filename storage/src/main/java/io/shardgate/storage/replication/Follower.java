@@ -344,7 +344,8 @@ public final class Follower implements Role {
                     append.roleVersion(),
                     route.primary(),
                     findCurrentAddress(members, isSwapped ? route.asyncFollower() : route.syncFollower()),
-                    findCurrentAddress(members, isSwapped ? route.syncFollower() : route.asyncFollower()));
+                    findCurrentAddress(members, isSwapped ? route.syncFollower() : route.asyncFollower()),
+                    route.groupIdentity());
             requestSubmit();
         }
     }

@@ -376,7 +376,13 @@ public final class Primary implements Role {
     private GroupRoute createRoute(int roleVersion) {
         Member self = new Member(data.member().getNodeId(), context.settings().address());
         return new GroupRoute(
-                data.member().getGroupId(), term, roleVersion, self, syncLink.getMember(), asyncLink.getMember());
+                data.member().getGroupId(),
+                term,
+                roleVersion,
+                self,
+                syncLink.getMember(),
+                asyncLink.getMember(),
+                requireNonNull(data.member().getMembership()).groupIdentity());
     }
 
     /** Adopts the followers' new addresses. */
