@@ -63,7 +63,7 @@ final class Keyspace {
     long loadVersion(byte[] key) {
         long version = loadKey(key).getVersion();
         hasExposedWriteSequence |= version == getWriteSequence();
-        return version;
+        return rows.getLostHistory().translateVersion(version);
     }
 
     /** Returns whether the reply or a guard depends on the sequence that the write gets. */
@@ -148,6 +148,9 @@ final class Keyspace {
 
     /** Never misses a write after {@code sequence}. For an absent key it may report one that did not happen. */
     boolean isChangedAfter(byte[] key, long sequence) {
+        if (rows.getLostHistory().isSequenceLost(sequence)) {
+            return true;
+        }
         KeyEntry entry = loadKey(key);
         return entry.head() != null
                 ? entry.getVersion() > sequence

@@ -37,6 +37,11 @@ final class RowBuffer implements RowReader {
     }
 
     @Override
+    public LostHistory getLostHistory() {
+        return base.getLostHistory();
+    }
+
+    @Override
     public long getSequence() {
         return base.getSequence();
     }

@@ -19,6 +19,11 @@ public interface RowReader {
     /** Returns the shard sequence that the rows reflect. */
     long getSequence();
 
+    /** A reader that wraps another one must pass this call on. */
+    default LostHistory getLostHistory() {
+        return LostHistory.NONE;
+    }
+
     byte @Nullable [] getRow(byte[] key);
 
     /** Visits the rows from {@code fromKey}, inclusive, to {@code toKey}, exclusive. Much slower than a lookup. */

@@ -125,6 +125,11 @@ final class Speculation {
         }
 
         @Override
+        public LostHistory getLostHistory() {
+            return source.getLostHistory();
+        }
+
+        @Override
         public long getSequence() {
             return source.getSequence();
         }

@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.commands.LostHistory;
 import io.shardgate.commands.RowReader;
 import io.shardgate.commands.RowVisitor;
 import io.shardgate.storage.disk.ShardStore;
@@ -31,6 +32,11 @@ public final class AppendedReader implements RowReader {
         return current == replica
                 && sequence == current.getAppendedSequence()
                 && discardCount == current.getDiscardCount();
+    }
+
+    @Override
+    public LostHistory getLostHistory() {
+        return storeReader.getLostHistory();
     }
 
     @Override

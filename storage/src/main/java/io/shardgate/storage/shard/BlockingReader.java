@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.commands.LostHistory;
 import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowReader;
 import io.shardgate.commands.RowVisitor;
@@ -15,17 +16,24 @@ final class BlockingReader implements RowReader {
 
     private final TailIndex tail;
     private final ShardStore store;
+    private final LostHistory lostHistory;
     private final long sequence;
     private final List<RowChange> storeRows = new ArrayList<>();
     private final long maxBytes;
     private long readBytes;
 
     /** The reader throws {@link ReadLimitExceeded} when it has read more than {@code maxBytes}. */
-    BlockingReader(TailIndex tail, ShardStore store, long sequence, long maxBytes) {
+    BlockingReader(TailIndex tail, ShardStore store, LostHistory lostHistory, long sequence, long maxBytes) {
+        this.lostHistory = lostHistory;
         this.maxBytes = maxBytes;
         this.tail = tail;
         this.store = store;
         this.sequence = sequence;
+    }
+
+    @Override
+    public LostHistory getLostHistory() {
+        return lostHistory;
     }
 
     @Override

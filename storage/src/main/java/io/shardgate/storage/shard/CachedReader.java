@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.commands.LostHistory;
 import io.shardgate.commands.RowReader;
 import io.shardgate.commands.RowVisitor;
 import io.shardgate.storage.disk.ShardStore;
@@ -21,6 +22,11 @@ final class CachedReader implements RowReader {
         this.sequence = sequence;
         this.prefetchedRows = prefetchedRows;
         this.remainingBytes = maxBytes;
+    }
+
+    @Override
+    public LostHistory getLostHistory() {
+        return replica.getLostHistory();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.commands.LostHistory;
 import io.shardgate.commands.RowReader;
 import io.shardgate.commands.RowVisitor;
 import io.shardgate.core.runtime.WorkerLane;
@@ -153,6 +154,11 @@ public final class PrefetchedRows {
 
         RecordingReader(RowReader source) {
             this.source = source;
+        }
+
+        @Override
+        public LostHistory getLostHistory() {
+            return source.getLostHistory();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.commands.LostHistory;
 import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowReader;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
@@ -69,6 +70,7 @@ public final class ShardReplica {
     private int useCount;
     private @Nullable Runnable closeAction;
     private boolean isRetired;
+    private LostHistory lostHistory = LostHistory.NONE;
     private @Nullable HotRowLoader hotRowLoader;
 
     ShardReplica(ReplicaSet owner, StoreId storeId, int replicaId, ShardStore store) {
@@ -88,6 +90,14 @@ public final class ShardReplica {
 
     public long getCommittedSequence() {
         return committedSequence;
+    }
+
+    public void setLostHistory(LostHistory lostHistory) {
+        this.lostHistory = lostHistory;
+    }
+
+    LostHistory getLostHistory() {
+        return lostHistory;
     }
 
     public long getAppendedSequence() {
@@ -401,7 +411,7 @@ public final class ShardReplica {
     BlockingReader openBlockingReader(long sequence, long maxBytes) {
         retainStore();
         pinCountsBySequence.merge(sequence, 1, Integer::sum);
-        return new BlockingReader(getTail(), store, sequence, maxBytes);
+        return new BlockingReader(getTail(), store, lostHistory, sequence, maxBytes);
     }
 
     /** Moves up to {@code maxRowCount} rows of an open reader into the row cache, and returns whether more remain. */

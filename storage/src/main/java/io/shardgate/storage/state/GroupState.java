@@ -16,6 +16,7 @@ import io.shardgate.storage.log.ControlEntry.RecoveryBegin;
 import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
 import java.util.ArrayList;
@@ -223,6 +224,9 @@ public final class GroupState {
         shard.replica = shard.phase.hasStore() ? replicas.findReplica(shard.getStoreId()) : null;
         if (shard.phase.hasStore() && shard.replica == null) {
             throw new CorruptionException(shard.getStoreId() + " is missing in phase=" + shard.phase);
+        }
+        if (shard.replica != null) {
+            shard.replica.setLostHistory(new LostRanges(shard.lostRanges));
         }
     }
 

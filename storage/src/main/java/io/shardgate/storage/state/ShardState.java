@@ -8,6 +8,7 @@ import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ShardReplica;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -121,13 +122,7 @@ public final class ShardState {
 
     /** Returns whether a token with this entry may stand for a write that a forced recovery lost. */
     public boolean isSequenceLost(long tokenSequence) {
-        for (int i = 0; i < lostRanges.size(); i++) {
-            if (lostRanges.get(i).firstRefused() <= tokenSequence
-                    && tokenSequence <= lostRanges.get(i).last()) {
-                return true;
-            }
-        }
-        return false;
+        return LostRanges.isSequenceLost(lostRanges, tokenSequence);
     }
 
     public @Nullable MovePlan getPlan() {

@@ -1,0 +1,40 @@
+package io.shardgate.storage.shard;
+
+import io.shardgate.commands.LostHistory;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
+import java.util.List;
+
+/** The sequences that the forced recoveries of a shard have skipped, oldest first. */
+public record LostRanges(List<SequenceRange> ranges) implements LostHistory {
+    public LostRanges {
+        ranges = List.copyOf(ranges);
+    }
+
+    /** Returns whether a token with {@code sequence} may stand for a write that is lost. It does not allocate. */
+    public static boolean isSequenceLost(List<SequenceRange> ranges, long sequence) {
+        for (int i = 0; i < ranges.size(); i++) {
+            if (ranges.get(i).firstRefused() <= sequence
+                    && sequence <= ranges.get(i).last()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public boolean isSequenceLost(long sequence) {
+        return isSequenceLost(ranges, sequence);
+    }
+
+    /** Maps the versions from {@code firstRefused} to the end of the skipped range, which no history has reached. */
+    @Override
+    public long translateVersion(long storedVersion) {
+        for (int i = 0; i < ranges.size(); i++) {
+            SequenceRange range = ranges.get(i);
+            if (range.firstRefused() <= storedVersion && storedVersion < range.first()) {
+                return storedVersion + range.last() + 1 - range.first();
+            }
+        }
+        return storedVersion;
+    }
+}
