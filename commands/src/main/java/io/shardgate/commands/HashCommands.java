@@ -58,6 +58,8 @@ final class HashCommands {
             case MISSING -> value == null;
             case EQ -> Arrays.equals(value, arguments[4]);
             case NE -> !Arrays.equals(value, arguments[4]);
+            case INTEQ -> Counters.parseField(value) == Arguments.parseInteger(arguments[4]);
+            case INTNE -> Counters.parseField(value) != Arguments.parseInteger(arguments[4]);
             case LT -> Counters.parseField(value) < Arguments.parseInteger(arguments[4]);
             case LE -> Counters.parseField(value) <= Arguments.parseInteger(arguments[4]);
             case GT -> Counters.parseField(value) > Arguments.parseInteger(arguments[4]);

@@ -1,10 +1,29 @@
 package io.shardgate.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** Generates request IDs that carry their own time, so that a shard can expire their records. */
+/** The forms of request IDs. A UUIDv7 carries its own time, so that a shard can expire its record. */
 public final class RequestIds {
+    /** Makes a request ID permanent. It is not part of the ID. */
+    public static final String PERMANENT_PREFIX = "permanent:";
+
+    /** The start of the error for a UUIDv7 that is too old. */
+    public static final String EXPIRED_ERROR_PREFIX = "REQIDEXPIRED ";
+
+    /** The start of the error for a UUIDv7 that is too far ahead. */
+    public static final String FUTURE_ERROR_PREFIX = "ERR the request ID is too far in the future";
+
+    /** How often a sender replaces the generated ID of one write with an ID of the suggested time. */
+    public static final int MAX_REPLACEMENT_COUNT = 3;
+
+    private static final byte[] PERMANENT_PREFIX_BYTES = PERMANENT_PREFIX.getBytes(StandardCharsets.US_ASCII);
+    private static final String SUGGESTION_PREFIX = "; generate new IDs with time=";
+    private static final Pattern SUGGESTION = Pattern.compile(SUGGESTION_PREFIX + "([0-9]{1,15})$");
     private static final int TEXT_LENGTH = 36;
     private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
 
@@ -26,5 +45,32 @@ public final class RequestIds {
             }
         }
         return text;
+    }
+
+    /** Returns the length of the {@link #PERMANENT_PREFIX} of {@code requestId}, or 0 if it has none. */
+    public static int getPrefixLength(byte[] requestId) {
+        int length = PERMANENT_PREFIX_BYTES.length;
+        return requestId.length >= length && Arrays.equals(requestId, 0, length, PERMANENT_PREFIX_BYTES, 0, length)
+                ? length
+                : 0;
+    }
+
+    /** Returns whether {@code errorText} refuses a UUIDv7 as too old or too far ahead. */
+    public static boolean isTimeRefusal(String errorText) {
+        return errorText.startsWith(EXPIRED_ERROR_PREFIX) || errorText.startsWith(FUTURE_ERROR_PREFIX);
+    }
+
+    /** Returns the end of a time refusal, which names a time that the shard accepts now. */
+    public static String formatSuggestedTime(long unixTimeMillis) {
+        return SUGGESTION_PREFIX + unixTimeMillis;
+    }
+
+    /** Returns the time that {@link #formatSuggestedTime} added to {@code errorText}, if that is a time refusal. */
+    public static OptionalLong findSuggestedTime(String errorText) {
+        if (!isTimeRefusal(errorText)) {
+            return OptionalLong.empty();
+        }
+        Matcher matcher = SUGGESTION.matcher(errorText);
+        return matcher.find() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
     }
 }

@@ -22,7 +22,9 @@ final class Call {
     final boolean isFreshRead;
 
     /** Present exactly for a write. */
-    final byte @Nullable [] requestId;
+    byte @Nullable [] requestId;
+
+    int requestIdReplacementCount;
 
     /** The group whose admission limit counts this call. */
     @Nullable

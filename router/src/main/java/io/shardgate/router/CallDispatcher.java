@@ -8,7 +8,6 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
-import io.shardgate.protocol.RequestIds;
 import io.shardgate.router.CallResult.Status;
 import java.util.function.Consumer;
 
@@ -35,6 +34,7 @@ final class CallDispatcher {
     private final ReadPlacement placement;
     private final RouterMetrics metrics;
     private final RetryScheduler retries;
+    private final RequestIdGenerator requestIds;
     private final CoalescedTask timedReviewTask;
     private final CoalescedTask deferredReviewTask;
 
@@ -45,6 +45,7 @@ final class CallDispatcher {
         calls = new CallTable(environment.getRandom());
         placement = new ReadPlacement(settings, environment.getRandom());
         metrics = new RouterMetrics(environment.getMetrics(), calls);
+        requestIds = new RequestIdGenerator(environment);
         retries = new RetryScheduler(environment, this::routeCall);
         timedReviewTask = new CoalescedTask(environment, () -> {
             reviewCalls();
@@ -64,11 +65,11 @@ final class CallDispatcher {
             callback.accept(CallErrors.ROUTER_OVERLOADED);
             return;
         }
+        long nowNanos = environment.getNanoTime();
         byte[] requestId = isWrite ? request.requestId() : null;
         if (isWrite && requestId == null) {
-            requestId = RequestIds.generateUuidV7(environment.getWallClockMillis(), environment.getRandom());
+            requestId = requestIds.generateRequestId(routes.getShard(request.shardId()), nowNanos);
         }
-        long nowNanos = environment.getNanoTime();
         Call call = new Call(request, requestId, nowNanos, callback);
         calls.addCall(call);
         if (group != null) {
@@ -91,10 +92,17 @@ final class CallDispatcher {
         }
         placement.recordHints(node, getShard(call), reply.hints());
         boolean hasOwnRequestId = call.request.requestId() == null;
-        if (call.isWrite && hasOwnRequestId && call.sendCount > 1 && CallErrors.isExpiredIdError(reply.reply())) {
-            // The client never saw this ID, and an earlier send of it may have been applied.
-            completeCall(call, CallErrors.EXPIRED_ID, nowNanos);
-            return;
+        if (call.isWrite && RequestIdGenerator.isTimeRefusal(reply.reply())) {
+            if (call.isOutcomeUnknown) {
+                // Another send may have been applied, so the client must not conclude that it can replace the ID.
+                completeCall(call, CallErrors.REFUSED_ID_TIME, nowNanos);
+                return;
+            }
+            if (hasOwnRequestId && requestIds.replaceRequestId(call, getShard(call), reply.reply(), nowNanos)) {
+                detachCall(call);
+                routeCall(call, nowNanos);
+                return;
+            }
         }
         long sequence = reply.sequence();
         long sendNanos = reply.callId() == call.lastCallId ? call.sendNanos : call.startNanos;
@@ -283,7 +291,8 @@ final class CallDispatcher {
                 request.isFresh(),
                 call.requestId,
                 request.command().arguments(),
-                request.floorSequence()));
+                request.floorSequence(),
+                call.isWrite ? requestIds.getTimeMillis(nowNanos) : 0));
     }
 
     private void resendCall(Call call, Node node, long nowNanos) {

@@ -2,12 +2,10 @@ package io.shardgate.router;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.router.CallResult.Status;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** The errors with which a router ends a call. */
 final class CallErrors {
-    private static final byte[] EXPIRED_ID_PREFIX = "-REQIDEXPIRED".getBytes(StandardCharsets.US_ASCII);
+
     static final CallResult ROUTER_OVERLOADED =
             CallResult.createError(Status.TRYAGAIN, "the router has too many requests in flight");
     static final CallResult GROUP_OVERLOADED =
@@ -17,7 +15,8 @@ final class CallErrors {
             CallResult.createError(Status.TRYAGAIN, "a move is throttling the shard's writes");
     static final CallResult BAD_TOKEN =
             CallResult.createError(Status.BADTOKEN, "the token is ahead of the shard; use NEW");
-    static final CallResult EXPIRED_ID = CallResult.createError(Status.TIMEOUT, "the router's request ID expired");
+    static final CallResult REFUSED_ID_TIME = CallResult.createError(
+            Status.TIMEOUT, "the shard refused the request ID's time after a send with an unknown outcome");
 
     private CallErrors() {}
 
@@ -28,10 +27,6 @@ final class CallErrors {
                 + " on shardId=" + call.shardId + " after requestTimeoutMillis="
                 + requestTimeoutMillis + ": " + call.delayReason;
         return CallResult.createError(isOutcomeUnknown ? Status.TIMEOUT : Status.TRYAGAIN, description);
-    }
-
-    static boolean isExpiredIdError(byte[] reply) {
-        return Arrays.mismatch(reply, EXPIRED_ID_PREFIX) == EXPIRED_ID_PREFIX.length;
     }
 
     static String describeRefusal(RefusalReason reason) {

@@ -33,11 +33,12 @@ public record CallResult(Status status, byte[] reply, long sequence) {
     }
 
     /**
-     * Returns the session's new entry for the shard, or {@code NO_SEQUENCE} if the entry must not change. A duplicate
-     * leaves a missing entry missing: writes acknowledged after the original must be visible to the session.
+     * Returns the session's new entry for the shard, or {@code NO_SEQUENCE} if the entry must not change. A node's error
+     * raises it too, because an error such as {@code WRONGTYPE} reveals the state of a key. A duplicate or an error
+     * leaves a missing entry missing: its sequence may precede writes that were acknowledged before the request.
      */
     public long computeTokenEntry(long tokenSequence) {
-        if (isError() || (status == Status.DUPLICATE && tokenSequence == NO_SEQUENCE)) {
+        if (sequence == NO_SEQUENCE || (tokenSequence == NO_SEQUENCE && (status == Status.DUPLICATE || isError()))) {
             return NO_SEQUENCE;
         }
         return Math.max(sequence, tokenSequence);

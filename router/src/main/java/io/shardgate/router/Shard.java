@@ -9,6 +9,9 @@ final class Shard {
 
     int groupId = -1;
 
+    /** The time that the shard last suggested for request IDs, minus the router's time. */
+    long requestIdOffsetMillis;
+
     final FreshReadStall freshReadStall = new FreshReadStall();
 
     private @Nullable Node sampledNode;

@@ -215,7 +215,8 @@ final class Scenario {
                         false,
                         requestId == null ? null : requestId.getBytes(UTF_8),
                         Stream.of(command).map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new),
-                        floorSequence));
+                        floorSequence,
+                        0));
     }
 
     /** Sends {@code message} directly to {@code host}. The returned list receives the answers. */

@@ -6,11 +6,21 @@ import io.shardgate.core.codec.Tag;
  * The state of a {@link ProcessClock} at one instant.
  *
  * @param timeMillis the process clock, in Unix milliseconds
- * @param stepMillis the wall clock minus {@code timeMillis} while a step is pending, otherwise 0
- * @param isConfirmed whether the wall clock has agreed with {@code timeMillis} for {@link
- *     ProcessClock#CONFIRMATION_MILLIS} without interruption
+ * @param stepMillis the wall clock minus {@code timeMillis}
+ * @param isConfirmed whether {@code timeMillis} derives from a wall clock that ran without a step for the whole
+ *     confirmation period, so that no shorter error of the wall clock affects it
  */
 public record ClockReading(
         @Tag(1) long timeMillis,
         @Tag(2) long stepMillis,
-        @Tag(3) boolean isConfirmed) {}
+        @Tag(3) boolean isConfirmed) {
+    /** Returns the earlier of the process clock and the wall clock. */
+    long getEarlierMillis() {
+        return timeMillis + Math.min(0, stepMillis);
+    }
+
+    /** Returns the later of the process clock and the wall clock. */
+    long getLaterMillis() {
+        return timeMillis + Math.max(0, stepMillis);
+    }
+}

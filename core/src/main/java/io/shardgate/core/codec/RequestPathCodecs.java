@@ -38,6 +38,7 @@ final class RequestPathCodecs {
         }
         ValueCodecs.writeByteArrays(output, request.arguments());
         writeLong(output, request.floorSequence());
+        writeLong(output, request.routerTimeMillis());
     }
 
     private static DataRequest readRequest(ByteBuf input) {
@@ -51,6 +52,7 @@ final class RequestPathCodecs {
                 input.readBoolean(),
                 input.readBoolean() ? readBytes(input) : null,
                 ValueCodecs.readByteArrays(input),
+                readLong(input),
                 readLong(input));
     }
 

@@ -16,6 +16,7 @@ public sealed interface DataMessage extends Message {
      * @param generation with {@code term}, the routing epoch; only a write is refused for an old one
      * @param requestId present exactly if the command is a write
      * @param floorSequence a read that is not fresh must also see this one. Unlike the token's, it is never refused
+     * @param routerTimeMillis the router's process clock for a write, or 0. It helps to judge the request ID's time
      */
     @Tag(1)
     record DataRequest(
@@ -28,9 +29,10 @@ public sealed interface DataMessage extends Message {
             @Tag(7) boolean isFresh,
             @Tag(8) byte @Nullable [] requestId,
             @Tag(9) byte[][] arguments,
-            @Tag(10) long floorSequence)
+            @Tag(10) long floorSequence,
+            @Tag(11) long routerTimeMillis)
             implements DataMessage {
-        /** Creates a request without a floor. */
+        /** Creates a request without a floor and without the router's time. */
         public DataRequest(
                 long callId,
                 long clusterId,
@@ -51,7 +53,8 @@ public sealed interface DataMessage extends Message {
                     isFresh,
                     requestId,
                     arguments,
-                    NO_SEQUENCE);
+                    NO_SEQUENCE,
+                    0);
         }
     }
 

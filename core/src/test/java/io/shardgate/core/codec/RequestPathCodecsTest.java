@@ -16,7 +16,7 @@ class RequestPathCodecsTest {
     void encodeAndDecodeAsTheReflectiveCodecDoes() {
         List<Object> values = List.of(
                 new DataRequest(1, 2, 3, 4, 5, -1, true, null, new byte[][] {{6}, {}}),
-                new DataRequest(1, 2, 3, 4, 5, 300, false, new byte[] {7, 8}, new byte[][] {{9}}, 400),
+                new DataRequest(1, 2, 3, 4, 5, 300, false, new byte[] {7, 8}, new byte[][] {{9}}, 400, 500),
                 new DataReply(1, new byte[] {2}, 3, true, new RoutingHints(4, 5, 6, false, 7, -1)),
                 new LogEntry(1, new byte[] {2, 3}));
         for (Object value : values) {

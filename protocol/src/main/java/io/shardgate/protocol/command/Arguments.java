@@ -3,6 +3,7 @@ package io.shardgate.protocol.command;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.protocol.Limits;
+import io.shardgate.protocol.RequestIds;
 
 /** Reads keywords and numbers from arguments by Redis's rules. */
 public final class Arguments {
@@ -84,9 +85,10 @@ public final class Arguments {
     }
 
     public static void checkRequestId(byte[] requestId) {
-        if (requestId.length == 0 || requestId.length > Limits.MAX_REQUEST_ID_BYTES) {
-            throw new CommandException("ERR request ID of " + requestId.length + " bytes must have 1 to "
-                    + Limits.MAX_REQUEST_ID_BYTES + " bytes");
+        int length = requestId.length - RequestIds.getPrefixLength(requestId);
+        if (requestId.length == 0 || length > Limits.MAX_REQUEST_ID_BYTES) {
+            throw new CommandException(
+                    "ERR request ID of " + length + " bytes must have 1 to " + Limits.MAX_REQUEST_ID_BYTES + " bytes");
         }
     }
 }

@@ -4,6 +4,9 @@ package io.shardgate.protocol.command;
 public enum GuardOperator {
     EQ,
     NE,
+    /** Like {@link #EQ}, but compares integers, as the operators from here to {@link #GE} do. */
+    INTEQ,
+    INTNE,
     LT,
     LE,
     GT,
@@ -22,7 +25,7 @@ public enum GuardOperator {
             }
         }
         throw new CommandException("ERR REQUIRE operator " + Arguments.quoteArgument(arguments[3])
-                + " must be EQ, NE, LT, LE, GT, GE, EXISTS or MISSING");
+                + " must be EQ, NE, INTEQ, INTNE, LT, LE, GT, GE, EXISTS or MISSING");
     }
 
     private void checkOperand(byte[][] arguments) {
