@@ -7,10 +7,6 @@ import io.shardgate.protocol.Limits;
  * gigabytes, and a write's log entry also holds its reply. Every method may throw {@link LimitExceededException}.
  */
 final class CommandBudget {
-    private static final String WRITE_TOO_LARGE_ERROR =
-            "TOOLARGE the changes and the reply of a write exceed the limit of " + Limits.MAX_WRITE_BYTES
-                    + " bytes; split the write, or read outside it";
-
     private final boolean isWrite;
     private long examinedBytes;
     private long changedBytes;
@@ -35,7 +31,7 @@ final class CommandBudget {
 
     void checkReplySize(long replyBytes) {
         if (isWrite && changedBytes + replyBytes > Limits.MAX_WRITE_BYTES) {
-            throw new LimitExceededException(WRITE_TOO_LARGE_ERROR);
+            throw new LimitExceededException(Limits.WRITE_TOO_LARGE_ERROR);
         } else if (replyBytes > Limits.MAX_REPLY_BYTES) {
             throw new LimitExceededException(Limits.REPLY_TOO_LARGE_ERROR);
         }

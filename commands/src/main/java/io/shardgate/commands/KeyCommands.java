@@ -48,9 +48,10 @@ final class KeyCommands {
         if (command.slot() == DataCommand.MULTIPLE_SLOTS) {
             throw new CommandException(CommandTable.CROSS_SLOT_ERROR);
         }
-        long cursor = ScanCursors.parseCursor(command.arguments()[1]);
-        long firstPosition =
-                ScanCursors.getSlot(cursor) < command.slot() ? ScanCursors.computePosition(command.slot(), 0) : cursor;
+        long position = ScanCursors.parseKeyCursor(command.arguments()[1]);
+        long firstPosition = ScanCursors.getSlot(position) < command.slot()
+                ? ScanCursors.computePosition(command.slot(), 0)
+                : position;
         ScanOptions options = ScanOptions.parseKeyScanOptions(command.arguments(), 2);
         scanKeys(keyspace, firstPosition, command.slot(), options, 0).writeReply(reply);
     }
@@ -58,9 +59,9 @@ final class KeyCommands {
     private static void scanShard(byte[][] arguments, Keyspace keyspace, Reply reply) {
         int lastSlot = Math.clamp(Arguments.parseInteger(arguments[1]), 0, Slots.SLOT_COUNT - 1);
         // After the last slot this overflows to 0, which ends the scan.
-        long endCursor = ScanCursors.computePosition(lastSlot, -1) + 1;
+        long endCursor = ScanCursors.convertToKeyCursor(ScanCursors.computePosition(lastSlot, -1) + 1);
         ScanOptions options = ScanOptions.parseKeyScanOptions(arguments, 3);
-        scanKeys(keyspace, ScanCursors.parseCursor(arguments[2]), lastSlot, options, endCursor)
+        scanKeys(keyspace, ScanCursors.parseKeyCursor(arguments[2]), lastSlot, options, endCursor)
                 .writeReply(reply);
     }
 
@@ -75,7 +76,7 @@ final class KeyCommands {
         byte[] toKey = RowKeys.createHeadRangeEnd(ScanCursors.computePosition(lastSlot, -1));
         String typeName = options.typeName();
         keyspace.getRows().scanRows(fromKey, toKey, (headKey, row) -> {
-            if (!page.admitPosition(RowKeys.getKeyPosition(headKey))) {
+            if (!page.admitPosition(ScanCursors.convertToKeyCursor(RowKeys.getKeyPosition(headKey)))) {
                 return false;
             }
             if (typeName == null

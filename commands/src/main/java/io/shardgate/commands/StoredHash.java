@@ -3,6 +3,7 @@ package io.shardgate.commands;
 import io.shardgate.commands.KeyHead.Encoding;
 import io.shardgate.commands.Keyspace.KeyEntry;
 import io.shardgate.commands.RowKeys.ObjectId;
+import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespWriter;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
@@ -149,6 +150,10 @@ final class StoredHash {
         if (objectId == null) {
             new PackedFields(getPackedFields()).visitFields(visitor);
             return;
+        }
+        if (fieldCount > Limits.MAX_LISTED_FIELDS) {
+            throw new LimitExceededException("TOOLARGE hash of " + fieldCount + " fields exceeds the limit of "
+                    + Limits.MAX_LISTED_FIELDS + " fields in one reply; use HSCAN");
         }
         rows.scanRows(
                 RowKeys.createFieldRangeStart(objectId), RowKeys.createFieldRangeEnd(objectId), (fieldKey, value) -> {

@@ -25,9 +25,24 @@ class CommandBudgetTest {
 
     @Test
     void refusesAWriteOfTooManyFields() {
-        assertThat(shard.runCommand(createHset(300_000))).startsWith("-TOOLARGE the changes and the reply");
+        byte[][] arguments = InMemoryShard.encodeArguments(createHset(0, 300_000));
+        assertThat(shard.runWrite(new byte[] {'r'}, arguments).reply())
+                .asString()
+                .startsWith("-TOOLARGE the changes and the reply");
         assertThat(shard.runLine("EXISTS hash")).isEqualTo(":0");
-        assertThat(shard.runCommand(createHset(150_000))).isEqualTo(":150000");
+        assertThat(shard.runCommand(createHset(0, 150_000))).isEqualTo(":150000");
+    }
+
+    @Test
+    void refusesToListTooManyFieldsWithoutReadingThem() {
+        for (int index = 0; index <= Limits.MAX_LISTED_FIELDS; index += 150_000) {
+            shard.runCommand(createHset(index, 150_000));
+            // Only the field count in the key's head is needed.
+            shard.rows.keySet().removeIf(CommandEngine::isFieldKey);
+        }
+        assertThat(Stream.of("HGETALL hash", "HKEYS hash", "HVALS hash").map(shard::runLine))
+                .allMatch(reply -> reply.startsWith("-TOOLARGE hash of 1050000 fields"));
+        assertThat(shard.scanCount).isZero();
     }
 
     @Test
@@ -54,10 +69,11 @@ class CommandBudgetTest {
                 .toArray(String[]::new);
     }
 
-    private static String[] createHset(int fieldCount) {
+    private static String[] createHset(int firstFieldIndex, int fieldCount) {
         return Stream.concat(
                         Stream.of("HSET", "hash"),
-                        IntStream.range(0, 2 * fieldCount).mapToObj(index -> index % 2 == 0 ? "f" + index : "1"))
+                        IntStream.range(0, 2 * fieldCount)
+                                .mapToObj(index -> index % 2 == 0 ? "f" + (firstFieldIndex + index / 2) : "1"))
                 .toArray(String[]::new);
     }
 }

@@ -3,6 +3,7 @@ package io.shardgate.commands;
 import static io.shardgate.commands.InMemoryShard.encodeArguments;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandTable;
@@ -59,7 +60,9 @@ class ScanTest {
         assertThat(shard.runLine("SCAN 0 MATCH {p1}:* TYPE hash")).isEqualTo("*2 $1 0 *1 $12 {p1}:profile");
         assertThat(scanAllPages(cursor -> shard.runLine("SCAN " + cursor + " MATCH {p1}:* COUNT 1")))
                 .containsExactlyInAnyOrder("{p1}:name", "{p1}:profile");
-        assertThat(shard.runLine("SCAN 18446744073709551615 MATCH {p1}:*")).isEqualTo("*2 $1 0 *0");
+        assertThat(shard.runLine("SCAN " + ((1L << 47) - 1) + " MATCH {p1}:*")).isEqualTo("*2 $1 0 *0");
+        assertThatThrownBy(() -> shard.runLine("SCAN " + (1L << 47) + " MATCH {p1}:*"))
+                .hasMessage("ERR invalid cursor");
     }
 
     @Test
@@ -109,7 +112,9 @@ class ScanTest {
                 elements.add(tokens.get(i));
             }
             if (!tokens.get(2).equals("0")) {
-                assertThat(new BigInteger(tokens.get(2))).isGreaterThan(new BigInteger(cursor));
+                assertThat(new BigInteger(tokens.get(2)))
+                        .isGreaterThan(new BigInteger(cursor))
+                        .isLessThan(BigInteger.TWO.pow(53));
             }
             cursor = tokens.get(2);
         } while (!cursor.equals("0"));

@@ -21,11 +21,21 @@ public final class Limits {
     /** What each changed or examined row counts in addition to its key and value. */
     public static final int ROW_OVERHEAD_BYTES = 128;
 
+    /** What each changed field counts in addition to its name and value. */
+    public static final int FIELD_OVERHEAD_BYTES = ROW_OVERHEAD_BYTES + 14;
+
+    /** Listing all fields of a larger hash would outlast the request timeout, and the client would retry forever. */
+    public static final int MAX_LISTED_FIELDS = 1_000_000;
+
     public static final int MAX_TXN_STEPS = 10_000;
     public static final int MAX_REQUEST_ID_BYTES = 128;
 
     public static final String REPLY_TOO_LARGE_ERROR =
             "TOOLARGE reply exceeds the limit of " + MAX_REPLY_BYTES + " bytes; use HSCAN or read fewer keys";
+
+    public static final String WRITE_TOO_LARGE_ERROR =
+            "TOOLARGE the changes and the reply of a write exceed the limit of " + MAX_WRITE_BYTES
+                    + " bytes; split the write, or read outside it";
 
     private Limits() {}
 

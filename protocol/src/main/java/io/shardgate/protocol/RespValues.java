@@ -85,6 +85,12 @@ public final class RespValues {
         return isNegative ? -magnitude : magnitude;
     }
 
+    /** Returns the content of the bulk string {@code value}. */
+    public static byte[] readBulkString(byte[] value) {
+        int end = value.length - 2;
+        return Arrays.copyOfRange(value, end - (int) readInteger(value, 0), end);
+    }
+
     private static int skipHeaderAndString(byte[] value, int offset) {
         int index = offset;
         while (value[index] != '\n') {

@@ -89,7 +89,7 @@ public final class CommandTable {
             case SET -> SetOptions.parseOptions(arguments);
             case HSCAN -> ScanCursors.parseCursor(arguments[2]);
             case SCAN -> {
-                ScanCursors.parseCursor(arguments[1]);
+                ScanCursors.parseKeyCursor(arguments[1]);
                 ScanOptions.parseKeyScanOptions(arguments, 2);
             }
             case REQUIRE -> GuardOperator.parseOperator(arguments);
@@ -106,6 +106,7 @@ public final class CommandTable {
             return parseTransaction(type, arguments);
         }
         checkLimits(type, arguments);
+        checkWriteBytes(computeFieldBytes(type, arguments));
         boolean isWrite = type.getCategory() == Category.WRITE;
         int slot = type == CommandType.SCAN ? findScanSlot(arguments) : computeKeySlot(type, arguments);
         if (isWrite && slot == DataCommand.MULTIPLE_SLOTS) {
@@ -133,12 +134,15 @@ public final class CommandTable {
         }
         int slot = steps.get(0).slot();
         boolean isWrite = false;
+        long fieldBytes = 0;
         for (DataCommand step : steps) {
+            fieldBytes += computeFieldBytes(step.type(), step.arguments());
             if (step.slot() != slot || slot == DataCommand.MULTIPLE_SLOTS) {
                 throw new CommandException(CROSS_SLOT_ERROR);
             }
             isWrite |= step.isWrite();
         }
+        checkWriteBytes(fieldBytes);
         return new DataCommand(type, arguments, slot, isWrite, steps);
     }
 
@@ -207,6 +211,24 @@ public final class CommandTable {
             if (length > Limits.MAX_VALUE_BYTES) {
                 throw new CommandException(Limits.formatSizeError("value", length, Limits.MAX_VALUE_BYTES));
             }
+        }
+    }
+
+    /** Returns how much the fields that a command sets count toward {@link Limits#MAX_WRITE_BYTES}. */
+    private static long computeFieldBytes(CommandType type, byte[][] arguments) {
+        long byteCount = 0;
+        if (type.getLayout() == CommandType.Layout.KEY_FIELD_VALUE_PAIRS) {
+            for (int i = 3; i < arguments.length; i += 2) {
+                byteCount += Limits.FIELD_OVERHEAD_BYTES + arguments[i - 1].length + arguments[i].length;
+            }
+        }
+        return byteCount;
+    }
+
+    /** A primary would need longer than the request timeout to reach the limit by executing the write. */
+    private static void checkWriteBytes(long byteCount) {
+        if (byteCount > Limits.MAX_WRITE_BYTES) {
+            throw new CommandException(Limits.WRITE_TOO_LARGE_ERROR);
         }
     }
 

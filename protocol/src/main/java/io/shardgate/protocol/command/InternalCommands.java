@@ -68,7 +68,7 @@ public final class InternalCommands {
 
     /** Returns the slot at which a {@code SCAN} continues; its shard receives {@link #createScan}. */
     public static int getScanSlot(DataCommand scan) {
-        return ScanCursors.getSlot(ScanCursors.parseCursor(scan.arguments()[1]));
+        return ScanCursors.getSlot(ScanCursors.parseKeyCursor(scan.arguments()[1]));
     }
 
     /**

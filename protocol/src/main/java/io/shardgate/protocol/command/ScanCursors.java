@@ -3,15 +3,36 @@ package io.shardgate.protocol.command;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /**
- * Scan cursors are unsigned 64-bit positions in a fixed order, so they need no state on any node. A key's position is
- * its slot in the top 14 bits and a hash of the key in the others.
+ * Scan cursors are positions in a fixed order, so they need no state on any node. A key's position is its slot in the
+ * top 14 of 64 bits and a hash of the key in the others.
+ *
+ * <p>JavaScript clients round a cursor above 2^53, so a key cursor holds only the top 47 bits of a position. The 6 bits
+ * above them are reserved.
  */
 public final class ScanCursors {
     private static final int HASH_BITS = 50;
+    private static final int OMITTED_POSITION_BITS = 17;
     private static final int MAX_CURSOR_BYTES = 20;
     private static final String INVALID_CURSOR_ERROR = "ERR invalid cursor";
 
     private ScanCursors() {}
+
+    /** Returns the first position of the {@code SCAN} cursor {@code text}. */
+    public static long parseKeyCursor(byte[] text) {
+        long cursor = parseCursor(text);
+        if (Long.numberOfLeadingZeros(cursor) < OMITTED_POSITION_BITS) {
+            throw new CommandException(INVALID_CURSOR_ERROR);
+        }
+        return convertToPosition(cursor);
+    }
+
+    public static long convertToKeyCursor(long position) {
+        return position >>> OMITTED_POSITION_BITS;
+    }
+
+    public static long convertToPosition(long keyCursor) {
+        return keyCursor << OMITTED_POSITION_BITS;
+    }
 
     public static long parseCursor(byte[] text) {
         if (text.length > MAX_CURSOR_BYTES) {

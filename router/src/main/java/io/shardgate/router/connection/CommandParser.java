@@ -21,13 +21,26 @@ public final class CommandParser {
     static CommandParser parseInAdvance(byte[][] arguments, long clusterId) {
         RouterCommand wrapper = RouterCommand.findCommand(arguments[0]);
         try {
+            if (wrapper == RouterCommand.CALL) {
+                return new CommandParser(INLINE.parseCall(arguments));
+            }
             int commandIndex = wrapper == RouterCommand.SESSION
                     ? SessionOptions.parseOptions(arguments, clusterId).commandIndex()
-                    : wrapper == RouterCommand.CALL ? MultiplexedCalls.COMMAND_INDEX : 0;
+                    : 0;
             return new CommandParser(INLINE.parseCommand(arguments, commandIndex));
         } catch (CommandException | InvalidTokenException _) {
             return INLINE;
         }
+    }
+
+    /** Returns the command inside the {@code CALL} request {@code arguments}. */
+    DataCommand parseCall(byte[][] arguments) {
+        if (parsedCommand != null) {
+            return parsedCommand;
+        }
+        byte[][] commandArguments = Arrays.copyOfRange(arguments, MultiplexedCalls.COMMAND_INDEX, arguments.length);
+        CallCursors.convertArguments(commandArguments);
+        return CommandTable.parseCommand(commandArguments);
     }
 
     /** Returns the command whose name is at {@code commandIndex}. */

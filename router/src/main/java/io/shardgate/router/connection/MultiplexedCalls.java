@@ -87,7 +87,8 @@ final class MultiplexedCalls {
             memory.addBytes(-requestBytes);
             memory.recordReplySize(received.reply().length);
             if (!isClosed) {
-                writeReply(callId, result.computeTokenEntry(request.tokenSequence()), result.reply());
+                byte[] reply = CallCursors.convertReply(request.command(), result.reply());
+                writeReply(callId, result.computeTokenEntry(request.tokenSequence()), reply);
                 progressListener.run();
             }
         });
@@ -117,7 +118,7 @@ final class MultiplexedCalls {
         if (requestId != null) {
             Arguments.checkRequestId(requestId);
         }
-        DataCommand command = parser.parseCommand(arguments, COMMAND_INDEX);
+        DataCommand command = parser.parseCall(arguments);
         List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getShardCount());
         if (parts.size() > 1) {
             throw new CommandException("CROSSSLOT the keys of a CALL must be in one shard, not in " + parts.size());

@@ -86,6 +86,14 @@ class ClientConnectionTest {
     }
 
     @Test
+    void refusesAWriteOfTooManyFieldsWithoutAStorageNode() {
+        String step = " 200002 HSET b" + " f 1".repeat(100_000);
+        assertThat(client.sendCommands("HSET b" + " f 1".repeat(300_000), "TXN" + step.repeat(3)))
+                .matches("(-TOOLARGE .*\r\n){2}");
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    @Test
     void requiresThePassword() {
         RouterSettings settings = new RouterSettings(COORDINATORS, 1_500, "secret-1", false, false, false);
         Router router = new RouterFixture(settings).router;

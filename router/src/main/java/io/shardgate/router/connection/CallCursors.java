@@ -1,0 +1,72 @@
+package io.shardgate.router.connection;
+
+import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.Arguments;
+import io.shardgate.protocol.command.CommandException;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.ScanCursors;
+import java.util.List;
+
+/**
+ * Converts between the {@code SCAN} cursors of {@code CALL} and those of storage nodes. A cursor in {@code CALL} is a whole
+ * 64-bit position, because a multiplexing client takes the slot from its top 14 bits.
+ */
+final class CallCursors {
+    private CallCursors() {}
+
+    /** Replaces the cursors in the unparsed command {@code arguments}, including those of {@code TXN} steps. */
+    static void convertArguments(byte[][] arguments) {
+        if (arguments.length > 0 && Arguments.isKeyword(arguments[0], "TXN")) {
+            for (int index = 1; index > 0 && index < arguments.length; ) {
+                int endIndex = CommandTable.findStepEnd(arguments, index);
+                convertScanArguments(arguments, index + 1, endIndex);
+                index = endIndex;
+            }
+        } else {
+            convertScanArguments(arguments, 0, arguments.length);
+        }
+    }
+
+    /** Returns a storage node's {@code reply} to {@code command} with the cursors of {@code CALL}. */
+    static byte[] convertReply(DataCommand command, byte[] reply) {
+        if (reply[0] != '*' || !hasScan(command)) {
+            return reply;
+        }
+        List<byte[]> elements = RespValues.splitArray(reply);
+        if (command.steps().isEmpty()) {
+            long cursor = ScanCursors.parseCursor(RespValues.readBulkString(elements.getFirst()));
+            String position = Long.toUnsignedString(ScanCursors.convertToPosition(cursor));
+            elements.set(0, new RespWriter().writeBulkString(position).toByteArray());
+        } else if (elements.getLast()[0] == '*') {
+            List<byte[]> stepReplies = RespValues.splitArray(elements.getLast());
+            for (int i = 0; i < stepReplies.size(); i++) {
+                stepReplies.set(i, convertReply(command.steps().get(i), stepReplies.get(i)));
+            }
+            elements.set(1, RespValues.joinArray(stepReplies));
+        }
+        return RespValues.joinArray(elements);
+    }
+
+    private static boolean hasScan(DataCommand command) {
+        for (int i = 0; i < command.steps().size(); i++) {
+            if (command.steps().get(i).type() == CommandType.SCAN) {
+                return true;
+            }
+        }
+        return command.type() == CommandType.SCAN || command.type() == CommandType.SHARDSCAN;
+    }
+
+    private static void convertScanArguments(byte[][] arguments, int nameIndex, int endIndex) {
+        if (nameIndex + 1 < endIndex && Arguments.isKeyword(arguments[nameIndex], "SCAN")) {
+            try {
+                long position = ScanCursors.parseCursor(arguments[nameIndex + 1]);
+                arguments[nameIndex + 1] = Arguments.formatInteger(ScanCursors.convertToKeyCursor(position));
+            } catch (CommandException _) {
+                // The command table reports the invalid cursor, together with the index of its step.
+            }
+        }
+    }
+}
