@@ -303,7 +303,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         Callable<Runnable> decoding = () -> {
             try {
                 Message message = FrameDecoder.decodePayload(payload);
-                return () -> deliverMessage(message);
+                return message == null ? () -> {} : () -> deliverMessage(message);
             } catch (CorruptedFrameException e) {
                 return () -> closeConnection(e);
             }

@@ -98,7 +98,7 @@ final class FrameDecoder {
     }
 
     /** Releases {@code payload}. Callable from any thread. */
-    static Message decodePayload(ByteBuf payload) {
+    static @Nullable Message decodePayload(ByteBuf payload) {
         try {
             return MessageFrames.readPayload(payload);
         } finally {

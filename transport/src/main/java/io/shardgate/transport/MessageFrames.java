@@ -2,9 +2,13 @@ package io.shardgate.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.shardgate.core.codec.RecordCodec;
+import io.shardgate.core.codec.UnknownTagException;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.MessageCodec;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The frames of an authenticated connection: a 32-bit big-endian payload length, then one encoded message. With a flag in
@@ -23,7 +27,8 @@ final class MessageFrames {
     /** Later whole messages may be delivered before the message of this fragment. */
     static final int UNORDERED_FLAG = 1 << 28;
 
-    private static final RecordCodec<Message> CODEC = new RecordCodec<>(Message.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(MessageFrames.class);
+    private static final AtomicLong UNKNOWN_MESSAGE_COUNT = new AtomicLong();
 
     private MessageFrames() {}
 
@@ -38,7 +43,7 @@ final class MessageFrames {
     }
 
     static void writePayload(ByteBuf output, Message message) {
-        CODEC.writeRecord(output, message);
+        MessageCodec.writeMessage(output, message);
     }
 
     static void writeFragmentHeader(ByteBuf output, int fragmentBytes, boolean isLast, boolean isUnordered) {
@@ -46,7 +51,7 @@ final class MessageFrames {
                 fragmentBytes | FRAGMENT_FLAG | (isLast ? LAST_FRAGMENT_FLAG : 0) | (isUnordered ? UNORDERED_FLAG : 0));
     }
 
-    /** Consumes one frame, or returns null and consumes nothing if it is incomplete. */
+    /** Consumes one frame as {@link #readPayload} does, or returns null and consumes nothing if it is incomplete. */
     static @Nullable Message readFrame(ByteBuf input) {
         if (input.readableBytes() < HEADER_BYTES) {
             return null;
@@ -70,15 +75,18 @@ final class MessageFrames {
         }
     }
 
-    /** Consumes all of {@code input}, which must be one message. */
-    static Message readPayload(ByteBuf input) {
+    /** Consumes all of {@code input}, which must be one message. Returns null for one that only a later release knows. */
+    static @Nullable Message readPayload(ByteBuf input) {
         int payloadBytes = input.readableBytes();
         try {
-            Message message = CODEC.readRecord(input);
-            if (input.isReadable()) {
-                throw new CorruptedFrameException(input.readableBytes() + " bytes follow the message in its frame");
+            return MessageCodec.readMessage(input);
+        } catch (UnknownTagException e) {
+            // Every protocol tolerates a lost message, whereas closing the connection would also lose the known ones.
+            long count = UNKNOWN_MESSAGE_COUNT.incrementAndGet();
+            if (Long.bitCount(count) == 1) {
+                LOGGER.warn("Dropped a message of a later release (count={}): {}", count, e.getMessage());
             }
-            return message;
+            return null;
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw new CorruptedFrameException("malformed frame of payloadBytes=" + payloadBytes + ": " + e, e);
         }

@@ -13,6 +13,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.shardgate.core.message.Message;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,16 @@ class FrameDecoderTest {
         decoder.appendBytes(Unpooled.buffer().writeInt(MessageFrames.FRAGMENT_FLAG | headerBits));
         assertThatThrownBy(decoder::readMessage).isInstanceOf(CorruptedFrameException.class);
         decoder.releaseInput();
+    }
+
+    @Test
+    void dropsMessageOfLaterReleaseAndDecodesTheNext() {
+        byte[] emptyRecordWithTag2000 = HexFormat.of().parseHex("00000004" + "837d" + "847d");
+        Message expected = TestNode.createRequest(1, 10);
+        FrameDecoder decoder = new FrameDecoder(ByteBuf::release);
+        decoder.appendBytes(Unpooled.copiedBuffer(emptyRecordWithTag2000, encodeFrames(List.of(expected))));
+
+        assertThat(decoder.readMessage()).usingRecursiveComparison().isEqualTo(expected);
     }
 
     @Test

@@ -1,33 +1,40 @@
 package io.shardgate.core.codec;
 
-import io.netty.buffer.ByteBuf;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a record as its components in declaration order. A nullable component starts with a presence byte. */
+/** Encodes a record as a message with one field for each component. Unknown fields are skipped. */
 final class ComponentsCodec implements ValueCodec {
-    private record Component(MethodHandle accessor, ValueCodec codec, boolean isNullable) {}
+    private record Component(int index, MethodHandle accessor, FieldCodec field) {}
 
-    private final Component[] components;
+    private final Class<?> type;
+    private final List<Component> components = new ArrayList<>();
+    private final TagTable<Component> componentsByTag = new TagTable<>();
     private final MethodHandle constructor;
 
     ComponentsCodec(Class<?> type) {
+        this.type = type;
         RecordComponent[] declarations = type.getRecordComponents();
-        components = new Component[declarations.length];
         Class<?>[] parameterTypes = new Class<?>[declarations.length];
         try {
             MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
             for (int i = 0; i < declarations.length; i++) {
-                AnnotatedType componentType = declarations[i].getAnnotatedType();
                 parameterTypes[i] = declarations[i].getType();
-                components[i] = new Component(
+                components.add(new Component(
+                        i,
                         lookup.unreflect(declarations[i].getAccessor()).asType(MethodType.genericMethodType(1)),
-                        ValueCodecs.createCodec(componentType),
-                        componentType.isAnnotationPresent(Nullable.class));
+                        FieldCodec.createForComponent(declarations[i])));
+                componentsByTag.addValue(declarations[i], components.getLast());
             }
             constructor = lookup.findConstructor(type, MethodType.methodType(void.class, parameterTypes))
                     .asType(MethodType.genericMethodType(declarations.length))
@@ -35,40 +42,47 @@ final class ComponentsCodec implements ValueCodec {
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("type=" + type.getName() + " is not accessible", e);
         }
+        components.sort(Comparator.comparingInt(component -> component.field().tag()));
     }
 
     @Override
-    public void writeValue(ByteBuf output, Object value) {
+    public int getWireType() {
+        return WireFormat.WIRETYPE_START_GROUP;
+    }
+
+    @Override
+    public void writeValue(CodedOutputStream output, Object value, int formatLevel) throws IOException {
         for (Component component : components) {
             Object componentValue;
             try {
                 componentValue = (Object) component.accessor().invokeExact(value);
             } catch (Throwable e) {
                 throw new IllegalStateException(
-                        "accessor of " + value.getClass().getName() + " failed", e);
+                        "accessor of " + component.field().name() + " failed", e);
             }
-            if (component.isNullable()) {
-                output.writeBoolean(componentValue != null);
-                if (componentValue == null) {
-                    continue;
-                }
-            }
-            component.codec().writeValue(output, componentValue);
+            component.field().writeComponent(output, componentValue, formatLevel);
         }
     }
 
     @Override
-    public Object readValue(ByteBuf input) {
-        Object[] values = new Object[components.length];
-        for (int i = 0; i < values.length; i++) {
-            if (!components[i].isNullable() || input.readBoolean()) {
-                values[i] = components[i].codec().readValue(input);
+    public Object readValue(CodedInputStream input) throws IOException {
+        @Nullable Object[] values = new Object[components.size()];
+        for (int key = input.readTag(); !ValueCodecs.isEndOfMessage(key); key = input.readTag()) {
+            Component component = componentsByTag.findValue(WireFormat.getTagFieldNumber(key));
+            if (component == null) {
+                input.skipField(key);
+            } else {
+                values[component.index()] = component.field().readOccurrence(input, key, values[component.index()]);
             }
+        }
+        for (Component component : components) {
+            values[component.index()] = component.field().completeComponent(values[component.index()]);
         }
         try {
             return (Object) constructor.invokeExact(values);
         } catch (Throwable e) {
-            throw new IllegalArgumentException("record constructor refused the decoded components", e);
+            throw new IllegalArgumentException(
+                    "the constructor of " + type.getName() + " refused the decoded components", e);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.shardgate.core.codec;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
 
 /** Zigzag variable-length integers and length-prefixed byte arrays. */
@@ -7,7 +9,11 @@ public final class Varints {
     private Varints() {}
 
     public static void writeLong(ByteBuf output, long value) {
-        long remaining = (value << 1) ^ (value >> 63);
+        writeUnsigned(output, CodedOutputStream.encodeZigZag64(value));
+    }
+
+    static void writeUnsigned(ByteBuf output, long value) {
+        long remaining = value;
         while ((remaining & ~0x7FL) != 0) {
             output.writeByte((int) remaining | 0x80);
             remaining >>>= 7;
@@ -16,12 +22,16 @@ public final class Varints {
     }
 
     public static long readLong(ByteBuf input) {
+        return CodedInputStream.decodeZigZag64(readUnsigned(input));
+    }
+
+    static long readUnsigned(ByteBuf input) {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             byte next = input.readByte();
             value |= (long) (next & 0x7F) << shift;
             if (next >= 0) {
-                return (value >>> 1) ^ -(value & 1);
+                return value;
             }
         }
         throw new IllegalArgumentException("varint is longer than 10 bytes");

@@ -1,7 +1,8 @@
 package io.shardgate.simulator.runtime;
 
-import io.shardgate.core.codec.RecordCodec;
+import io.netty.buffer.Unpooled;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.MessageCodec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The links between hosts, and their faults. */
 public final class Network {
-    private static final RecordCodec<Message> CODEC = new RecordCodec<>(Message.class);
+
     private static final long CUT = -1;
 
     private record LinkFault(BiPredicate<Host, Host> links, long delayNanos) {
@@ -224,7 +225,7 @@ public final class Network {
 
     Message copyMessage(Message message) {
         return context.random().nextBoolean(timing.codecProbability())
-                ? CODEC.decodeRecord(CODEC.encodeRecord(message))
+                ? MessageCodec.readMessage(MessageCodec.writeMessage(Unpooled.buffer(), message))
                 : message;
     }
 

@@ -3,6 +3,7 @@ package io.shardgate.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
@@ -26,7 +27,7 @@ public sealed interface ControlEntry {
 
     default byte[] encodePayload() {
         ByteBuf output = Unpooled.buffer().writeByte(1);
-        CODEC.writeRecord(output, this);
+        CODEC.writeRecord(output, this, FormatLevels.MIN_SUPPORTED);
         return ByteBufUtil.getBytes(output);
     }
 

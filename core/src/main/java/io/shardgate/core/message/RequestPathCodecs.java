@@ -1,0 +1,249 @@
+package io.shardgate.core.message;
+
+import static io.shardgate.core.codec.DirectFields.readBoolean;
+import static io.shardgate.core.codec.DirectFields.readByteArrays;
+import static io.shardgate.core.codec.DirectFields.readBytes;
+import static io.shardgate.core.codec.DirectFields.readEnd;
+import static io.shardgate.core.codec.DirectFields.readInt;
+import static io.shardgate.core.codec.DirectFields.readLong;
+import static io.shardgate.core.codec.DirectFields.readNullableBytes;
+import static io.shardgate.core.codec.DirectFields.readStart;
+import static io.shardgate.core.codec.DirectFields.readStartTag;
+import static io.shardgate.core.codec.DirectFields.skipBytes;
+import static io.shardgate.core.codec.DirectFields.writeBoolean;
+import static io.shardgate.core.codec.DirectFields.writeBytes;
+import static io.shardgate.core.codec.DirectFields.writeEnd;
+import static io.shardgate.core.codec.DirectFields.writeLong;
+import static io.shardgate.core.codec.DirectFields.writeNullableBytes;
+import static io.shardgate.core.codec.DirectFields.writeStart;
+
+import io.netty.buffer.ByteBuf;
+import io.shardgate.core.clock.ClockReading;
+import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.DataMessage.RoutingHints;
+import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
+import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Direct codecs of the messages that every operation uses. They produce the bytes that RecordCodec would, without its streams,
+ * method handles and boxing. The numbers are the records' tags, in ascending order; RequestPathCodecsTest fails if they differ.
+ */
+final class RequestPathCodecs {
+    private static final int DATA_REQUEST = 1;
+    private static final int DATA_REPLY = 2;
+    private static final int APPEND = 13;
+    private static final int ACK = 14;
+    private static final int READ_INDEX_REQUEST = 15;
+    private static final int READ_INDEX_REPLY = 16;
+
+    private RequestPathCodecs() {}
+
+    /** Returns false, and writes nothing, if the message has no direct codec. */
+    static boolean writeMessage(ByteBuf output, Message message) {
+        switch (message) {
+            case DataRequest request -> writeRequest(output, request);
+            case DataReply reply -> writeReply(output, reply);
+            case Append append -> writeAppend(output, append);
+            case Ack ack -> writeAck(output, ack);
+            case ReadIndexRequest request -> writeReadIndexRequest(output, request);
+            case ReadIndexReply reply -> writeReadIndexReply(output, reply);
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns null, at any reader index, if the message has no direct codec or has an unknown field. */
+    static @Nullable Message readMessage(ByteBuf input) {
+        int tag = readStartTag(input);
+        Message message = switch (tag) {
+            case DATA_REQUEST -> readRequest(input);
+            case DATA_REPLY -> readReply(input);
+            case APPEND -> readAppend(input);
+            case ACK -> readAck(input);
+            case READ_INDEX_REQUEST -> new ReadIndexRequest(readLong(input, 1), readLong(input, 2), readLong(input, 3));
+            case READ_INDEX_REPLY ->
+                new ReadIndexReply(readLong(input, 1), readLong(input, 2), readLong(input, 3), readLong(input, 4));
+            default -> null;
+        };
+        return message != null && readEnd(input, tag) && !input.isReadable() ? message : null;
+    }
+
+    private static void writeRequest(ByteBuf output, DataRequest request) {
+        writeStart(output, DATA_REQUEST);
+        writeLong(output, 1, request.callId());
+        writeLong(output, 2, request.clusterId());
+        writeLong(output, 3, request.shardId());
+        writeLong(output, 4, request.generation());
+        writeLong(output, 5, request.term());
+        writeLong(output, 6, request.tokenSequence());
+        writeBoolean(output, 7, request.isFresh());
+        writeNullableBytes(output, 8, request.requestId());
+        for (byte[] argument : request.arguments()) {
+            writeNullableBytes(output, 9, argument);
+        }
+        writeLong(output, 10, request.floorSequence());
+        writeLong(output, 11, request.routerTimeMillis());
+        writeEnd(output, DATA_REQUEST);
+    }
+
+    private static DataRequest readRequest(ByteBuf input) {
+        return new DataRequest(
+                readLong(input, 1),
+                readLong(input, 2),
+                readInt(input, 3),
+                readLong(input, 4),
+                readLong(input, 5),
+                readLong(input, 6),
+                readBoolean(input, 7),
+                readNullableBytes(input, 8),
+                readByteArrays(input, 9),
+                readLong(input, 10),
+                readLong(input, 11));
+    }
+
+    private static void writeReply(ByteBuf output, DataReply reply) {
+        writeStart(output, DATA_REPLY);
+        writeLong(output, 1, reply.callId());
+        writeBytes(output, 2, reply.reply());
+        writeLong(output, 3, reply.sequence());
+        writeBoolean(output, 4, reply.isDuplicate());
+        RoutingHints hints = reply.hints();
+        writeStart(output, 5);
+        writeLong(output, 1, hints.term());
+        writeLong(output, 2, hints.roleVersion());
+        writeLong(output, 3, hints.committedSequence());
+        writeBoolean(output, 4, hints.isAsyncFollowerLagging());
+        writeLong(output, 5, hints.utilizationPercent());
+        writeLong(output, 6, hints.moveTargetGroupId());
+        writeEnd(output, 5);
+        writeEnd(output, DATA_REPLY);
+    }
+
+    private static @Nullable DataReply readReply(ByteBuf input) {
+        long callId = readLong(input, 1);
+        byte[] reply = readBytes(input, 2);
+        long sequence = readLong(input, 3);
+        boolean isDuplicate = readBoolean(input, 4);
+        if (!readStart(input, 5)) {
+            return null;
+        }
+        RoutingHints hints = new RoutingHints(
+                readLong(input, 1),
+                readInt(input, 2),
+                readLong(input, 3),
+                readBoolean(input, 4),
+                readInt(input, 5),
+                readInt(input, 6));
+        return readEnd(input, 5) ? new DataReply(callId, reply, sequence, isDuplicate, hints) : null;
+    }
+
+    private static void writeAppend(ByteBuf output, Append append) {
+        writeStart(output, APPEND);
+        writeLong(output, 1, append.term());
+        writeLong(output, 2, append.sessionId());
+        writeLong(output, 3, append.firstIndex());
+        for (LogEntry entry : append.entries()) {
+            writeStart(output, 4);
+            writeLong(output, 1, entry.term());
+            writeBytes(output, 2, entry.payload());
+            writeEnd(output, 4);
+        }
+        writeLong(output, 5, append.commitIndex());
+        writeLong(output, 6, append.roleVersion());
+        writeBoolean(output, 7, append.isSyncFollower());
+        writeBoolean(output, 8, append.isAsyncFollowerLagging());
+        writeLong(output, 9, append.probeId());
+        writeEnd(output, APPEND);
+    }
+
+    private static @Nullable Append readAppend(ByteBuf input) {
+        long term = readLong(input, 1);
+        long sessionId = readLong(input, 2);
+        long firstIndex = readLong(input, 3);
+        List<LogEntry> entries = readEntries(input, 4);
+        return entries == null
+                ? null
+                : new Append(
+                        term,
+                        sessionId,
+                        firstIndex,
+                        entries,
+                        readLong(input, 5),
+                        readInt(input, 6),
+                        readBoolean(input, 7),
+                        readBoolean(input, 8),
+                        readLong(input, 9));
+    }
+
+    /** A first pass counts the entries, so that the list is allocated once. */
+    private static @Nullable List<LogEntry> readEntries(ByteBuf input, int tag) {
+        int startIndex = input.readerIndex();
+        int count = 0;
+        for (; readStart(input, tag); count++) {
+            readLong(input, 1);
+            skipBytes(input, 2);
+            if (!readEnd(input, tag)) {
+                return null;
+            }
+        }
+        input.readerIndex(startIndex);
+        List<LogEntry> entries = new ArrayList<>(count);
+        while (readStart(input, tag)) {
+            entries.add(new LogEntry(readLong(input, 1), readBytes(input, 2)));
+            readEnd(input, tag);
+        }
+        return entries;
+    }
+
+    private static void writeAck(ByteBuf output, Ack ack) {
+        writeStart(output, ACK);
+        writeLong(output, 1, ack.term());
+        writeLong(output, 2, ack.sessionId());
+        writeLong(output, 3, ack.durableIndex());
+        writeLong(output, 4, ack.probeId());
+        writeStart(output, 6);
+        writeLong(output, 1, ack.clock().timeMillis());
+        writeLong(output, 2, ack.clock().stepMillis());
+        writeBoolean(output, 3, ack.clock().isConfirmed());
+        writeEnd(output, 6);
+        writeEnd(output, ACK);
+    }
+
+    private static @Nullable Ack readAck(ByteBuf input) {
+        long term = readLong(input, 1);
+        long sessionId = readLong(input, 2);
+        long durableIndex = readLong(input, 3);
+        long probeId = readLong(input, 4);
+        if (!readStart(input, 6)) {
+            return null;
+        }
+        ClockReading clock = new ClockReading(readLong(input, 1), readLong(input, 2), readBoolean(input, 3));
+        return readEnd(input, 6) ? new Ack(term, sessionId, durableIndex, probeId, clock) : null;
+    }
+
+    private static void writeReadIndexRequest(ByteBuf output, ReadIndexRequest request) {
+        writeStart(output, READ_INDEX_REQUEST);
+        writeLong(output, 1, request.term());
+        writeLong(output, 2, request.sessionId());
+        writeLong(output, 3, request.batchId());
+        writeEnd(output, READ_INDEX_REQUEST);
+    }
+
+    private static void writeReadIndexReply(ByteBuf output, ReadIndexReply reply) {
+        writeStart(output, READ_INDEX_REPLY);
+        writeLong(output, 1, reply.term());
+        writeLong(output, 2, reply.sessionId());
+        writeLong(output, 3, reply.batchId());
+        writeLong(output, 4, reply.commitIndex());
+        writeEnd(output, READ_INDEX_REPLY);
+    }
+}
