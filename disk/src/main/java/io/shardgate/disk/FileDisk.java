@@ -7,6 +7,7 @@ import io.shardgate.disk.file.CloseGuard;
 import io.shardgate.disk.file.DataDirectory;
 import io.shardgate.disk.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
+import io.shardgate.disk.file.FileFunction;
 import io.shardgate.disk.file.FileTask;
 import io.shardgate.disk.file.Quarantines;
 import io.shardgate.disk.file.StateFiles;
@@ -46,16 +47,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     private FileDisk(DiskSettings settings, DataDirectory dataDirectory, FileDeleter deleter) throws IOException {
         this.dataDirectory = dataDirectory;
         this.deleter = deleter;
-        Path liveDirectory = DurableFiles.createDirectories(dataDirectory.getLiveDirectory());
-        dataDirectory.syncDirectories();
+        Path liveDirectory = dataDirectory.getLiveDirectory();
         quarantines = new Quarantines(dataDirectory.getRoot(), deleter);
         temporaryDirectory = liveDirectory.resolve("temporary");
         deleter.deleteIfExists(temporaryDirectory);
         DurableFiles.createDirectories(temporaryDirectory);
-        stateFiles = new StateFiles(liveDirectory.resolve("state"));
+        Path stateDirectory = liveDirectory.resolve("state");
+        stateFiles = new StateFiles(stateDirectory);
         StoreCatalog.Settings storeSettings = new StoreCatalog.Settings(
                 liveDirectory.resolve("stores"),
                 temporaryDirectory,
+                stateDirectory,
                 settings.memoryBytes(),
                 settings.nodeId(),
                 settings.transferAddress(),
@@ -69,6 +71,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             DataDirectory dataDirectory = DataDirectory.lockDirectory(settings.dataDirectory());
             FileDeleter deleter = null;
             try {
+                dataDirectory.prepareDirectories();
                 deleter = new FileDeleter(dataDirectory.getTrashDirectory());
                 return new FileDisk(settings, dataDirectory, deleter);
             } catch (IOException | RuntimeException e) {
@@ -208,10 +211,6 @@ public final class FileDisk implements Disk, AutoCloseable {
                 openedLog.close();
             }
         }
-    }
-
-    private interface FileFunction<T> {
-        T callTask() throws IOException;
     }
 
     private <T> T callOperation(String description, FileFunction<T> function) {

@@ -1,8 +1,11 @@
 package io.shardgate.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.shardgate.commands.RowChange;
+import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.ShardStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -10,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -84,12 +88,34 @@ public final class DiskFixtures {
         }
     }
 
+    public static void waitForState(CheckpointCopy copy, CheckpointCopy.State expected) {
+        assertThat(waitForEnd(copy)).isEqualTo(expected);
+    }
+
+    public static CheckpointCopy.State waitForEnd(CheckpointCopy copy) {
+        return await().pollInterval(Duration.ofMillis(5))
+                .atMost(Duration.ofSeconds(30))
+                .until(copy::getState, state -> state != CheckpointCopy.State.RUNNING);
+    }
+
+    /** Returns the first file below {@code directory} whose name contains {@code namePart}. */
+    public static Path findFile(Path directory, String namePart) throws IOException {
+        return listFiles(directory, "").stream()
+                .filter(path -> path.getFileName().toString().contains(namePart))
+                .findFirst()
+                .orElseThrow();
+    }
+
     public static void invertByte(Path path, long offset) throws IOException {
+        flipBits(path, offset, 0xFF);
+    }
+
+    public static void flipBits(Path path, long offset, int mask) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
             file.seek(offset);
             int value = file.read();
             file.seek(offset);
-            file.write(~value);
+            file.write(value ^ mask);
         }
     }
 }

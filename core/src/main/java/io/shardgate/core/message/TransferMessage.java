@@ -36,12 +36,25 @@ public sealed interface TransferMessage extends Message {
     @Tag(144)
     record TransferRefusal(@Tag(1) long copyId, @Tag(2) String reason) implements TransferMessage {}
 
-    /** Receiver to source: a file arrived intact but is not a valid table, so the source verifies its own. */
+    /** Receiver to source: a file arrived intact but fails its verification, so the source verifies its own. */
     @Tag(145)
     record CorruptFileReport(
             @Tag(1) long copyId,
             @Tag(2) String checkpointId,
             @Tag(3) int fileIndex) implements TransferMessage {}
 
-    record CheckpointFile(@Tag(1) String name, @Tag(2) long byteCount) {}
+    /**
+     * {@code checksum} is the CRC32C that RocksDB computed while it wrote a table file. A file with {@link #NO_CHECKSUM}
+     * is verified by the checksums inside it.
+     */
+    record CheckpointFile(
+            @Tag(1) String name,
+            @Tag(2) long byteCount,
+            @Tag(3) int checksum) {
+        public static final int NO_CHECKSUM = 0;
+
+        public boolean hasChecksum() {
+            return checksum != NO_CHECKSUM;
+        }
+    }
 }

@@ -54,8 +54,13 @@ public final class DataDirectory implements AutoCloseable {
         return root.resolve("trash");
     }
 
-    /** Makes renames durable that an earlier process performed but was killed before it synced. */
-    public void syncDirectories() throws IOException {
+    /**
+     * Creates the live and trash directories, and makes the changes durable that an earlier process performed but did
+     * not sync. This must precede the deletion of the trash, or a power loss could restore a partly deleted file.
+     */
+    public void prepareDirectories() throws IOException {
+        DurableFiles.createDirectories(getLiveDirectory());
+        DurableFiles.syncDirectory(DurableFiles.createDirectories(getTrashDirectory()));
         DurableFiles.syncDirectory(root);
         DurableFiles.syncDirectory(getLiveDirectory());
         for (Path path : DurableFiles.listDirectory(getLiveDirectory())) {

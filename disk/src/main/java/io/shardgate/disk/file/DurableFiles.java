@@ -5,10 +5,14 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** File operations that include the directory syncs which make them durable. */
@@ -21,9 +25,14 @@ public final class DurableFiles {
         }
     }
 
+    /** Unlike {@link Files#exists}, this throws an I/O error instead of reporting a missing file. */
+    public static boolean isPresent(Path path) throws IOException {
+        return findAttributes(path, LinkOption.NOFOLLOW_LINKS).isPresent();
+    }
+
     /** Creates {@code directory} and its missing ancestors, and returns it. */
     public static Path createDirectories(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
+        if (findAttributes(directory).filter(BasicFileAttributes::isDirectory).isEmpty()) {
             Path parent = createDirectories(getParent(directory));
             Files.createDirectories(directory);
             syncDirectory(parent);
@@ -68,6 +77,14 @@ public final class DurableFiles {
         long nextOffset = offset;
         while (buffer.hasRemaining()) {
             nextOffset += channel.write(buffer, nextOffset);
+        }
+    }
+
+    private static Optional<BasicFileAttributes> findAttributes(Path path, LinkOption... options) throws IOException {
+        try {
+            return Optional.of(Files.readAttributes(path, BasicFileAttributes.class, options));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
         }
     }
 

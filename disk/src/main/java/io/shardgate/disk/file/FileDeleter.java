@@ -7,8 +7,11 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Deletes files in the background at a limited rate. A file system that is mounted with {@code discard} trims all
@@ -23,6 +26,10 @@ public final class FileDeleter implements AutoCloseable {
 
     private final Path trashDirectory;
     private final BackgroundThread thread = new BackgroundThread("file-deleter", this::deleteTrash);
+
+    /** Trash that must stay whole, because a power loss could still undo its rename. */
+    private final Set<Path> unsyncedPaths = ConcurrentHashMap.newKeySet();
+
     private long unsyncedFreedBytes;
 
     /** Resumes the deletion of the content of {@code trashDirectory}. */
@@ -35,13 +42,16 @@ public final class FileDeleter implements AutoCloseable {
 
     /** Removes a file or directory from its parent, atomically and durably. Its space is freed later. */
     public void deleteDurably(Path path) throws IOException {
-        DurableFiles.renameFile(path, createTrashPath());
+        Path trashPath = createTrashPath();
+        unsyncedPaths.add(trashPath);
+        DurableFiles.renameFile(path, trashPath);
+        unsyncedPaths.remove(trashPath);
         thread.requestRun();
     }
 
     /** Removes a file or directory, if it exists. A crash may restore it with part of its content. */
     public void deleteIfExists(Path path) throws IOException {
-        if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+        if (DurableFiles.isPresent(path)) {
             Files.move(path, createTrashPath(), StandardCopyOption.ATOMIC_MOVE);
             thread.requestRun();
         }
@@ -62,9 +72,14 @@ public final class FileDeleter implements AutoCloseable {
 
     private void deleteChildren(Path directory) throws IOException {
         for (Path path : DurableFiles.listDirectory(directory)) {
-            if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            if (unsyncedPaths.contains(path)) {
+                continue;
+            }
+            BasicFileAttributes attributes =
+                    Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+            if (attributes.isDirectory()) {
                 deleteChildren(path);
-            } else if (isLastLink(path)) {
+            } else if (attributes.isRegularFile() && isLastLink(path)) {
                 truncateInSteps(path);
             }
             if (thread.isClosed()) {
@@ -76,8 +91,7 @@ public final class FileDeleter implements AutoCloseable {
 
     /** A checkpoint shares its files with a store through hard links. Those files must not be truncated. */
     private static boolean isLastLink(Path path) throws IOException {
-        return Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
-                && (int) Files.getAttribute(path, "unix:nlink") == 1;
+        return (int) Files.getAttribute(path, "unix:nlink") == 1;
     }
 
     private void truncateInSteps(Path path) throws IOException {

@@ -1,10 +1,13 @@
 package io.shardgate.disk.log;
 
+import io.shardgate.disk.file.DirectIo;
 import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -22,7 +25,13 @@ final class LogRecovery {
 
     /** Fills {@code index} and {@code pool}, and returns the writer. A corrupt log is not modified. */
     static SegmentWriter recoverLog(SegmentIo io, SegmentPool pool, LogIndex index) throws IOException {
-        List<SegmentScan> scans = scanSegments(io, pool.listSegmentFiles());
+        List<Path> invalidPaths = new ArrayList<>();
+        List<SegmentScan> scans = scanSegments(io, readHeaders(io, pool.listSegmentFiles(), invalidPaths));
+        for (Path path : invalidPaths) {
+            if (scans.isEmpty() || !isUnusedSpare(io, pool, path, scans.getLast())) {
+                throw new CorruptionException("segment=" + path + " has no valid header");
+            }
+        }
         if (scans.isEmpty()) {
             return new SegmentWriter(io, pool.createFirstSegment(), Segment.FIRST_RECORD_OFFSET, 0);
         }
@@ -31,6 +40,10 @@ final class LogRecovery {
         boolean hasSpare = scans.size() > 1 && last.tornEndOffset() == Segment.FIRST_RECORD_OFFSET;
         int nextRecordNumber = replayScans(scans, scans.size() - (hasSpare ? 2 : 1), index);
         SegmentScan tail = scans.get(scans.size() - (hasSpare ? 2 : 1));
+        for (Path path : invalidPaths) {
+            LOGGER.warn("replacing spare segment={}, which has no valid header", path);
+            pool.deleteSpareFile(path);
+        }
         pool.restoreSegments(scans.stream().map(SegmentScan::segment).toList(), hasSpare);
 
         if (tail.tornEndOffset() > tail.endOffset()) {
@@ -44,6 +57,46 @@ final class LogRecovery {
             writer.eraseTail(tail.tornEndOffset());
         }
         return new SegmentWriter(io, tail.segment(), tail.endOffset(), nextRecordNumber);
+    }
+
+    /**
+     * Returns the segments with a valid header, and adds the other files to {@code invalidPaths}. The headers determine
+     * the order, because format 1 wrote file names with the digits of the default locale.
+     */
+    private static List<Segment> readHeaders(SegmentIo io, List<Path> paths, List<Path> invalidPaths)
+            throws IOException {
+        List<Segment> segments = new ArrayList<>();
+        for (Path path : paths) {
+            try (SegmentReader reader = new SegmentReader(io, path, DirectIo.BLOCK_BYTES)) {
+                byte[] header = new byte[Segment.HEADER_BYTES];
+                segments.add(Segment.decodeHeader(reader.readBytes(0, header) ? header : new byte[0], path));
+            } catch (CorruptionException e) {
+                invalidPaths.add(path);
+            }
+        }
+        segments.sort(Comparator.comparingLong(Segment::number));
+        return segments;
+    }
+
+    /**
+     * Returns whether {@code path} directly follows a used segment, and does not continue its records. A recycled file
+     * still holds older records, so only the record number tells.
+     */
+    private static boolean isUnusedSpare(SegmentIo io, SegmentPool pool, Path path, SegmentScan previous)
+            throws IOException {
+        Integer firstRecordNumber = previous.firstRecordNumber();
+        if (firstRecordNumber == null
+                || !pool.hasNumber(path, previous.segment().number() + 1)) {
+            return false;
+        }
+        try (SegmentReader reader = new SegmentReader(io, path, DirectIo.BLOCK_BYTES)) {
+            ByteBuffer salt = ByteBuffer.allocate(Long.BYTES);
+            LogRecord record = reader.readBytes(Segment.FIRST_RECORD_OFFSET, salt.array())
+                    ? reader.readRecord(salt.getLong(), Segment.FIRST_RECORD_OFFSET)
+                    : null;
+            // Record numbers wrap around, so their difference is compared.
+            return record == null || record.number() - (firstRecordNumber + previous.recordCount()) < 0;
+        }
     }
 
     /** Returns the number of the next record. */
@@ -66,6 +119,8 @@ final class LogRecovery {
             if (firstRecordNumber == null) {
                 if (i == 0 && expectedNumber != SegmentPool.FIRST_SEGMENT_NUMBER) {
                     throw new CorruptionException("segment=" + path + " starts the log, but has no valid record");
+                } else if (i < scans.size() - 1) {
+                    throw new CorruptionException("segment=" + path + " has a successor, but no valid record");
                 }
                 continue;
             }
@@ -79,10 +134,10 @@ final class LogRecovery {
         return nextRecordNumber;
     }
 
-    private static List<SegmentScan> scanSegments(SegmentIo io, List<Path> paths) throws IOException {
+    private static List<SegmentScan> scanSegments(SegmentIo io, List<Segment> segments) throws IOException {
         try (ExecutorService executor = Executors.newFixedThreadPool(SCAN_THREAD_COUNT)) {
-            List<Future<SegmentScan>> futures = paths.stream()
-                    .map(path -> executor.submit(() -> SegmentScan.scanSegment(io, path)))
+            List<Future<SegmentScan>> futures = segments.stream()
+                    .map(segment -> executor.submit(() -> SegmentScan.scanSegment(io, segment)))
                     .toList();
             List<SegmentScan> scans = new ArrayList<>();
             for (Future<SegmentScan> future : futures) {

@@ -1,5 +1,6 @@
 package io.shardgate.disk.log;
 
+import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.FileEnvelope;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,7 +14,11 @@ import java.nio.file.Path;
  * @param capacityBytes the size of the file before any record was written
  */
 record Segment(Path path, long number, long salt, long capacityBytes) {
-    static final int FIRST_RECORD_OFFSET = SegmentIo.BLOCK_BYTES;
+    static final int FIRST_RECORD_OFFSET = DirectIo.BLOCK_BYTES;
+
+    /** No record ends after this offset, because a record stores the offset of its batch in 32 bits. */
+    static final int MAX_END_OFFSET = Integer.MAX_VALUE;
+
     static final int HEADER_BYTES = FileEnvelope.OVERHEAD_BYTES + 3 * Long.BYTES;
 
     private static final FileEnvelope ENVELOPE = new FileEnvelope(0x53474c47, 1); // "SGLG"

@@ -1,6 +1,7 @@
 package io.shardgate.disk.log;
 
 import io.shardgate.disk.file.BackgroundThread;
+import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,15 @@ final class SegmentPool implements AutoCloseable {
         return listFiles(SEGMENT_SUFFIX);
     }
 
+    boolean hasNumber(Path path, long number) {
+        return path.equals(getPath(number, SEGMENT_SUFFIX));
+    }
+
+    /** Deletes a spare that recovery cannot use. */
+    void deleteSpareFile(Path path) throws IOException {
+        deleter.deleteDurably(path);
+    }
+
     Segment createFirstSegment() throws IOException {
         return createSegment(FIRST_SEGMENT_NUMBER, sizes.initialBytes());
     }
@@ -72,6 +83,15 @@ final class SegmentPool implements AutoCloseable {
         if (spare == null && !isSpareRequested) {
             isSpareRequested = true;
             thread.requestRun();
+        }
+    }
+
+    /** Creates a requested spare segment on the calling thread, or waits for the thread that is creating it. */
+    synchronized void prepareSpare() throws IOException {
+        if (spare == null && isSpareRequested) {
+            Segment newest = segments.getLast();
+            spare = createSegment(
+                    newest.number() + 1, Math.min(newest.capacityBytes() * GROWTH_FACTOR, sizes.maxBytes()));
         }
     }
 
@@ -107,9 +127,7 @@ final class SegmentPool implements AutoCloseable {
             if (isReleased(segments.getFirst())) {
                 removeOldestSegment();
             } else if (spare == null && isSpareRequested) {
-                Segment newest = segments.getLast();
-                spare = createSegment(
-                        newest.number() + 1, Math.min(newest.capacityBytes() * GROWTH_FACTOR, sizes.maxBytes()));
+                prepareSpare();
             } else {
                 return;
             }
@@ -119,7 +137,7 @@ final class SegmentPool implements AutoCloseable {
     /** Each removal is durable before the next, so that a crash cannot leave a gap. */
     private void removeOldestSegment() throws IOException {
         Segment segment = segments.getFirst();
-        if (Files.notExists(segment.path())) {
+        if (!DurableFiles.isPresent(segment.path())) {
             DurableFiles.syncDirectory(directory); // An earlier attempt failed after its rename.
         } else if (isRecyclable(segment.path()) && listFiles(FREE_SUFFIX).size() < MAX_FREE_FILE_COUNT) {
             DurableFiles.renameFile(segment.path(), getPath(segment.number(), FREE_SUFFIX));
@@ -137,11 +155,11 @@ final class SegmentPool implements AutoCloseable {
     private Segment createSegment(long number, long newFileBytes) throws IOException {
         List<Path> freeFiles = listFiles(FREE_SUFFIX);
         Path path = freeFiles.isEmpty() ? Files.write(directory.resolve("new.tmp"), new byte[0]) : freeFiles.getFirst();
-        long capacityBytes = freeFiles.isEmpty() ? newFileBytes : SegmentIo.alignDown(Files.size(path));
+        long capacityBytes = freeFiles.isEmpty() ? newFileBytes : DirectIo.alignDown(Files.size(path));
         Segment segment = new Segment(getPath(number, SEGMENT_SUFFIX), number, createSalt(), capacityBytes);
         try (Arena arena = Arena.ofConfined();
                 FileChannel channel = io.openFile(path, StandardOpenOption.WRITE)) {
-            ByteBuffer blocks = SegmentIo.allocateBuffer(arena, ZERO_FILL_BYTES);
+            ByteBuffer blocks = DirectIo.allocateBuffer(arena, ZERO_FILL_BYTES);
             for (long offset = channel.size(); offset < capacityBytes; offset += ZERO_FILL_BYTES) {
                 io.writeBlocks(
                         channel, blocks.clear().limit((int) Math.min(ZERO_FILL_BYTES, capacityBytes - offset)), offset);
@@ -150,7 +168,7 @@ final class SegmentPool implements AutoCloseable {
                 }
             }
             io.writeBlocks(
-                    channel, blocks.clear().put(0, segment.encodeHeader()).limit(SegmentIo.BLOCK_BYTES), 0);
+                    channel, blocks.clear().put(0, segment.encodeHeader()).limit(DirectIo.BLOCK_BYTES), 0);
             io.syncFile(channel);
         }
         DurableFiles.renameFile(path, segment.path());
@@ -164,7 +182,7 @@ final class SegmentPool implements AutoCloseable {
     }
 
     private Path getPath(long number, String suffix) {
-        return directory.resolve(String.format("%012d", number) + suffix);
+        return directory.resolve(String.format(Locale.ROOT, "%012d", number) + suffix);
     }
 
     private List<Path> listFiles(String suffix) throws IOException {

@@ -1,5 +1,6 @@
 package io.shardgate.disk.log;
 
+import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ final class SegmentReader implements AutoCloseable {
     SegmentReader(SegmentIo io, Path path, int bufferBytes) throws IOException {
         channel = io.openFile(path, StandardOpenOption.READ);
         fileBytes = channel.size();
-        buffer = SegmentIo.allocateBuffer(arena, bufferBytes).limit(0);
+        buffer = DirectIo.allocateBuffer(arena, bufferBytes).limit(0);
     }
 
     /** Returns the record at {@code offset}, or null if no valid record starts there. */
@@ -63,7 +64,7 @@ final class SegmentReader implements AutoCloseable {
                     return bufferOffset + i;
                 }
             }
-            offset = bufferOffset + buffer.capacity();
+            offset = bufferOffset + DirectIo.alignUp(buffer.limit());
         }
         return -1;
     }
@@ -93,7 +94,7 @@ final class SegmentReader implements AutoCloseable {
     /** Makes the buffer include the byte at {@code offset}. Returns false if the file ends before it. */
     private boolean fillBuffer(long offset) throws IOException {
         if (offset < bufferOffset || offset >= bufferOffset + buffer.limit()) {
-            bufferOffset = SegmentIo.alignDown(offset);
+            bufferOffset = DirectIo.alignDown(offset);
             channel.read(buffer.clear(), bufferOffset);
             buffer.flip();
         }

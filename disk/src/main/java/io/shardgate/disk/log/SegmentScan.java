@@ -3,7 +3,6 @@ package io.shardgate.disk.log;
 import io.shardgate.disk.log.LogIndex.Extent;
 import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,13 +25,9 @@ record SegmentScan(
         long tornEndOffset) {
     private static final int BUFFER_BYTES = 1 << 20;
 
-    static SegmentScan scanSegment(SegmentIo io, Path path) throws IOException {
-        try (SegmentReader reader = new SegmentReader(io, path, BUFFER_BYTES)) {
-            byte[] header = new byte[Segment.HEADER_BYTES];
-            if (!reader.readBytes(0, header)) {
-                throw new CorruptionException("segment=" + path + " is shorter than its header");
-            }
-            return scanRecords(reader, Segment.decodeHeader(header, path));
+    static SegmentScan scanSegment(SegmentIo io, Segment segment) throws IOException {
+        try (SegmentReader reader = new SegmentReader(io, segment.path(), BUFFER_BYTES)) {
+            return scanRecords(reader, segment);
         }
     }
 
@@ -43,6 +38,10 @@ record SegmentScan(
         long offset = Segment.FIRST_RECORD_OFFSET;
         Extent extent = null;
         for (LogRecord record; (record = reader.readRecord(segment.salt(), offset)) != null; recordCount++) {
+            if (offset + LogRecord.getEncodedBytes(record.payload().length) > Segment.MAX_END_OFFSET) {
+                // Format 1 wrote a part of such a batch before it failed, so the batch was never acknowledged.
+                break;
+            }
             if (firstRecordNumber == null) {
                 firstRecordNumber = record.number();
             } else if (record.number() != firstRecordNumber + recordCount) {

@@ -2,6 +2,7 @@ package io.shardgate.disk.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -16,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 512 << 10;
-    private static final byte[] ZEROS = new byte[SegmentIo.BLOCK_BYTES];
+    private static final byte[] ZEROS = new byte[DirectIo.BLOCK_BYTES];
 
     private final SegmentIo io;
-    private final ByteBuffer buffer = SegmentIo.allocateBuffer(Arena.ofAuto(), BUFFER_BYTES);
+    private final ByteBuffer buffer = DirectIo.allocateBuffer(Arena.ofAuto(), BUFFER_BYTES);
     private final ByteBuffer header = ByteBuffer.allocate(LogRecord.HEADER_BYTES);
     private final CRC32C checksum = new CRC32C();
     private @Nullable FileChannel channel;
@@ -33,10 +34,10 @@ final class SegmentWriter implements AutoCloseable {
         this.io = io;
         this.segment = segment;
         this.nextRecordNumber = nextRecordNumber;
-        bufferOffset = SegmentIo.alignDown(endOffset);
+        bufferOffset = DirectIo.alignDown(endOffset);
         batchOffset = Math.toIntExact(endOffset);
         byte[] partialBlock = new byte[(int) (endOffset - bufferOffset)];
-        try (SegmentReader reader = new SegmentReader(io, segment.path(), SegmentIo.BLOCK_BYTES)) {
+        try (SegmentReader reader = new SegmentReader(io, segment.path(), DirectIo.BLOCK_BYTES)) {
             // Only the padding of the last record can be beyond the end of the file.
             boolean _ = reader.readBytes(bufferOffset, partialBlock);
         }
@@ -83,7 +84,7 @@ final class SegmentWriter implements AutoCloseable {
         batchOffset = Math.toIntExact(getEndOffset());
         writeBuffer();
         io.syncFile(getChannel());
-        int partialBlockPosition = (int) SegmentIo.alignDown(endPosition);
+        int partialBlockPosition = (int) DirectIo.alignDown(endPosition);
         buffer.limit(endPosition).position(partialBlockPosition).compact();
         bufferOffset += partialBlockPosition;
     }
@@ -94,9 +95,9 @@ final class SegmentWriter implements AutoCloseable {
      */
     void eraseTail(long toOffset) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
-            ByteBuffer zeros = SegmentIo.allocateBuffer(arena, BUFFER_BYTES);
-            for (long offset = SegmentIo.alignUp(getEndOffset()); offset < toOffset; offset += BUFFER_BYTES) {
-                int byteCount = (int) Math.min(BUFFER_BYTES, SegmentIo.alignUp(toOffset - offset));
+            ByteBuffer zeros = DirectIo.allocateBuffer(arena, BUFFER_BYTES);
+            for (long offset = DirectIo.alignUp(getEndOffset()); offset < toOffset; offset += BUFFER_BYTES) {
+                int byteCount = (int) Math.min(BUFFER_BYTES, DirectIo.alignUp(toOffset - offset));
                 io.writeBlocks(getChannel(), zeros.clear().limit(byteCount), offset);
             }
         }
@@ -133,7 +134,7 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     private void writeBuffer() throws IOException {
-        buffer.put(ZEROS, 0, -buffer.position() & (SegmentIo.BLOCK_BYTES - 1));
+        buffer.put(ZEROS, 0, -buffer.position() & (DirectIo.BLOCK_BYTES - 1));
         io.writeBlocks(getChannel(), buffer.flip(), bufferOffset);
     }
 }

@@ -2,6 +2,7 @@ package io.shardgate.disk.log;
 
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.file.CloseGuard;
+import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.FileTask;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentedLog implements LogStore, AutoCloseable {
     private static final int MAX_READ_BUFFER_BYTES = 1 << 20;
+    private static final int MAX_BATCH_BYTES = Segment.MAX_END_OFFSET - Segment.FIRST_RECORD_OFFSET;
     private static final byte[] EMPTY_PAYLOAD = new byte[0];
 
     private final Path directory;
@@ -37,6 +39,7 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
         this.io = io;
         pool = new SegmentPool(io, directory, deleter, sizes);
         writer = LogRecovery.recoverLog(io, pool, logIndex);
+        requestSpareIfDue();
     }
 
     public static SegmentedLog openLog(Path directory, FileDeleter deleter) throws IOException {
@@ -62,6 +65,9 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
         long batchBytes = 0;
         for (LogEntry entry : entries) {
             batchBytes += LogRecord.getEncodedBytes(entry.payload().length);
+        }
+        if (batchBytes > MAX_BATCH_BYTES) {
+            throw new IllegalArgumentException("batchBytes=" + batchBytes + " must be at most " + MAX_BATCH_BYTES);
         }
         List<Extent> extents = new ArrayList<>(2);
         writeBatch(batchBytes, () -> addEntries(entries, extents));
@@ -126,9 +132,7 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
             selectSegment(batchBytes);
             recordAdder.runTask();
             writer.syncBatch();
-            if (writer.getEndOffset() > writer.getSegment().capacityBytes() / 4) {
-                pool.requestSpare();
-            }
+            requestSpareIfDue();
         } catch (IOException e) {
             writeFailure = e;
             throw new UncheckedIOException("cannot write log=" + directory + ": " + e, e);
@@ -140,9 +144,28 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
         }
     }
 
-    /** A batch never spans segments. If it does not fit and no spare is ready, the file grows instead of waiting. */
+    /**
+     * Requests a spare right after the first batch of a segment, so that the last file is almost never one with records,
+     * and recovery can replace it. The first segment is never taken for a spare, so an idle node needs no second one.
+     */
+    private void requestSpareIfDue() {
+        Segment segment = writer.getSegment();
+        long dueOffset = segment.number() == SegmentPool.FIRST_SEGMENT_NUMBER ? segment.capacityBytes() / 4 : 0;
+        if (writer.getEndOffset() > Math.max(dueOffset, Segment.FIRST_RECORD_OFFSET)) {
+            pool.requestSpare();
+        }
+    }
+
+    /**
+     * A batch never spans segments. If it does not fit and no spare is ready, the file grows instead of waiting, up to
+     * {@link Segment#MAX_END_OFFSET}.
+     */
     private void selectSegment(long batchBytes) throws IOException {
         long endOffset = writer.getEndOffset();
+        if (endOffset + batchBytes > Segment.MAX_END_OFFSET) {
+            pool.requestSpare();
+            pool.prepareSpare();
+        }
         if (endOffset > Segment.FIRST_RECORD_OFFSET
                 && endOffset + batchBytes > writer.getSegment().capacityBytes()) {
             Segment spare = pool.takeSpare();
@@ -208,7 +231,7 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
         private void readSegment(Extent firstExtent) throws IOException {
             Segment segment = firstExtent.segment();
             long bufferBytes =
-                    Math.min(SegmentIo.alignUp(remainingBytes + LogIndex.EXTENT_BYTES), MAX_READ_BUFFER_BYTES);
+                    Math.min(DirectIo.alignUp(remainingBytes + LogIndex.EXTENT_BYTES), MAX_READ_BUFFER_BYTES);
             try (SegmentReader reader = new SegmentReader(io, segment.path(), (int) bufferBytes)) {
                 Extent extent = firstExtent;
                 while (extent != null && extent.segment().number() == segment.number()) {

@@ -2,10 +2,8 @@ package io.shardgate.disk.store;
 
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.topology.CheckpointLocation;
-import io.shardgate.disk.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.RocksDB;
@@ -21,24 +21,31 @@ import org.rocksdb.SstFileReader;
 
 /** The checkpoints that a node serves, and the verification of checkpoint files. Thread-safe. */
 public final class Checkpoints {
-    public record ServedCheckpoint(Path directory, List<CheckpointFile> files) {}
+    /** {@code damageListener} passes the description of a damaged file to the store of the checkpoint. */
+    public record ServedCheckpoint(Path directory, List<CheckpointFile> files, Consumer<String> damageListener) {}
+
+    private record Content(long sequence, List<CheckpointFile> tableFiles) {}
 
     private final Path parentDirectory;
     private final String nodeId;
     private final String transferAddress;
     private final RocksResources resources;
     private final FileDeleter deleter;
+    private final FileVerifier verifier;
+    private final DamageClassifier classifier;
     private final Map<String, ServedCheckpoint> checkpointsById = new ConcurrentHashMap<>();
 
     Checkpoints(
-            Path parentDirectory,
-            String nodeId,
-            String transferAddress,
+            StoreCatalog.Settings settings,
             RocksResources resources,
-            FileDeleter deleter) {
-        this.parentDirectory = parentDirectory;
-        this.nodeId = nodeId;
-        this.transferAddress = transferAddress;
+            FileDeleter deleter,
+            FileVerifier verifier,
+            DamageClassifier classifier) {
+        parentDirectory = settings.temporaryDirectory();
+        nodeId = settings.nodeId();
+        transferAddress = settings.transferAddress();
+        this.verifier = verifier;
+        this.classifier = classifier;
         this.resources = resources;
         this.deleter = deleter;
     }
@@ -55,61 +62,82 @@ public final class Checkpoints {
     }
 
     /**
-     * Verifies every block checksum if {@code path} is a table file. That also loads its index and filter into the
-     * shared block cache, where the store later finds them: a cache key derives from the file's content, not its path.
+     * Verifies a received file, and throws {@link DamagedFileException} if it is damaged. It then loads a table file's
+     * index and filter into the shared block cache, where the store later finds them: a cache key derives from the
+     * file's content, not its path.
      */
-    public void verifyFile(Path path) {
-        if (path.toString().endsWith(".sst")) {
+    public void verifyFile(Path directory, CheckpointFile file) throws IOException {
+        verifier.verifyFile(directory, file);
+        if (file.name().endsWith(FileVerifier.TABLE_SUFFIX)) {
+            Path path = directory.resolve(file.name());
             try (SstFileReader reader = new SstFileReader(resources.getInspectOptions())) {
                 reader.open(path.toString());
-                reader.verifyChecksum();
             } catch (RocksDBException e) {
-                throw RocksErrors.convertException(e, "verify", path);
+                throw RocksErrors.convertException(e, "load", path);
             }
         }
     }
 
-    /** Returns the applied sequence of the checkpoint in {@code directory}, and thereby verifies its manifest. */
-    public long readSequence(Path directory) {
+    /** Verifies a file that failed in a transfer, and reports damage to the store of the checkpoint. */
+    public void verifyServedFile(String checkpointId, int fileIndex) throws IOException {
+        ServedCheckpoint checkpoint = findCheckpoint(checkpointId);
+        if (checkpoint != null) {
+            String damage = classifier.findFileDamage(
+                    checkpoint.directory(), checkpoint.files().get(fileIndex));
+            // The file of a checkpoint that was deleted meanwhile may be missing or truncated.
+            if (damage != null && findCheckpoint(checkpointId) != null) {
+                checkpoint.damageListener().accept(damage);
+            }
+        }
+    }
+
+    /** Returns the applied sequence of the checkpoint in {@code directory}, whose manifest has been verified. */
+    public long readSequence(Path directory) throws IOException {
+        return readContent(directory).sequence();
+    }
+
+    /** Writes continue meanwhile, so the sequence is read from the result. */
+    CheckpointLocation createCheckpoint(RocksDB database, Consumer<String> damageListener) throws IOException {
+        String checkpointId = UUID.randomUUID().toString();
+        Path directory = parentDirectory.resolve("checkpoint-" + checkpointId);
+        try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(directory.toString());
+            List<CheckpointFile> metadataFiles = verifyMetadataFiles(directory);
+            Content content = readContent(directory);
+            List<CheckpointFile> files = Stream.concat(content.tableFiles().stream(), metadataFiles.stream())
+                    .toList();
+            long byteCount = files.stream().mapToLong(CheckpointFile::byteCount).sum();
+            checkpointsById.put(checkpointId, new ServedCheckpoint(directory, files, damageListener));
+            return new CheckpointLocation(transferAddress, checkpointId, content.sequence(), byteCount, nodeId);
+        } catch (RocksDBException e) {
+            throw RocksErrors.convertException(e, "create checkpoint", directory);
+        } finally {
+            if (findCheckpoint(checkpointId) == null) {
+                deleter.deleteIfExists(directory);
+            }
+        }
+    }
+
+    /** Returns CURRENT and the manifest. Opening a store does not need the empty WAL or the OPTIONS file. */
+    private List<CheckpointFile> verifyMetadataFiles(Path directory) throws IOException {
+        List<CheckpointFile> files = new ArrayList<>();
+        for (Path path : List.of(directory.resolve(FileVerifier.CURRENT_FILE_NAME), verifier.findManifest(directory))) {
+            files.add(new CheckpointFile(path.getFileName().toString(), Files.size(path), CheckpointFile.NO_CHECKSUM));
+            verifier.verifyFile(directory, files.getLast());
+        }
+        return files;
+    }
+
+    private Content readContent(Path directory) throws IOException {
         try {
             RocksDB database = RocksDB.openReadOnly(resources.getInspectOptions(), directory.toString());
             try {
-                return RocksShardStore.readSequence(database);
+                return new Content(Databases.readSequence(database), Databases.listTableFiles(database));
             } finally {
                 Databases.closeDatabase(database);
             }
         } catch (RocksDBException e) {
             throw RocksErrors.convertException(e, "open checkpoint", directory);
         }
-    }
-
-    /** Writes continue meanwhile, so the sequence is read from the result. */
-    CheckpointLocation createCheckpoint(RocksDB database) {
-        String checkpointId = UUID.randomUUID().toString();
-        Path directory = parentDirectory.resolve("checkpoint-" + checkpointId);
-        try (Checkpoint checkpoint = Checkpoint.create(database)) {
-            checkpoint.createCheckpoint(directory.toString());
-            List<CheckpointFile> files = listFiles(directory);
-            long byteCount = files.stream().mapToLong(CheckpointFile::byteCount).sum();
-            long sequence = readSequence(directory);
-            checkpointsById.put(checkpointId, new ServedCheckpoint(directory, files));
-            return new CheckpointLocation(transferAddress, checkpointId, sequence, byteCount, nodeId);
-        } catch (RocksDBException e) {
-            throw RocksErrors.convertException(e, "create checkpoint", directory);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot list checkpoint=" + directory + ": " + e, e);
-        }
-    }
-
-    /** Omits the empty WAL and the OPTIONS file, which opening a store does not read. */
-    private static List<CheckpointFile> listFiles(Path directory) throws IOException {
-        List<CheckpointFile> files = new ArrayList<>();
-        for (Path path : DurableFiles.listDirectory(directory)) {
-            String name = path.getFileName().toString();
-            if (!name.startsWith("OPTIONS-") && !name.endsWith(".log")) {
-                files.add(new CheckpointFile(name, Files.size(path)));
-            }
-        }
-        return List.copyOf(files);
     }
 }

@@ -1,21 +1,42 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** Converts RocksDB's errors to the exceptions of the disk interfaces. */
+/** Interprets RocksDB's errors. */
 final class RocksErrors {
+    private static final Pattern TABLE_NAME_PATTERN = Pattern.compile("/([0-9]+\\.sst)\\b(?!/)");
+
     private RocksErrors() {}
 
-    static RuntimeException convertException(RocksDBException cause, String operation, Path path) {
+    /** Returns a {@link DamagedFileException} if {@link #isCorruption}. */
+    static IOException convertException(RocksDBException cause, String operation, Path path) {
         String message = "cannot " + operation + " path=" + path + ": " + cause.getMessage();
-        Status status = cause.getStatus();
-        return status != null && status.getCode() == Status.Code.Corruption
-                ? new CorruptionException(message, cause)
-                : new UncheckedIOException(message, new IOException(cause));
+        return isCorruption(cause) ? new DamagedFileException(message, cause) : new IOException(message, cause);
+    }
+
+    /** While it opens a store, RocksDB wraps some I/O errors in the status Corruption. Those are excluded. */
+    static boolean isCorruption(RocksDBException failure) {
+        return hasCode(failure, Status.Code.Corruption)
+                && !String.valueOf(failure.getMessage()).contains("IO error");
+    }
+
+    static boolean hasCode(RocksDBException failure, Status.Code code) {
+        Status status = failure.getStatus();
+        return status != null && status.getCode() == code;
+    }
+
+    /** Returns the names of the table files that the message of {@code failure} mentions. */
+    static List<String> listTableNames(RocksDBException failure) {
+        return TABLE_NAME_PATTERN
+                .matcher(String.valueOf(failure.getMessage()))
+                .results()
+                .map(result -> result.group(1))
+                .distinct()
+                .toList();
     }
 }

@@ -5,11 +5,14 @@ import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
@@ -43,6 +46,7 @@ final class RocksResources implements AutoCloseable {
     private final Options inspectOptions;
     private final WriteOptions writeOptions;
     private final FlushOptions flushOptions;
+    private volatile Runnable errorListener = () -> {};
 
     RocksResources(long memoryBytes) throws IOException {
         NativeLibrary.loadLibrary();
@@ -85,6 +89,14 @@ final class RocksResources implements AutoCloseable {
         fileManager.setDeleteRateBytesPerSecond(Math.max(FileDeleter.BYTES_PER_SECOND, 2 * bytesPerSecond));
     }
 
+    /**
+     * {@code listener} runs on RocksDB's threads after any instance has logged an error, such as a failed compaction.
+     * RocksDB's own event listener is not usable: its Java binding throws on the failed flush of a store without a WAL.
+     */
+    void setErrorListener(Runnable listener) {
+        errorListener = listener;
+    }
+
     Options getOpenOptions() {
         return openOptions;
     }
@@ -122,7 +134,11 @@ final class RocksResources implements AutoCloseable {
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true);
-        Options options = registerReference(new Options())
+        // The Java API has no setter for this option, which records a CRC32C of each table file in the manifest.
+        Properties properties = new Properties();
+        properties.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
+        DBOptions databaseOptions = registerReference(DBOptions.getDBOptionsFromProps(properties));
+        Options options = registerReference(new Options(databaseOptions, registerReference(new ColumnFamilyOptions())))
                 .setTableFormatConfig(tableConfig)
                 .useFixedLengthPrefixExtractor(RowReader.SCAN_PREFIX_BYTES)
                 .setMaxFileOpeningThreads(1)
@@ -175,7 +191,7 @@ final class RocksResources implements AutoCloseable {
     }
 
     /** Replaces the LOG file of each instance. Of the warnings, only write stalls matter to an operator. */
-    private static final class ForwardingLogger extends org.rocksdb.Logger {
+    private final class ForwardingLogger extends org.rocksdb.Logger {
         ForwardingLogger() {
             super(InfoLogLevel.WARN_LEVEL);
         }
@@ -183,6 +199,9 @@ final class RocksResources implements AutoCloseable {
         @Override
         protected void log(InfoLogLevel level, String message) {
             boolean isError = level == InfoLogLevel.ERROR_LEVEL || level == InfoLogLevel.FATAL_LEVEL;
+            if (isError) {
+                errorListener.run();
+            }
             if (isError || message.contains(" writes because ")) {
                 LOGGER.warn("RocksDB: {}", message);
             } else {

@@ -2,14 +2,14 @@ package io.shardgate.disk.store;
 
 import io.shardgate.commands.MergingVisitor;
 import io.shardgate.commands.RowChange;
-import io.shardgate.commands.RowReader;
 import io.shardgate.commands.RowVisitor;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.CloseGuard;
-import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.storage.disk.CheckpointFailedException;
 import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.disk.StoreSnapshot;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,25 +24,18 @@ import org.rocksdb.Holder;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /** One shard in one RocksDB instance without a WAL. */
 final class RocksShardStore implements ShardStore {
-    /** The key of the applied sequence. It is above every row key, so that it does not widen a file's range downwards. */
-    private static final byte[] SEQUENCE_KEY = {-1, -1, -1, -1};
-
     private static final long MIN_GARBAGE_BYTES = 64 << 10;
     private static final long MIN_STAGING_BYTES = 128 << 10;
 
-    /** What the stores of a node have in common. */
-    record Context(RocksResources resources, StoreMaintenance maintenance, Checkpoints checkpoints) {}
-
-    private final StoreId storeId;
-    private volatile @Nullable String damage;
-    private final Path directory;
-    private final Context context;
+    private final StoreContext context;
+    private final StoreIntegrity integrity;
+    private final StoreCalls calls;
     private final Runnable closeListener;
     private final RocksDB database;
     private final CloseGuard guard;
@@ -66,9 +59,8 @@ final class RocksShardStore implements ShardStore {
     /** An error that background work found. The next write or flush throws it. */
     private volatile @Nullable RocksDBException backgroundFailure;
 
-    RocksShardStore(StoreId storeId, Path directory, boolean isNew, Context context, Runnable closeListener) {
-        this.storeId = storeId;
-        this.directory = directory;
+    RocksShardStore(StoreId storeId, Path directory, boolean isNew, StoreContext context, Runnable closeListener)
+            throws RocksDBException {
         this.context = context;
         this.closeListener = closeListener;
         guard = new CloseGuard("store=" + directory);
@@ -78,23 +70,17 @@ final class RocksShardStore implements ShardStore {
             opened = RocksDB.open(
                     isNew ? resources.getCreateOptions() : resources.getOpenOptions(), directory.toString());
             database = opened;
-            appliedSequence = readSequence(opened);
+            integrity = new StoreIntegrity(storeId, directory, opened, context);
+            calls = new StoreCalls(opened, guard, integrity);
+            appliedSequence = Databases.readSequence(opened);
             largestKeys = new LargestKeys(opened);
             updateSizes();
-        } catch (RocksDBException e) {
+        } catch (RocksDBException | RuntimeException e) {
             if (opened != null) {
                 Databases.closeDatabase(opened);
             }
-            throw convertException(e, "open");
+            throw e;
         }
-    }
-
-    static long readSequence(RocksDB database) throws RocksDBException {
-        byte[] value = database.get(SEQUENCE_KEY);
-        if (value != null && value.length != Long.BYTES) {
-            throw new CorruptionException("store=" + database.getName() + " has a sequence of length=" + value.length);
-        }
-        return value == null ? 0 : ByteBuffer.wrap(value).getLong();
     }
 
     @Override
@@ -136,7 +122,7 @@ final class RocksShardStore implements ShardStore {
             probePolicy.recordProbe(key, value == NOT_CACHED);
             return value;
         } catch (RocksDBException e) {
-            throw convertException(e, "read");
+            throw integrity.diagnoseFailure(e, "read");
         } finally {
             guard.endCall();
         }
@@ -160,24 +146,16 @@ final class RocksShardStore implements ShardStore {
     }
 
     private void scanDatabase(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
-        runOperation("scan", () -> {
-            try (Slice upperBound = new Slice(toKey);
-                    ReadOptions options = new ReadOptions()
-                            .setIterateUpperBound(upperBound)
-                            .setTotalOrderSeek(!RowReader.hasCommonPrefix(fromKey, toKey));
-                    RocksIterator iterator = database.newIterator(options)) {
-                iterator.seek(fromKey);
-                while (iterator.isValid() && visitor.visitRow(iterator.key(), iterator.value())) {
-                    iterator.next();
-                }
-                iterator.status();
+        calls.runOperation("scan", () -> {
+            try (ReadOptions options = new ReadOptions()) {
+                Databases.scanRows(database, options, fromKey, toKey, visitor);
             }
         });
     }
 
     @Override
     public void applyBatch(List<RowChange> changes, long sequence) {
-        runOperation("write", () -> {
+        calls.runOperation("write", () -> {
             throwBackgroundFailure();
             writeLock.lock();
             try {
@@ -244,7 +222,7 @@ final class RocksShardStore implements ShardStore {
 
     @Override
     public void flushStore() {
-        runOperation("flush", () -> {
+        calls.runOperation("flush", () -> {
             throwBackgroundFailure();
             writeStagedRows();
             database.flush(context.resources().getFlushOptions());
@@ -254,35 +232,43 @@ final class RocksShardStore implements ShardStore {
 
     @Override
     public CheckpointLocation createCheckpoint() {
-        runOperation("write", this::writeStagedRows);
-        guard.beginCall();
-        try {
+        return calls.callOperation("create a checkpoint of", () -> {
+            integrity.throwIfDamaged();
+            writeStagedRows();
             areSizesStale.set(true);
-            return context.checkpoints().createCheckpoint(database);
-        } finally {
-            guard.endCall();
-        }
+            try {
+                return context.checkpoints().createCheckpoint(database, integrity::recordDamage);
+            } catch (IOException e) {
+                integrity.verifyFiles(
+                        e.getCause() instanceof RocksDBException cause ? RocksErrors.listTableNames(cause) : List.of());
+                // A checkpoint begins with a flush. If that failed, the store is not usable, and this one throws.
+                database.flush(context.resources().getFlushOptions());
+                throw new CheckpointFailedException("cannot create a checkpoint: " + e, e);
+            }
+        });
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot() {
+        return calls.callOperation("open a snapshot of", () -> {
+            writeLock.lock();
+            try {
+                writeStagedRows();
+                return new RocksStoreSnapshot(calls, appliedSequence);
+            } finally {
+                writeLock.unlock();
+            }
+        });
     }
 
     @Override
     public @Nullable String findDamage() {
-        return damage;
+        return integrity.findDamage();
     }
 
     @Override
-    public synchronized long verifyNextFiles(long maxBytes) {
-        runOperation("verify", () -> database.verifyChecksum());
-        return 0;
-    }
-
-    private RuntimeException convertException(RocksDBException cause, String operation) {
-        RuntimeException failure = RocksErrors.convertException(cause, operation, directory);
-        if (failure instanceof CorruptionException) {
-            String reason = String.valueOf(failure.getMessage());
-            damage = reason;
-            return new StoreDamageException(storeId, reason, cause);
-        }
-        return failure;
+    public long verifyNextFiles(long maxBytes) {
+        return calls.callOperation("verify", () -> integrity.verifyNextFiles(maxBytes));
     }
 
     @Override
@@ -314,11 +300,33 @@ final class RocksShardStore implements ShardStore {
         }
     }
 
+    /** Records the damage that a flush or a compaction met, without waiting for the next write to fail. */
+    void diagnoseBackgroundError() {
+        runBackgroundOperation(() -> {
+            if (findDamage() == null && database.getLongProperty("rocksdb.background-errors") > 0) {
+                // RocksDB returns the error to every write, including an empty one.
+                try (WriteOptions options =
+                                new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
+                        WriteBatch batch = new WriteBatch()) {
+                    database.write(options, batch);
+                } catch (RocksDBException e) {
+                    RuntimeException _ = integrity.diagnoseFailure(e, "compact");
+                }
+            }
+        });
+    }
+
     void startFlush() {
         runBackgroundOperation(() -> {
             try (FlushOptions options =
                     new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
                 database.flush(options);
+            } catch (RocksDBException e) {
+                // RocksDB refuses this flush during a write stall. The next check of the memtables repeats it.
+                if (!RocksErrors.hasCode(e, Status.Code.TryAgain)) {
+                    throw e;
+                }
+                areSizesStale.set(true);
             }
         });
         memtableBytes = 0;
@@ -373,7 +381,7 @@ final class RocksShardStore implements ShardStore {
             }
         }
         byte[] sequenceValue = ByteBuffer.allocate(Long.BYTES).putLong(sequence).array();
-        prepared.add(new RowChange(RowChange.Kind.PUT, SEQUENCE_KEY, sequenceValue));
+        prepared.add(new RowChange(RowChange.Kind.PUT, Databases.SEQUENCE_KEY, sequenceValue));
         return prepared;
     }
 
@@ -394,22 +402,7 @@ final class RocksShardStore implements ShardStore {
         }
     }
 
-    private interface Operation {
-        void runOperation() throws RocksDBException;
-    }
-
-    private void runOperation(String name, Operation operation) {
-        guard.beginCall();
-        try {
-            operation.runOperation();
-        } catch (RocksDBException e) {
-            throw convertException(e, name);
-        } finally {
-            guard.endCall();
-        }
-    }
-
-    private void runBackgroundOperation(Operation operation) {
+    private void runBackgroundOperation(StoreCalls.Operation operation) {
         if (guard.tryBeginCall()) {
             try {
                 operation.runOperation();

@@ -1,15 +1,12 @@
 package io.shardgate.disk.store;
 
+import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
-import io.shardgate.disk.file.FileEnvelope;
-import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,30 +15,35 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.rocksdb.RocksDBException;
 
 /**
- * The store directories of a node. A directory is a store once it holds the format file. If two have the same store ID,
+ * The store directories of a node. If two have the same store ID,
  * the higher revision is the store, which makes a replacement one atomic rename. Calls for different IDs run in
  * parallel.
  */
 public final class StoreCatalog implements AutoCloseable {
     private static final Pattern NAME_PATTERN =
             Pattern.compile("shard-([0-9]{1,9})-move-(-?[0-9]{1,19})-revision-([0-9]{1,18})");
-    private static final String FORMAT_FILE_NAME = "FORMAT";
-    private static final FileEnvelope FORMAT_ENVELOPE = new FileEnvelope(0x53475348, 1); // "SGSH"
     private static final int LOCK_COUNT = 64;
 
     private final Path directory;
     private final FileDeleter deleter;
-    private final RocksShardStore.Context context;
+    private final FileVerifier verifier;
+    private final DamageClassifier classifier;
+    private final StoreContext context;
     private final Map<StoreId, Long> revisionsById = new ConcurrentSkipListMap<>();
     private final Map<StoreId, RocksShardStore> openStoresById = new ConcurrentHashMap<>();
     private final Map<Integer, Object> locksByStripe = new ConcurrentHashMap<>();
 
-    /** A store without a write for {@code idleDelay} is flushed, and compacted if that frees enough space. */
+    /**
+     * A store without a write for {@code idleDelay} is flushed, and compacted if that frees enough space. Failing reads
+     * are damage of a store only if a file in {@code referenceDirectory} is readable.
+     */
     public record Settings(
             Path directory,
             Path temporaryDirectory,
+            Path referenceDirectory,
             long memoryBytes,
             String nodeId,
             String transferAddress,
@@ -51,24 +53,18 @@ public final class StoreCatalog implements AutoCloseable {
     public StoreCatalog(Settings settings, FileDeleter deleter) throws IOException {
         this.directory = DurableFiles.createDirectories(settings.directory());
         this.deleter = deleter;
+        verifier = new FileVerifier(DirectIo.detectSupport(settings.temporaryDirectory()));
+        classifier = new DamageClassifier(verifier, settings.referenceDirectory());
         for (Path path : DurableFiles.listDirectory(directory)) {
             loadDirectory(path);
         }
         RocksResources resources = new RocksResources(settings.memoryBytes());
-        context = new RocksShardStore.Context(
+        context = new StoreContext(
                 resources,
                 new StoreMaintenance(openStoresById.values(), resources, settings.idleDelay()),
-                new Checkpoints(
-                        settings.temporaryDirectory(),
-                        settings.nodeId(),
-                        settings.transferAddress(),
-                        resources,
-                        deleter));
-    }
-
-    /** Marks a directory of durable RocksDB files as complete, and syncs the directory. */
-    public static void writeFormatFile(Path storeDirectory) throws IOException {
-        FORMAT_ENVELOPE.writeFile(storeDirectory.resolve(FORMAT_FILE_NAME), new byte[0]);
+                new Checkpoints(settings, resources, deleter, verifier, classifier),
+                verifier,
+                classifier);
     }
 
     public Checkpoints getCheckpoints() {
@@ -132,7 +128,7 @@ public final class StoreCatalog implements AutoCloseable {
         if (!matcher.matches()) {
             return;
         }
-        if (Files.notExists(path.resolve(FORMAT_FILE_NAME))) {
+        if (new StoreDirectory(path, verifier, classifier).isCreationIncomplete()) {
             deleter.deleteDurably(path);
         } else {
             StoreId storeId = new StoreId(Integer.parseInt(matcher.group(1)), Long.parseLong(matcher.group(2)));
@@ -151,9 +147,14 @@ public final class StoreCatalog implements AutoCloseable {
     private ShardStore createStore(StoreId storeId) throws IOException {
         Path path = getPath(storeId, 0);
         deleter.deleteIfExists(path);
-        RocksShardStore store = openInstance(storeId, DurableFiles.createDirectories(path), true);
+        RocksShardStore store;
         try {
-            writeFormatFile(path);
+            store = openInstance(storeId, DurableFiles.createDirectories(path), true);
+        } catch (RocksDBException e) {
+            throw RocksErrors.convertException(e, "create", path);
+        }
+        try {
+            StoreDirectory.writeFormatFile(path);
         } catch (IOException e) {
             store.closeStore();
             throw e;
@@ -164,27 +165,20 @@ public final class StoreCatalog implements AutoCloseable {
 
     private ShardStore openExistingStore(StoreId storeId, long revision) throws IOException {
         Path path = getPath(storeId, revision);
+        StoreDirectory storeDirectory = new StoreDirectory(path, verifier, classifier);
         try {
-            if (FORMAT_ENVELOPE.readFile(path.resolve(FORMAT_FILE_NAME)) == null || !hasManifest(path)) {
-                throw new StoreDamageException(
-                        storeId, "store=" + path + " lacks FORMAT, CURRENT or the manifest that CURRENT names");
+            storeDirectory.recoverMetadata();
+            try {
+                return openInstance(storeId, path, false);
+            } catch (RocksDBException e) {
+                throw storeDirectory.diagnoseOpenFailure(e);
             }
-        } catch (CorruptionException e) {
-            throw new StoreDamageException(storeId, String.valueOf(e.getMessage()));
+        } catch (DamagedFileException e) {
+            throw new StoreDamageException(storeId, String.valueOf(e.getMessage()), e);
         }
-        return openInstance(storeId, path, false);
     }
 
-    /** RocksDB reports a missing CURRENT file or manifest as an ordinary error, not as corruption. */
-    private static boolean hasManifest(Path storeDirectory) throws IOException {
-        Path currentPath = storeDirectory.resolve("CURRENT");
-        String name = Files.exists(currentPath)
-                ? Files.readString(currentPath, StandardCharsets.ISO_8859_1).strip()
-                : "";
-        return name.matches("MANIFEST-[0-9]{1,20}") && Files.exists(storeDirectory.resolve(name));
-    }
-
-    private RocksShardStore openInstance(StoreId storeId, Path path, boolean isNew) {
+    private RocksShardStore openInstance(StoreId storeId, Path path, boolean isNew) throws RocksDBException {
         RocksShardStore store =
                 new RocksShardStore(storeId, path, isNew, context, () -> openStoresById.remove(storeId));
         openStoresById.put(storeId, store);

@@ -18,6 +18,7 @@ final class StoreMaintenance implements AutoCloseable {
     private final AtomicLong uncheckedBytes = new AtomicLong();
     private final BackgroundThread memoryThread = new BackgroundThread("store-memory", this::enforceLimits);
     private final BackgroundThread cleanupThread = new BackgroundThread("store-cleanup", this::cleanIdleStores);
+    private final BackgroundThread diagnosisThread = new BackgroundThread("store-diagnosis", this::diagnoseStores);
 
     /** {@code openStores} is a thread-safe view. A store is idle after {@code idleDelay} without a write. */
     StoreMaintenance(Collection<RocksShardStore> openStores, RocksResources resources, Duration idleDelay) {
@@ -25,6 +26,7 @@ final class StoreMaintenance implements AutoCloseable {
         this.resources = resources;
         this.memtableBudgetBytes = resources.getMemtableBudgetBytes();
         this.idleDelay = idleDelay;
+        resources.setErrorListener(diagnosisThread::requestRun);
     }
 
     /** Returns one store's equal share of the node's memory for {@link StagedRows}. */
@@ -47,6 +49,11 @@ final class StoreMaintenance implements AutoCloseable {
     public void close() {
         memoryThread.close();
         cleanupThread.close();
+        diagnosisThread.close();
+    }
+
+    private void diagnoseStores() {
+        openStores.forEach(RocksShardStore::diagnoseBackgroundError);
     }
 
     private void enforceLimits() {

@@ -13,7 +13,6 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.disk.store.Checkpoints;
 import io.shardgate.disk.store.Checkpoints.ServedCheckpoint;
-import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -70,36 +69,35 @@ final class CheckpointServer {
         }
     }
 
-    /** Verifies the reported file. If it is corrupt here too, the CorruptionException stops the environment. */
     void handleCorruptFileReport(CorruptFileReport report) {
-        ServedCheckpoint checkpoint = checkpoints.findCheckpoint(report.checkpointId());
-        if (checkpoint == null || !hasFile(checkpoint, report.fileIndex())) {
-            return;
-        }
-        Path path = getFilePath(checkpoint, report.fileIndex());
-        if (filesInVerification.add(path)) {
-            environment.runBlocking(
-                    WorkerLane.MAINTENANCE,
-                    () -> verifyOwnFile(report.checkpointId(), path),
-                    filesInVerification::remove);
-        }
+        startVerification(report.checkpointId(), report.fileIndex());
     }
 
     void handleDisconnect(Peer receiver) {
         queuedReads.removeIf(read -> read.receiver().equals(receiver));
     }
 
-    private Path verifyOwnFile(String checkpointId, Path path) {
+    /** Without this, the store would not learn of its damage, and receivers would request the file forever. */
+    private void startVerification(String checkpointId, int fileIndex) {
+        ServedCheckpoint checkpoint = checkpoints.findCheckpoint(checkpointId);
+        if (checkpoint == null || !hasFile(checkpoint, fileIndex)) {
+            return;
+        }
+        Path path = getFilePath(checkpoint, fileIndex);
+        if (filesInVerification.add(path)) {
+            environment.runBlocking(
+                    WorkerLane.MAINTENANCE,
+                    () -> verifyOwnFile(checkpointId, fileIndex, path),
+                    filesInVerification::remove);
+        }
+    }
+
+    private Path verifyOwnFile(String checkpointId, int fileIndex, Path path) {
+        LOGGER.warn("verifying file={}, which failed in a transfer", path);
         try {
-            checkpoints.verifyFile(path);
-            LOGGER.warn("a receiver reported file={} as corrupt, but its checksums are valid here", path);
-        } catch (CorruptionException e) {
-            // The file of a checkpoint that was deleted meanwhile may have been truncated.
-            if (checkpoints.findCheckpoint(checkpointId) != null) {
-                throw e;
-            }
-        } catch (UncheckedIOException e) {
-            LOGGER.warn("cannot verify file={}, which a receiver reported as corrupt: {}", path, e.getMessage());
+            checkpoints.verifyServedFile(checkpointId, fileIndex);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot verify file=" + path + ": " + e, e);
         }
         return path;
     }
@@ -112,6 +110,10 @@ final class CheckpointServer {
                 runningReadCount--;
                 sentBytesCounter.accept(reply instanceof ChunkReply chunk ? chunk.data().length : 0);
                 read.receiver().sendMessage(reply);
+                if (reply instanceof TransferRefusal) {
+                    startVerification(
+                            read.request().checkpointId(), read.request().fileIndex());
+                }
                 startReads();
             });
         }

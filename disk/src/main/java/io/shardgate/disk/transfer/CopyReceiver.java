@@ -14,11 +14,10 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.FileTask;
 import io.shardgate.disk.store.Checkpoints;
-import io.shardgate.disk.store.StoreCatalog;
+import io.shardgate.disk.store.DamagedFileException;
+import io.shardgate.disk.store.StoreDirectory;
 import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -226,16 +225,15 @@ final class CopyReceiver {
     }
 
     private void verifyFile(int fileIndex) {
-        String name = files.get(fileIndex).name();
         Consumer<Exception> failureHandler = cause -> {
-            if (cause instanceof CorruptionException) {
+            if (cause instanceof DamagedFileException) {
                 source.sendMessage(new CorruptFileReport(copyId, location.checkpointId(), fileIndex));
             }
             failCopy(cause);
         };
         runStep(
                 WorkerLane.MAINTENANCE,
-                () -> checkpoints.verifyFile(copy.getDirectory().resolve(name)),
+                () -> checkpoints.verifyFile(copy.getDirectory(), files.get(fileIndex)),
                 failureHandler,
                 () -> {
                     if (++verifiedFileCount == files.size()) {
@@ -249,7 +247,7 @@ final class CopyReceiver {
         if (sequence != location.sequence()) {
             throw new IOException("the copy has sequence=" + sequence + ", expected " + location.sequence());
         }
-        StoreCatalog.writeFormatFile(copy.getDirectory());
+        StoreDirectory.writeFormatFile(copy.getDirectory());
     }
 
     /** Runs a task whose failure ends only this copy. Nothing runs once the copy has ended. */
@@ -267,7 +265,7 @@ final class CopyReceiver {
                 task.runTask();
             }
             return Optional.empty();
-        } catch (IOException | UncheckedIOException | CorruptionException e) {
+        } catch (IOException e) {
             return Optional.of(e);
         }
     }

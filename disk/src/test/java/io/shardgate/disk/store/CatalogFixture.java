@@ -19,6 +19,7 @@ record CatalogFixture(FileDeleter deleter, StoreCatalog catalog) implements Auto
         StoreCatalog.Settings settings = new StoreCatalog.Settings(
                 directory.resolve("stores"),
                 Files.createDirectories(directory.resolve("temporary")),
+                directory.resolve("state"),
                 MEMORY_BYTES,
                 "storage-0-0",
                 "127.0.0.1:1",

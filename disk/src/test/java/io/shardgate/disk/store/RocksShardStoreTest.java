@@ -264,7 +264,7 @@ class RocksShardStoreTest {
                     .getCheckpoints()
                     .findCheckpoint(location.checkpointId())
                     .directory();
-            StoreCatalog.writeFormatFile(path);
+            StoreDirectory.writeFormatFile(path);
             ShardStore copy = fixture.catalog().installStore(path, new StoreId(0, moveId));
             assertThat(copy.getAppliedSequence())
                     .isEqualTo(location.sequence())

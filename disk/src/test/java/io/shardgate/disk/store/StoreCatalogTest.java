@@ -1,6 +1,7 @@
 package io.shardgate.disk.store;
 
 import static io.shardgate.disk.DiskFixtures.copyDirectory;
+import static io.shardgate.disk.DiskFixtures.findFile;
 import static io.shardgate.disk.DiskFixtures.invertByte;
 import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.listKeys;
@@ -128,10 +129,7 @@ class StoreCatalogTest {
     }
 
     private Path findStoreFile(String namePart) throws IOException {
-        return listFiles(storeDirectory, "").stream()
-                .filter(path -> path.getFileName().toString().contains(namePart))
-                .findFirst()
-                .orElseThrow();
+        return findFile(storeDirectory, namePart);
     }
 
     private void assertOpenReportsCorruption() throws IOException {

@@ -16,18 +16,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** A disk and its transfer service on a loopback port. */
-final class TransferNode implements AutoCloseable {
+public final class TransferNode implements AutoCloseable {
     final Path directory;
-    final FileDisk disk;
+    public final FileDisk disk;
     final NettyEnvironment environment;
-    final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    public final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     /** Replaces each incoming message, or drops it by returning null. */
     volatile UnaryOperator<Message> messageFilter = UnaryOperator.identity();
 
     private final HostPort address;
 
-    TransferNode(Path directory) {
+    public TransferNode(Path directory) {
         this.directory = directory;
         disk = FileDisk.openDisk(new DiskSettings(directory, 32 << 20, "storage-0-0", "unused:1"));
         environment = new NettyEnvironment(
@@ -40,7 +40,7 @@ final class TransferNode implements AutoCloseable {
     }
 
     /** Inserts the port, which was not known when the disk was opened. */
-    CheckpointLocation resolveLocation(CheckpointLocation location) {
+    public CheckpointLocation resolveLocation(CheckpointLocation location) {
         return new CheckpointLocation(
                 address.toString(),
                 location.checkpointId(),

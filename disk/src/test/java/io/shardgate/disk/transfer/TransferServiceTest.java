@@ -6,9 +6,9 @@ import static io.shardgate.disk.DiskFixtures.createPut;
 import static io.shardgate.disk.DiskFixtures.createRandomBytes;
 import static io.shardgate.disk.DiskFixtures.encodeText;
 import static io.shardgate.disk.DiskFixtures.getTotalBytes;
-import static io.shardgate.disk.DiskFixtures.invertByte;
 import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.listKeys;
+import static io.shardgate.disk.DiskFixtures.waitForState;
 import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,12 +21,9 @@ import io.shardgate.core.message.TransferMessage.FileListReply;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.CheckpointCopy.State;
-import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreId;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -184,7 +181,7 @@ class TransferServiceTest {
     @Test
     void refusesFileNameOutsideDirectory() {
         target.messageFilter = message -> message instanceof FileListReply reply
-                ? new FileListReply(reply.copyId(), List.of(new CheckpointFile("../1.sst", location.byteCount())))
+                ? new FileListReply(reply.copyId(), List.of(new CheckpointFile("../1.sst", location.byteCount(), 1)))
                 : message;
         CheckpointCopy copy = target.disk.startCopy(location, 0);
         assertCopyFails(copy);
@@ -208,14 +205,6 @@ class TransferServiceTest {
                 0));
     }
 
-    @Test
-    void stopsSourceThatHasCorruptTable() throws IOException {
-        invertByte(listFiles(source.directory.resolve("live/temporary"), ".sst").getFirst(), 100_000);
-        assertCopyFails(target.disk.startCopy(location, 0));
-        await().until(source.failure::isDone);
-        assertThat(source.failure.join()).isInstanceOf(CorruptionException.class);
-    }
-
     private ShardStore copyAndInstall() {
         CheckpointCopy copy = target.disk.startCopy(location, 0);
         waitForState(copy, State.COMPLETED);
@@ -232,10 +221,5 @@ class TransferServiceTest {
         waitForState(copy, State.FAILED);
         assertThatThrownBy(() -> target.disk.installCopy(copy, STORE_ID)).isInstanceOf(IllegalStateException.class);
         await().untilAsserted(() -> assertThat(getTotalBytes(target.directory)).isZero());
-    }
-
-    private static void waitForState(CheckpointCopy copy, State expected) {
-        await().atMost(Duration.ofSeconds(30)).until(() -> copy.getState() != State.RUNNING);
-        assertThat(copy.getState()).isEqualTo(expected);
     }
 }

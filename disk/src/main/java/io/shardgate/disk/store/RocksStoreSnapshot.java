@@ -1,0 +1,71 @@
+package io.shardgate.disk.store;
+
+import io.shardgate.commands.RowVisitor;
+import io.shardgate.storage.disk.StoreSnapshot;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.Snapshot;
+
+/** A RocksDB snapshot. Its rows are read once, so they do not enter the block cache. */
+final class RocksStoreSnapshot implements StoreSnapshot {
+    private final StoreCalls calls;
+    private final long sequence;
+    private @Nullable Snapshot snapshot;
+
+    /** RocksDB must hold exactly the batches up to {@code sequence} during this call. */
+    RocksStoreSnapshot(StoreCalls calls, long sequence) {
+        this.calls = calls;
+        this.sequence = sequence;
+        snapshot = calls.database().getSnapshot();
+    }
+
+    @Override
+    public long getSequence() {
+        return sequence;
+    }
+
+    @Override
+    public synchronized byte @Nullable [] getRow(byte[] key) {
+        return calls.callOperation("read", () -> {
+                    try (ReadOptions options = createReadOptions()) {
+                        return Optional.ofNullable(calls.database().get(options, key));
+                    }
+                })
+                .orElse(null);
+    }
+
+    @Override
+    public synchronized void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+        calls.runOperation("scan", () -> {
+            try (ReadOptions options = createReadOptions()) {
+                Databases.scanRows(
+                        calls.database(),
+                        options,
+                        fromKey,
+                        toKey,
+                        (key, value) -> !Arrays.equals(key, Databases.SEQUENCE_KEY) && visitor.visitRow(key, value));
+            }
+        });
+    }
+
+    @Override
+    public synchronized void closeSnapshot() {
+        if (snapshot != null && calls.guard().tryBeginCall()) {
+            try {
+                calls.database().releaseSnapshot(snapshot);
+            } finally {
+                calls.guard().endCall();
+            }
+        }
+        snapshot = null;
+    }
+
+    private ReadOptions createReadOptions() {
+        if (snapshot == null) {
+            throw new IllegalStateException("the snapshot at sequence=" + sequence + " is closed");
+        }
+        return new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+    }
+}

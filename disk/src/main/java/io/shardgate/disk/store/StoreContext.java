@@ -1,0 +1,9 @@
+package io.shardgate.disk.store;
+
+/** What the stores of a node have in common. */
+record StoreContext(
+        RocksResources resources,
+        StoreMaintenance maintenance,
+        Checkpoints checkpoints,
+        FileVerifier verifier,
+        DamageClassifier classifier) {}
