@@ -1,5 +1,6 @@
 package io.shardgate.acceptance.commands;
 
+import net.jqwik.api.lifecycle.AddLifecycleHook;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -19,6 +20,7 @@ import net.jqwik.api.lifecycle.AfterContainer;
 import net.jqwik.api.lifecycle.BeforeContainer;
 
 /** Sends the same commands to two routers and to the {@code valkey-server} on the PATH, and expects the same replies. */
+@AddLifecycleHook(ValkeyRequirement.class)
 class ValkeyDifferentialTest {
     private static RunningCommand valkey;
     private static int valkeyPort;
@@ -27,7 +29,6 @@ class ValkeyDifferentialTest {
 
     @BeforeContainer
     static void startServers() {
-        RunningCommand.findProgram("valkey-server");
         ClusterFixture cluster = ClusterFixture.getSharedCluster();
         routerPorts = List.of(cluster.getRouterPort(0), cluster.getRouterPort(1));
         valkeyPort = Ports.reserveRange(1);
