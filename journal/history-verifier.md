@@ -63,3 +63,20 @@ call that began after the mark. `SessionEntriesTest` and `ShardgateClientTest` h
 - Two generators (one for each driver, 1,000 operations/s each) ran on 3 groups and 4 routers through 90 moves, a killed
   router and primary, and a paused router and primary. The merged 60,813 operations and 1,986 live reads gave no alarm.
 - Histories of real runs took 18 to 22 bytes for each operation.
+
+## The whole content of every player
+
+`verify` printed OK after 1,404 of 2,000 players, every saved game and every profile attribute had been deleted. It read only the
+players that an operation named, and of those only two counters and the sum of the inventory.
+
+A creation is now an operation of the history, and the final read is one transaction over all three hashes. Attributes are constant,
+so the driver compares them. Items and saved games depend on the purchases:
+
+| Option | Result |
+|---|---|
+| Record each purchase's item, and replay the purchases | Rejected on paper. Purchases with an unknown outcome make it a subset-sum problem, and a partial history allows no check at all. |
+| Derive the item from the price by `price % itemCount` | Rejected for the same reason: a sum of prices does not give the sum of their remainders. |
+| Build the price as `k * 100,003 + itemIndex` | Chosen. Spent gold less the sum of the bought indexes is then constant modulo that prime, whichever purchases took effect. Moving a count to another item always changes it. Two opposite moves can cancel. |
+
+The saved game is a function of the last price, which is the difference between two consecutive states. The history stores only the
+residue and the saved game's checksum. `VerifierTest` damages one player in eight ways on a real cluster.

@@ -1,5 +1,6 @@
 package io.shardgate.peers;
 
+import io.shardgate.bench.driver.PlayerRecords;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
 import io.shardgate.client.ClientSettings;
@@ -11,7 +12,11 @@ abstract class BlockingDriver implements Driver {
     final BlockingExecutor executor;
 
     BlockingDriver(ClientSettings settings, int connectionCount, Dataset dataset) {
-        records = new PlayerRecords(dataset);
+                if (dataset.getParameters().saveBytes() != 0) {
+            throw new IllegalArgumentException("the peer drivers do not support --value-size="
+                    + dataset.getParameters().saveBytes());
+        }
+records = new PlayerRecords(dataset);
         executor = new BlockingExecutor(connectionCount, settings.getCallTimeout());
     }
 

@@ -1,12 +1,14 @@
 package io.shardgate.peers;
 
+import java.util.Map;
+import io.shardgate.bench.driver.PlayerRecords;
 import static com.mongodb.client.model.Filters.and;
 import static com.mongodb.client.model.Filters.eq;
 import static com.mongodb.client.model.Filters.gte;
 import static com.mongodb.client.model.Updates.combine;
 import static com.mongodb.client.model.Updates.inc;
-import static io.shardgate.peers.PlayerRecords.GOLD;
-import static io.shardgate.peers.PlayerRecords.PURCHASES;
+import static io.shardgate.bench.driver.PlayerRecords.GOLD;
+import static io.shardgate.bench.driver.PlayerRecords.PURCHASES;
 
 import com.mongodb.ErrorCategory;
 import com.mongodb.MongoClientSettings;
@@ -156,9 +158,11 @@ public final class MongoDriver extends BlockingDriver {
         }
         player.remove("_id");
         Document inventory = player.remove(INVENTORY) instanceof Document document ? document : new Document();
-        return request.type == Request.RequestType.READ_PROFILE
-                ? records.checkProfile(request.playerId, player)
-                : records.checkInventory(player, inventory.values());
+        return switch (request.type) {
+case READ_PROFILE -> records.checkProfile(request.playerId, player);
+case READ_PLAYER -> records.checkPlayer(request.playerId, player, inventory, Map.of());
+default -> records.checkInventory(player, inventory.values());
+};
     }
 
     /**
@@ -182,7 +186,7 @@ public final class MongoDriver extends BlockingDriver {
                 Answer answer = switch (request.type) {
                     case CREATE -> createPlayer(session, request.playerId);
                     case PURCHASE -> purchaseItem(session, request.playerId, request.getPurchase());
-                    case READ_PROFILE, READ_INVENTORY -> readPlayer(session, request, request.isFresh || !isShardUsed);
+                    case READ_PROFILE, READ_INVENTORY, READ_PLAYER -> readPlayer(session, request, request.isFresh || !isShardUsed);
                 };
                 if (!answer.outcome().isError()) {
                     saveTimes(session, shardId);

@@ -1,7 +1,9 @@
 package io.shardgate.peers;
 
-import static io.shardgate.peers.PlayerRecords.GOLD;
-import static io.shardgate.peers.PlayerRecords.PURCHASES;
+import io.valkey.Transaction;
+import io.shardgate.bench.driver.PlayerRecords;
+import static io.shardgate.bench.driver.PlayerRecords.GOLD;
+import static io.shardgate.bench.driver.PlayerRecords.PURCHASES;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.toSet;
 
@@ -104,6 +106,7 @@ public final class ValkeyDriver extends BlockingDriver {
             case PURCHASE -> purchaseItem(client, playerId, request.getPurchase());
             case READ_PROFILE -> records.checkProfile(playerId, client.hgetAll(createKey(playerId, "profile")));
             case READ_INVENTORY -> readInventory(client, playerId);
+case READ_PLAYER -> readPlayer(client, playerId);
         };
     }
 
@@ -135,6 +138,14 @@ public final class ValkeyDriver extends BlockingDriver {
         }
         return records.checkInventory(
                 Map.of(PURCHASES, values.get(0), GOLD, values.get(1)), values.subList(2, values.size()));
+    }
+
+    private Answer readPlayer(Jedis client, int playerId) {
+        try (Transaction transaction = client.multi()) {
+            var hashes = listKeys(playerId).stream().map(transaction::hgetAll).toList();
+            transaction.exec();
+            return records.checkPlayer(playerId, hashes.get(0).get(), hashes.get(1).get(), Map.of());
+        }
     }
 
     /** {@code WAITAOF} covers only the writes of its own connection. */

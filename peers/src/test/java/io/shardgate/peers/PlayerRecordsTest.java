@@ -1,5 +1,6 @@
 package io.shardgate.peers;
 
+import io.shardgate.bench.driver.PlayerRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.bench.driver.Dataset;

@@ -1,5 +1,7 @@
 package io.shardgate.bench.driver;
 
+import java.util.zip.CRC32C;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.Slots;
@@ -13,6 +15,9 @@ import java.util.SplittableRandom;
 public final class Dataset {
     public static final long INITIAL_GOLD = 1_000_000_000_000_000_000L;
     public static final int ATTRIBUTE_COUNT = 14;
+
+    /** A prime above every item index. A price leaves its item's index as the remainder, so gold and items must agree. */
+    public static final long PRICE_MODULUS = 100_003;
 
     /** The names and values of the two counters, and the names of the attributes. */
     private static final int FIXED_PROFILE_BYTES = 72;
@@ -80,6 +85,17 @@ public final class Dataset {
 
     public int getAttributeBytes() {
         return attributeBytes;
+    }
+
+    /** Returns the checksum of the saved game that a purchase at {@code price} writes. */
+    public long computeSaveChecksum(int playerId, long price) {
+        return computeChecksum(ByteBuffer.wrap(content, computeContentOffset(playerId, price), parameters.saveBytes));
+    }
+
+    static long computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return checksum.getValue();
     }
 
     /** Returns the offset in {@link #getContent} of a player's attribute, or of a saved game with any other index. */

@@ -1,5 +1,9 @@
 package io.shardgate.bench.driver;
 
+import static io.shardgate.bench.driver.PlayerRecords.createCorruptAnswer;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.bench.driver.Request.Answer;
@@ -21,9 +25,9 @@ public final class GameCommands {
     private static final byte[] HGETALL = encodeText("HGETALL");
     private static final byte[] HMGET = encodeText("HMGET");
     private static final byte[] HVALS = encodeText("HVALS");
-    private static final byte[] GOLD = encodeText("gold");
-    private static final byte[] PURCHASES = encodeText("purchases");
-    private static final byte[] DATA = encodeText("data");
+    private static final byte[] GOLD = encodeText(PlayerRecords.GOLD);
+    private static final byte[] PURCHASES = encodeText(PlayerRecords.PURCHASES);
+    private static final byte[] DATA = encodeText(PlayerRecords.SAVE_FIELD);
     private static final byte[] ZERO = encodeNumber(0);
     private static final byte[] ONE = encodeNumber(1);
     private static final byte[] TWO = encodeNumber(2);
@@ -34,20 +38,19 @@ public final class GameCommands {
     private static final int PURCHASES_INDEX = GOLD_INDEX + 1;
     private static final int PROFILE_FIELD_COUNT = PURCHASES_INDEX + 1;
 
-    private static final Answer GUARD_FAILED = Answer.createWithoutState(Outcome.GUARD_FAILED, "");
-    private static final Answer PLAYER_MISSING = Answer.createWithoutState(Outcome.MISSING, "MISSING no such player");
-
+    private final PlayerRecords records;
     private final Dataset dataset;
     private final byte[][] profileFields = new byte[PROFILE_FIELD_COUNT][];
     private final byte[][] itemFields;
 
     public GameCommands(Dataset dataset) {
         this.dataset = dataset;
+records = new PlayerRecords(dataset);
         Arrays.setAll(profileFields, index -> encodeText((char) ('A' + index) + "_x"));
         profileFields[GOLD_INDEX] = GOLD;
         profileFields[PURCHASES_INDEX] = PURCHASES;
         itemFields = new byte[dataset.getParameters().itemCount()][];
-        Arrays.setAll(itemFields, index -> encodeText("item:" + index));
+        Arrays.setAll(itemFields, index -> encodeText(PlayerRecords.getItemName(index)));
     }
 
     /** Returns the command's arguments, starting with its name. */
@@ -60,7 +63,8 @@ public final class GameCommands {
         return switch (request.type) {
             case CREATE -> createPlayerArguments(request.playerId, profile, inventory);
             case PURCHASE -> createPurchaseArguments(request, profile, inventory);
-            default -> new byte[][] {TXN, FOUR, HMGET, profile, PURCHASES, GOLD, TWO, HVALS, inventory};
+            case READ_PLAYER -> new byte[][] {TXN, TWO, HGETALL, profile, TWO, HGETALL, inventory, TWO, HGETALL, dataset.createKey(request.playerId, "save")};
+default -> new byte[][] {TXN, FOUR, HMGET, profile, PURCHASES, GOLD, TWO, HVALS, inventory};
         };
     }
 
@@ -72,11 +76,12 @@ public final class GameCommands {
             }
             reply.readElementCount();
             if (reply.readInteger() == 0) {
-                return GUARD_FAILED;
+                return PlayerRecords.GUARD_FAILED;
             }
             reply.readElementCount();
             return switch (request.type) {
-                case CREATE -> Answer.createState(0, Dataset.INITIAL_GOLD, 0);
+                case CREATE -> PlayerRecords.CREATED;
+case READ_PLAYER -> records.checkPlayer(request.playerId, readFields(reply), readFields(reply), readFields(reply));
                 case PURCHASE -> decodePurchase(reply);
                 default -> decodeInventory(reply);
             };
@@ -136,7 +141,7 @@ public final class GameCommands {
     private Answer decodeProfile(int playerId, RespReplyParser reply) {
         int fieldCount = reply.readElementCount() / 2;
         if (fieldCount == 0) {
-            return PLAYER_MISSING;
+            return PlayerRecords.MISSING;
         }
         long gold = 0;
         long purchaseCount = 0;
@@ -162,6 +167,21 @@ public final class GameCommands {
                         + " fields, expected " + PROFILE_FIELD_COUNT);
     }
 
+    private static Map<String, String> readFields(RespReplyParser reply) {
+        Map<String, String> fields = new HashMap<>();
+        for (int remainingCount = reply.readElementCount() / 2; remainingCount > 0; remainingCount--) {
+            String name = readText(reply);
+            // A repeated field gets a value that no check accepts.
+            fields.merge(name, readText(reply), (_, _) -> "repeated field");
+        }
+        return fields;
+    }
+
+private static String readText(RespReplyParser reply) {
+byte[] bytes = reply.readBytes();
+return bytes == null ? "nil" : new String(bytes, ISO_8859_1);
+}
+
     private static Answer decodePurchase(RespReplyParser reply) {
         reply.skipValue();
         long gold = reply.readInteger();
@@ -171,7 +191,7 @@ public final class GameCommands {
     private Answer decodeInventory(RespReplyParser reply) {
         reply.readElementCount();
         if (reply.isNull()) {
-            return PLAYER_MISSING;
+            return PlayerRecords.MISSING;
         }
         long purchaseCount = reply.readInteger();
         long gold = reply.readInteger();
@@ -191,10 +211,6 @@ public final class GameCommands {
     private byte[] copyContent(int playerId, long index, int length) {
         int offset = dataset.computeContentOffset(playerId, index);
         return Arrays.copyOfRange(dataset.getContent(), offset, offset + length);
-    }
-
-    private static Answer createCorruptAnswer(String reason) {
-        return Answer.createWithoutState(Outcome.CORRUPT, "CORRUPT " + reason);
     }
 
     private static byte[] encodeNumber(long value) {

@@ -24,7 +24,9 @@ public abstract class Request {
         /** Reads the whole profile, and checks its attributes. */
         READ_PROFILE,
         /** Reads the profile's two counters and the whole inventory at one point in time. */
-        READ_INVENTORY
+        READ_INVENTORY,
+        /** Reads every field of the player at one point in time. The answer has a {@link ContentSummary}. */
+        READ_PLAYER
     }
 
     /** Requests with the same {@code requestId}, a UUIDv7, must take effect once and get the same answer. */
@@ -36,13 +38,17 @@ public abstract class Request {
      * @param itemTotal the sum of the inventory's values, or {@link #NO_ITEM_TOTAL}
      * @param errorText starts with the kind of error; empty if there is none
      */
-    public record Answer(Outcome outcome, long purchaseCount, long gold, long itemTotal, String errorText) {
+    public record Answer(Outcome outcome, long purchaseCount, long gold, long itemTotal, String errorText, @Nullable ContentSummary content) {
         public static Answer createState(long purchaseCount, long gold, long itemTotal) {
-            return new Answer(Outcome.OK, purchaseCount, gold, itemTotal, "");
-        }
+            return new Answer(Outcome.OK, purchaseCount, gold, itemTotal, "", null);
+}
+
+public Answer withContent(ContentSummary summary) {
+return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, summary);
+}
 
         public static Answer createWithoutState(Outcome outcome, String errorText) {
-            return new Answer(outcome, 0, 0, NO_ITEM_TOTAL, errorText);
+            return new Answer(outcome, 0, 0, NO_ITEM_TOTAL, errorText, null);
         }
     }
 

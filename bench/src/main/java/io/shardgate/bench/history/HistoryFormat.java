@@ -1,5 +1,6 @@
 package io.shardgate.bench.history;
 
+import io.shardgate.bench.driver.ContentSummary;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.history.Operation.Kind;
@@ -13,9 +14,12 @@ import java.util.zip.CRC32C;
  */
 final class HistoryFormat {
     static final long MAGIC = 0x5347_4849_5354_5259L; // "SGHISTRY"
-    static final int VERSION = 1;
+    static final int VERSION = 2;
     static final int MAX_BLOCK_BYTES = 64 << 10;
-    static final int MAX_OPERATION_BYTES = 128;
+    static final int MAX_OPERATION_BYTES = 160;
+
+    /** Set in an operation's first byte if a content summary follows. Version 1 differs only in never setting it. */
+    private static final int CONTENT_FLAG = 0x80;
 
     private static final Kind[] KINDS = Kind.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
@@ -29,7 +33,8 @@ final class HistoryFormat {
     }
 
     static void encodeOperation(Operation operation, long previousEndNanos, ByteBuffer output) {
-        output.put((byte) (operation.kind().ordinal() << 4 | operation.outcome().ordinal()));
+ContentSummary content = operation.content();
+output.put((byte) ((content == null ? 0 : CONTENT_FLAG) | operation.kind().ordinal() << 4 | operation.outcome().ordinal()));
         writeVarint(output, operation.shardId());
         writeVarint(output, operation.playerId());
         writeVarint(output, operation.sessionId());
@@ -43,13 +48,17 @@ final class HistoryFormat {
             writeVarint(output, operation.purchaseCount());
             writeVarint(output, Dataset.INITIAL_GOLD - operation.gold());
             writeVarint(output, operation.itemTotal() + 1);
-        }
+}
+if (content != null) {
+writeVarint(output, content.itemResidue());
+writeVarint(output, content.saveChecksum() + 1);
+}
     }
 
     /** Throws a {@link RuntimeException} if {@code input} does not start with an operation. */
     static Operation decodeOperation(int generatorIndex, long previousEndNanos, ByteBuffer input) {
         int tag = input.get() & 0xFF;
-        Kind kind = KINDS[tag >> 4];
+        Kind kind = KINDS[(tag & ~CONTENT_FLAG) >> 4];
         Outcome outcome = OUTCOMES[tag & 0xF];
         int shardId = Math.toIntExact(readVarint(input));
         int playerId = Math.toIntExact(readVarint(input));
@@ -72,7 +81,8 @@ final class HistoryFormat {
                 price,
                 hasState ? readVarint(input) : 0,
                 hasState ? Dataset.INITIAL_GOLD - readVarint(input) : 0,
-                hasState ? readVarint(input) - 1 : -1);
+                hasState ? readVarint(input) - 1 : -1,
+(tag & CONTENT_FLAG) == 0 ? null : new ContentSummary(readVarint(input), readVarint(input) - 1));
     }
 
     private static void writeVarint(ByteBuffer output, long value) {

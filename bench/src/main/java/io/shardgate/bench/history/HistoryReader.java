@@ -80,9 +80,9 @@ public final class HistoryReader implements Closeable {
                 throw new IOException(path + " is not a history file; record one with `bench --history FILE`");
             }
             int version = input.readInt();
-            if (version != HistoryFormat.VERSION) {
+            if (version < 1 || version > HistoryFormat.VERSION) {
                 throw new IOException(
-                        "history " + path + " has formatVersion=" + version + ", expected " + HistoryFormat.VERSION);
+                        "history " + path + " has formatVersion=" + version + ", expected 1 to " + HistoryFormat.VERSION);
             }
             int length = readBlock();
             return HistoryHeader.readHeader(new DataInputStream(new ByteArrayInputStream(block, 0, length)));

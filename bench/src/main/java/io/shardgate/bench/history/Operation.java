@@ -1,5 +1,7 @@
 package io.shardgate.bench.history;
 
+import io.shardgate.bench.driver.ContentSummary;
+import org.jspecify.annotations.Nullable;
 import io.shardgate.bench.driver.Outcome;
 
 /**
@@ -11,6 +13,7 @@ import io.shardgate.bench.driver.Outcome;
  * @param purchaseId unique within the generator, and the same for a resend; 0 for a read
  * @param purchaseCount with {@code gold} and {@code itemTotal}, the state shown if the outcome is {@code OK}
  * @param itemTotal -1 if the reply does not include the inventory
+ * @param content present if the operation created the player, or read all of it
  */
 public record Operation(
         int generatorIndex,
@@ -25,7 +28,7 @@ public record Operation(
         long price,
         long purchaseCount,
         long gold,
-        long itemTotal) {
+        long itemTotal, @Nullable ContentSummary content) {
 
     /** Histories store the ordinal. */
     public enum Kind {
@@ -35,7 +38,7 @@ public record Operation(
         PURCHASE,
         /** A purchase sent again with the same request ID. */
         RESEND,
-        /** A fresh read, before the load, of a player that an earlier run created. */
+        /** The creation of a player before the load, or a fresh read of one that an earlier run created. */
         INITIAL_READ,
         /** A fresh read after the load. */
         FINAL_READ;

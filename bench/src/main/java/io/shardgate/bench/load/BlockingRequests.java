@@ -43,7 +43,7 @@ public final class BlockingRequests {
     /** Runs tasks in parallel, and stops at the first failure. {@code action} completes "cannot ...". */
     public void runTasks(String action, int taskCount, Task task) throws IOException, InterruptedException {
         int playerBytes = context.dataset.getParameters().profileBytes()
-                + 16 * context.dataset.getParameters().itemCount();
+                + context.dataset.getParameters().saveBytes() + 16 * context.dataset.getParameters().itemCount();
         int threadCount = Math.min(taskCount, Math.clamp(MAX_PARALLEL_BYTES / playerBytes, 2, MAX_PARALLEL_TASK_COUNT));
         AtomicInteger nextIndex = new AtomicInteger();
         AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
@@ -72,27 +72,28 @@ public final class BlockingRequests {
         }
     }
 
-    /** Creates a player, or records the state of one that exists. */
+    /** Creates a player unless it exists, and records its state. A negative ID is a marker, which is not recorded. */
     public void createPlayer(int playerId) throws IOException, InterruptedException {
         GameSession session = context.createSession(context.driver);
-        if (runOperation(null, RequestType.CREATE, session, playerId, null).outcome() != Outcome.OK && playerId >= 0) {
-            runOperation(Kind.INITIAL_READ, RequestType.READ_INVENTORY, session, playerId, null);
+        Kind kind = playerId >= 0 ? Kind.INITIAL_READ : null;
+        if (runOperation(kind, RequestType.CREATE, session, playerId, null).outcome() != Outcome.OK && kind != null) {
+            runOperation(kind, RequestType.READ_PLAYER, session, playerId, null);
         }
     }
 
     public void readFinalStates(int[] playerIds) throws IOException, InterruptedException {
         runTasks("read the final states", playerIds.length, index -> {
             GameSession session = context.createSession(context.driver);
-            runOperation(Kind.FINAL_READ, RequestType.READ_INVENTORY, session, playerIds[index], null);
+            runOperation(Kind.FINAL_READ, RequestType.READ_PLAYER, session, playerIds[index], null);
         });
     }
 
-    /** Records every attempt in the history as {@code kind}, unless that is null. */
+    /** Records every attempt in the history as {@code kind}, unless that is null or a creation did nothing. */
     public Answer runOperation(
             @Nullable Kind kind, RequestType type, GameSession session, int playerId, @Nullable Purchase purchase)
             throws IOException, InterruptedException {
         boolean isFresh =
-                kind != Kind.SESSION_READ && (type == RequestType.READ_PROFILE || type == RequestType.READ_INVENTORY);
+                kind != Kind.SESSION_READ && type != RequestType.CREATE && type != RequestType.PURCHASE;
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (Kind attemptKind = kind; ; attemptKind = kind == Kind.PURCHASE ? Kind.RESEND : kind) {
             CompletableFuture<Answer> future = new CompletableFuture<>();
@@ -106,7 +107,7 @@ public final class BlockingRequests {
             session.driverSession().submitRequest(request);
             Answer answer = future.join();
             long endNanos = System.nanoTime();
-            if (attemptKind != null) {
+            if (attemptKind != null && (type != RequestType.CREATE || answer.outcome() == Outcome.OK)) {
                 int shardId = context.computeShardId(playerId);
                 history.accept(context.createOperation(
                         attemptKind, request, shardId, session.id(), startNanos, endNanos, answer));

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What all threads of one generator share. */
 public final class LoadContext {
-    private static final long MAX_PRICE = 1L << 28;
+    private static final long PRICES_PER_ITEM = 1 << 16;
 
     public final Driver driver;
     public final Dataset dataset;
@@ -59,11 +59,12 @@ public final class LoadContext {
 
     public Purchase createPurchase(RandomGenerator random, boolean isAffordable) {
         byte[] requestId = RequestIds.generateUuidV7(System.currentTimeMillis(), random);
-        return new Purchase(
+int itemIndex = random.nextInt(dataset.getParameters().itemCount());
+long price = random.nextLong(1, PRICES_PER_ITEM) * Dataset.PRICE_MODULUS + itemIndex;
+return new Purchase(
                 lastPurchaseId.incrementAndGet(),
                 new String(requestId, StandardCharsets.US_ASCII),
-                isAffordable ? random.nextLong(1, MAX_PRICE) : 2 * Dataset.INITIAL_GOLD,
-                random.nextInt(dataset.getParameters().itemCount()));
+                isAffordable ? price : 2 * Dataset.INITIAL_GOLD, itemIndex);
     }
 
     public int computeShardId(int playerId) {
@@ -134,6 +135,6 @@ public final class LoadContext {
                 kind.isWrite() ? request.getPurchase().price() : 0,
                 answer.purchaseCount(),
                 answer.gold(),
-                answer.itemTotal());
+                answer.itemTotal(), answer.content());
     }
 }

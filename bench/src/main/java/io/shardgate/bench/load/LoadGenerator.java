@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** Creates the players of some streams, runs their workers, and reads the touched players at the end. */
+/** Creates the players of some streams, runs their workers, and reads them at the end. */
 public final class LoadGenerator {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -21,6 +21,8 @@ public final class LoadGenerator {
     private final List<LoadStream> streams;
     private final BlockingRequests requests;
     private final List<Worker> workers = new ArrayList<>();
+
+    private final BitSet createdPlayerIds = new BitSet();
 
     public LoadGenerator(LoadContext context, List<LoadStream> streams, BlockingRequests requests) {
         this.context = context;
@@ -46,10 +48,10 @@ public final class LoadGenerator {
     public void createPlayers(int generatorCount, Duration timeout) throws IOException, InterruptedException {
         for (LoadStream stream : streams) {
             int[] playerIds = stream.playerIds();
-            requests.runTasks(
-                    "create the players",
-                    Math.ceilDiv(playerIds.length - context.generatorIndex, generatorCount),
-                    index -> requests.createPlayer(playerIds[index * generatorCount + context.generatorIndex]));
+            int[] ownIds = new int[Math.ceilDiv(playerIds.length - context.generatorIndex, generatorCount)];
+Arrays.setAll(ownIds, index -> playerIds[index * generatorCount + context.generatorIndex]);
+Arrays.stream(ownIds).forEach(createdPlayerIds::set);
+requests.runTasks("create the players", ownIds.length, index -> requests.createPlayer(ownIds[index]));
         }
         // The player with the ID -1 - n marks that generator n has finished.
         requests.createPlayer(-1 - context.generatorIndex);
@@ -111,10 +113,11 @@ public final class LoadGenerator {
         return workers.stream().mapToInt(worker -> worker.inFlightCount.get()).sum();
     }
 
-    /** Resends the purchases with unknown outcomes, and then reads the touched players and {@code extraPlayerIds}. */
+    /** Resends the purchases with unknown outcomes, and then reads the created and touched players and {@code extraPlayerIds}. */
     public void readFinalStates(BitSet extraPlayerIds) throws IOException, InterruptedException {
         List<Request> unknownPurchases = new ArrayList<>();
         BitSet playerIds = (BitSet) extraPlayerIds.clone();
+playerIds.or(createdPlayerIds);
         for (Worker worker : workers) {
             unknownPurchases.addAll(worker.unknownPurchases);
             playerIds.or(worker.touchedPlayerIds);

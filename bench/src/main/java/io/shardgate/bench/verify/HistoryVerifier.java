@@ -1,5 +1,6 @@
 package io.shardgate.bench.verify;
 
+import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.history.HistoryHeader;
 import io.shardgate.bench.history.HistoryReader;
 import io.shardgate.bench.history.Operation;
@@ -98,7 +99,8 @@ public final class HistoryVerifier {
         };
         readOperations(collector);
         liveReads.forEach(collector);
-        shards.parallelStream().forEach(operations -> new ShardChecker(operations, isPartial, findings).checkShard());
+ContentChecker contentChecker = new ContentChecker(new Dataset(header.dataset()), findings);
+shards.parallelStream().forEach(operations -> new ShardChecker(operations, isPartial, findings).checkShard(contentChecker));
     }
 
     private void readOperations(Consumer<Operation> visitor) throws IOException {

@@ -47,13 +47,13 @@ final class ShardChecker {
         this.findings = findings;
     }
 
-    void checkShard() {
+    void checkShard(ContentChecker contentChecker) {
         operations.sort(Comparator.comparingLong(Operation::endNanos));
         operations.stream()
                 .collect(Collectors.groupingBy(Operation::playerId))
                 .forEach((playerId, playerOperations) -> {
                     PlayerChecker checker = new PlayerChecker(playerOperations, isPartial, findings);
-                    checker.checkPlayer();
+                    checker.checkPlayer(contentChecker);
                     players.put(playerId, new Player(checker, new HashMap<>(2)));
                 });
         operations.forEach(this::indexOperation);

@@ -6,11 +6,11 @@ import java.util.Map;
 /**
  * The result of verifying a history.
  *
- * @param isValid there is no violation, and every player with a purchase was read at the end
+ * @param isValid there is no violation, and every player was read at the end
  * @param isPartial some operations are missing, so surplus writes were not looked for
  * @param liveReadCount players that were read again from a live cluster
  * @param unknownPurchaseCount purchases whose outcome no attempt learned
- * @param unreadPlayerCount players with a purchase and no successful final read
+ * @param unreadPlayerCount players without a successful final read
  * @param examples a few violations of each kind
  */
 public record Verdict(

@@ -270,7 +270,6 @@ class HistoryVerifierTest {
                 purchaseId,
                 price,
                 purchaseCount,
-                Dataset.INITIAL_GOLD - spent,
-                itemTotal));
+                Dataset.INITIAL_GOLD - spent, itemTotal, null));
     }
 }

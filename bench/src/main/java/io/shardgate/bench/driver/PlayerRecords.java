@@ -1,10 +1,8 @@
-package io.shardgate.peers;
+package io.shardgate.bench.driver;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.shardgate.bench.driver.Dataset;
-import io.shardgate.bench.driver.Outcome;
-import io.shardgate.bench.driver.Request;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.protocol.Slots;
 import java.util.Collection;
@@ -13,39 +11,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Creates the content of players, and checks what a peer returns. Field names match Shardgate's driver. */
-record PlayerRecords(Dataset dataset) {
-    static final String GOLD = "gold";
-    static final String PURCHASES = "purchases";
-    static final Answer CREATED = Answer.createState(0, Dataset.INITIAL_GOLD, 0);
-    static final Answer GUARD_FAILED = Answer.createWithoutState(Outcome.GUARD_FAILED, "");
-    static final Answer MISSING = Answer.createWithoutState(Outcome.MISSING, "MISSING no such player");
+/** Creates the content of players, and checks hashes that a driver has decoded into maps. */
+public record PlayerRecords(Dataset dataset) {
+    public static final String GOLD = "gold";
+    public static final String PURCHASES = "purchases";
+    public static final String SAVE_FIELD = "data";
+    public static final Answer CREATED = Answer.createState(0, Dataset.INITIAL_GOLD, 0).withContent(new ContentSummary(0, ContentSummary.NO_SAVE));
+    public static final Answer GUARD_FAILED = Answer.createWithoutState(Outcome.GUARD_FAILED, "");
+    public static final Answer MISSING = Answer.createWithoutState(Outcome.MISSING, "MISSING no such player");
 
     private static final List<String> ATTRIBUTE_NAMES = IntStream.range(0, Dataset.ATTRIBUTE_COUNT)
             .mapToObj(index -> (char) ('A' + index) + "_x")
             .toList();
 
-    PlayerRecords {
-        if (dataset.getParameters().saveBytes() != 0) {
-            throw new IllegalArgumentException("the peer drivers do not support --value-size="
-                    + dataset.getParameters().saveBytes());
-        }
-    }
-
-    static String getItemName(int itemIndex) {
+    public static String getItemName(int itemIndex) {
         return "item:" + itemIndex;
     }
 
-    int getItemCount() {
+    public int getItemCount() {
         return dataset.getParameters().itemCount();
     }
 
-    int computeSlot(int playerId) {
+    public int computeSlot(int playerId) {
         return Slots.computeSlot(dataset.createKey(playerId, ""));
     }
 
     /** The counters are {@link Long}s, and the attributes are strings. */
-    Map<String, Object> createProfile(int playerId) {
+    public Map<String, Object> createProfile(int playerId) {
         Map<String, Object> profile = new LinkedHashMap<>();
         profile.put(GOLD, Dataset.INITIAL_GOLD);
         profile.put(PURCHASES, 0L);
@@ -56,7 +48,7 @@ record PlayerRecords(Dataset dataset) {
     }
 
     /** The counters may be numbers or decimal strings. */
-    Answer checkProfile(int playerId, Map<String, ?> profile) {
+    public Answer checkProfile(int playerId, Map<String, ?> profile) {
         if (profile.isEmpty()) {
             return MISSING;
         }
@@ -71,7 +63,7 @@ record PlayerRecords(Dataset dataset) {
         return parseCounters(profile, Request.NO_ITEM_TOTAL);
     }
 
-    Answer checkInventory(Map<String, ?> counters, Collection<?> itemValues) {
+    public Answer checkInventory(Map<String, ?> counters, Collection<?> itemValues) {
         if (itemValues.size() != getItemCount()) {
             return createCorruptAnswer("inventory has itemCount=" + itemValues.size() + ", expected " + getItemCount());
         }
@@ -85,7 +77,32 @@ record PlayerRecords(Dataset dataset) {
         return parseCounters(counters, itemTotal);
     }
 
-    static Answer parseCounters(Map<String, ?> fields, long itemTotal) {
+    /** Checks every field of a player's three hashes. Each character of the saved game stands for one byte. */
+    public Answer checkPlayer(int playerId, Map<String, ?> profile, Map<String, ?> inventory, Map<String, String> save) {
+        Answer answer = checkProfile(playerId, profile);
+        if (answer.outcome() == Outcome.OK) {
+            answer = checkInventory(profile, inventory.values());
+        }
+        if (answer.outcome() != Outcome.OK) {
+            return answer;
+        }
+        long residue = Dataset.INITIAL_GOLD - answer.gold();
+        for (int index = 0; index < getItemCount(); index++) {
+            Object count = inventory.get(getItemName(index));
+            if (count == null) {
+                return createCorruptAnswer("inventory lacks field=" + getItemName(index));
+            }
+            residue = Math.floorMod(residue - index * Long.parseLong(count.toString()), Dataset.PRICE_MODULUS);
+        }
+        String data = save.get(SAVE_FIELD);
+        if (save.size() != (data == null ? 0 : 1)) {
+            return createCorruptAnswer("saved game has unexpected fields=" + save.keySet());
+        }
+        long checksum = data == null ? ContentSummary.NO_SAVE : Dataset.computeChecksum(ISO_8859_1.encode(data));
+        return answer.withContent(new ContentSummary(residue, checksum));
+    }
+
+    public static Answer parseCounters(Map<String, ?> fields, long itemTotal) {
         try {
             return Answer.createState(
                     Long.parseLong(String.valueOf(fields.get(PURCHASES))),
@@ -101,7 +118,7 @@ record PlayerRecords(Dataset dataset) {
         return new String(dataset.getContent(), offset, dataset.getAttributeBytes(), US_ASCII);
     }
 
-    private static Answer createCorruptAnswer(String reason) {
+    static Answer createCorruptAnswer(String reason) {
         return Answer.createWithoutState(Outcome.CORRUPT, "CORRUPT " + reason);
     }
 }
