@@ -48,7 +48,10 @@ class VerifierTest {
             String boughtItem = items.keySet().iterator().next();
             client.hset(tag + "inventory", boughtItem, String.valueOf(Long.parseLong(items.get(boughtItem)) - 1));
             String otherItem = boughtItem.equals("item:0") ? "item:1" : "item:0";
-            client.hset(tag + "inventory", otherItem, String.valueOf(Long.parseLong(items.getOrDefault(otherItem, "0")) + 1));
+            client.hset(
+                    tag + "inventory",
+                    otherItem,
+                    String.valueOf(Long.parseLong(items.getOrDefault(otherItem, "0")) + 1));
         });
 
         final boolean needsPurchase;
@@ -65,8 +68,17 @@ class VerifierTest {
     @BeforeAll
     static void runBench() {
         ClusterFixture cluster = ClusterFixture.getSharedCluster();
-        cluster.runCommand("bench", "--dataset=" + DATASET, "--history=" + directory.resolve("history"), "--players=" + PLAYER_COUNT,
-                "--write-share=1", "--value-size=16KB", "--rate=100", "--warm-up=0s", "--duration=2s").assertSuccess();
+        cluster.runCommand(
+                        "bench",
+                        "--dataset=" + DATASET,
+                        "--history=" + directory.resolve("history"),
+                        "--players=" + PLAYER_COUNT,
+                        "--write-share=1",
+                        "--value-size=16KB",
+                        "--rate=100",
+                        "--warm-up=0s",
+                        "--duration=2s")
+                .assertSuccess();
         jedis = cluster.connectJedis(0);
     }
 
@@ -77,7 +89,8 @@ class VerifierTest {
 
     @Test
     void readsEveryCreatedPlayer() {
-        assertThat(runVerify().assertSuccess().parseJson().get("liveReadCount").asInt()).isEqualTo(PLAYER_COUNT);
+        assertThat(runVerify().assertSuccess().parseJson().get("liveReadCount").asInt())
+                .isEqualTo(PLAYER_COUNT);
     }
 
     @ParameterizedTest

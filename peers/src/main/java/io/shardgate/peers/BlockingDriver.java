@@ -1,8 +1,8 @@
 package io.shardgate.peers;
 
-import io.shardgate.bench.driver.PlayerRecords;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
+import io.shardgate.bench.driver.PlayerRecords;
 import io.shardgate.client.ClientSettings;
 import java.util.Map;
 
@@ -12,11 +12,11 @@ abstract class BlockingDriver implements Driver {
     final BlockingExecutor executor;
 
     BlockingDriver(ClientSettings settings, int connectionCount, Dataset dataset) {
-                if (dataset.getParameters().saveBytes() != 0) {
+        if (dataset.getParameters().saveBytes() != 0) {
             throw new IllegalArgumentException("the peer drivers do not support --value-size="
                     + dataset.getParameters().saveBytes());
         }
-records = new PlayerRecords(dataset);
+        records = new PlayerRecords(dataset);
         executor = new BlockingExecutor(connectionCount, settings.getCallTimeout());
     }
 

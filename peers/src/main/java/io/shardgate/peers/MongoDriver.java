@@ -1,7 +1,5 @@
 package io.shardgate.peers;
 
-import java.util.Map;
-import io.shardgate.bench.driver.PlayerRecords;
 import static com.mongodb.client.model.Filters.and;
 import static com.mongodb.client.model.Filters.eq;
 import static com.mongodb.client.model.Filters.gte;
@@ -27,12 +25,14 @@ import com.mongodb.client.model.ReturnDocument;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
 import io.shardgate.bench.driver.Outcome;
+import io.shardgate.bench.driver.PlayerRecords;
 import io.shardgate.bench.driver.Request;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.bench.driver.Request.Purchase;
 import io.shardgate.client.ClientSettings;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonDocument;
@@ -159,10 +159,10 @@ public final class MongoDriver extends BlockingDriver {
         player.remove("_id");
         Document inventory = player.remove(INVENTORY) instanceof Document document ? document : new Document();
         return switch (request.type) {
-case READ_PROFILE -> records.checkProfile(request.playerId, player);
-case READ_PLAYER -> records.checkPlayer(request.playerId, player, inventory, Map.of());
-default -> records.checkInventory(player, inventory.values());
-};
+            case READ_PROFILE -> records.checkProfile(request.playerId, player);
+            case READ_PLAYER -> records.checkPlayer(request.playerId, player, inventory, Map.of());
+            default -> records.checkInventory(player, inventory.values());
+        };
     }
 
     /**
@@ -186,7 +186,8 @@ default -> records.checkInventory(player, inventory.values());
                 Answer answer = switch (request.type) {
                     case CREATE -> createPlayer(session, request.playerId);
                     case PURCHASE -> purchaseItem(session, request.playerId, request.getPurchase());
-                    case READ_PROFILE, READ_INVENTORY, READ_PLAYER -> readPlayer(session, request, request.isFresh || !isShardUsed);
+                    case READ_PROFILE, READ_INVENTORY, READ_PLAYER ->
+                        readPlayer(session, request, request.isFresh || !isShardUsed);
                 };
                 if (!answer.outcome().isError()) {
                     saveTimes(session, shardId);

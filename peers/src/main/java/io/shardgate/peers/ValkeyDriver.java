@@ -1,7 +1,5 @@
 package io.shardgate.peers;
 
-import io.valkey.Transaction;
-import io.shardgate.bench.driver.PlayerRecords;
 import static io.shardgate.bench.driver.PlayerRecords.GOLD;
 import static io.shardgate.bench.driver.PlayerRecords.PURCHASES;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -9,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
+import io.shardgate.bench.driver.PlayerRecords;
 import io.shardgate.bench.driver.Request;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.bench.driver.Request.Purchase;
@@ -17,6 +16,7 @@ import io.valkey.Connection;
 import io.valkey.DefaultJedisClientConfig;
 import io.valkey.HostAndPort;
 import io.valkey.Jedis;
+import io.valkey.Transaction;
 import io.valkey.exceptions.JedisException;
 import io.valkey.exceptions.JedisRedirectionException;
 import io.valkey.providers.ClusterConnectionProvider;
@@ -106,7 +106,7 @@ public final class ValkeyDriver extends BlockingDriver {
             case PURCHASE -> purchaseItem(client, playerId, request.getPurchase());
             case READ_PROFILE -> records.checkProfile(playerId, client.hgetAll(createKey(playerId, "profile")));
             case READ_INVENTORY -> readInventory(client, playerId);
-case READ_PLAYER -> readPlayer(client, playerId);
+            case READ_PLAYER -> readPlayer(client, playerId);
         };
     }
 
@@ -144,7 +144,8 @@ case READ_PLAYER -> readPlayer(client, playerId);
         try (Transaction transaction = client.multi()) {
             var hashes = listKeys(playerId).stream().map(transaction::hgetAll).toList();
             transaction.exec();
-            return records.checkPlayer(playerId, hashes.get(0).get(), hashes.get(1).get(), Map.of());
+            return records.checkPlayer(
+                    playerId, hashes.get(0).get(), hashes.get(1).get(), Map.of());
         }
     }
 

@@ -1,9 +1,9 @@
 package io.shardgate.peers;
 
-import io.shardgate.bench.driver.PlayerRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.bench.driver.Outcome;
+import io.shardgate.bench.driver.PlayerRecords;
 import io.shardgate.bench.driver.Request;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.bench.driver.Request.RequestType;

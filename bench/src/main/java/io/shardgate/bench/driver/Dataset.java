@@ -1,11 +1,11 @@
 package io.shardgate.bench.driver;
 
-import java.util.zip.CRC32C;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.Slots;
+import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
 
 /**
  * The keys and initial content of a benchmark's players. A profile holds {@code gold}, {@code purchases} and 14

@@ -2,8 +2,6 @@ package io.shardgate.bench.driver;
 
 import static io.shardgate.bench.driver.PlayerRecords.createCorruptAnswer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.bench.driver.Request.Answer;
@@ -12,7 +10,9 @@ import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RespReplyParser;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Translates requests to Shardgate commands, and checks their replies without copying them. Thread-safe. */
 public final class GameCommands {
@@ -45,7 +45,7 @@ public final class GameCommands {
 
     public GameCommands(Dataset dataset) {
         this.dataset = dataset;
-records = new PlayerRecords(dataset);
+        records = new PlayerRecords(dataset);
         Arrays.setAll(profileFields, index -> encodeText((char) ('A' + index) + "_x"));
         profileFields[GOLD_INDEX] = GOLD;
         profileFields[PURCHASES_INDEX] = PURCHASES;
@@ -63,8 +63,20 @@ records = new PlayerRecords(dataset);
         return switch (request.type) {
             case CREATE -> createPlayerArguments(request.playerId, profile, inventory);
             case PURCHASE -> createPurchaseArguments(request, profile, inventory);
-            case READ_PLAYER -> new byte[][] {TXN, TWO, HGETALL, profile, TWO, HGETALL, inventory, TWO, HGETALL, dataset.createKey(request.playerId, "save")};
-default -> new byte[][] {TXN, FOUR, HMGET, profile, PURCHASES, GOLD, TWO, HVALS, inventory};
+            case READ_PLAYER ->
+                new byte[][] {
+                    TXN,
+                    TWO,
+                    HGETALL,
+                    profile,
+                    TWO,
+                    HGETALL,
+                    inventory,
+                    TWO,
+                    HGETALL,
+                    dataset.createKey(request.playerId, "save")
+                };
+            default -> new byte[][] {TXN, FOUR, HMGET, profile, PURCHASES, GOLD, TWO, HVALS, inventory};
         };
     }
 
@@ -81,7 +93,8 @@ default -> new byte[][] {TXN, FOUR, HMGET, profile, PURCHASES, GOLD, TWO, HVALS,
             reply.readElementCount();
             return switch (request.type) {
                 case CREATE -> PlayerRecords.CREATED;
-case READ_PLAYER -> records.checkPlayer(request.playerId, readFields(reply), readFields(reply), readFields(reply));
+                case READ_PLAYER ->
+                    records.checkPlayer(request.playerId, readFields(reply), readFields(reply), readFields(reply));
                 case PURCHASE -> decodePurchase(reply);
                 default -> decodeInventory(reply);
             };
@@ -177,10 +190,10 @@ case READ_PLAYER -> records.checkPlayer(request.playerId, readFields(reply), rea
         return fields;
     }
 
-private static String readText(RespReplyParser reply) {
-byte[] bytes = reply.readBytes();
-return bytes == null ? "nil" : new String(bytes, ISO_8859_1);
-}
+    private static String readText(RespReplyParser reply) {
+        byte[] bytes = reply.readBytes();
+        return bytes == null ? "nil" : new String(bytes, ISO_8859_1);
+    }
 
     private static Answer decodePurchase(RespReplyParser reply) {
         reply.skipValue();

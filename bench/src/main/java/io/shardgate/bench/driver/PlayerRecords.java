@@ -16,7 +16,8 @@ public record PlayerRecords(Dataset dataset) {
     public static final String GOLD = "gold";
     public static final String PURCHASES = "purchases";
     public static final String SAVE_FIELD = "data";
-    public static final Answer CREATED = Answer.createState(0, Dataset.INITIAL_GOLD, 0).withContent(new ContentSummary(0, ContentSummary.NO_SAVE));
+    public static final Answer CREATED =
+            Answer.createState(0, Dataset.INITIAL_GOLD, 0).withContent(new ContentSummary(0, ContentSummary.NO_SAVE));
     public static final Answer GUARD_FAILED = Answer.createWithoutState(Outcome.GUARD_FAILED, "");
     public static final Answer MISSING = Answer.createWithoutState(Outcome.MISSING, "MISSING no such player");
 
@@ -78,7 +79,8 @@ public record PlayerRecords(Dataset dataset) {
     }
 
     /** Checks every field of a player's three hashes. Each character of the saved game stands for one byte. */
-    public Answer checkPlayer(int playerId, Map<String, ?> profile, Map<String, ?> inventory, Map<String, String> save) {
+    public Answer checkPlayer(
+            int playerId, Map<String, ?> profile, Map<String, ?> inventory, Map<String, String> save) {
         Answer answer = checkProfile(playerId, profile);
         if (answer.outcome() == Outcome.OK) {
             answer = checkInventory(profile, inventory.values());

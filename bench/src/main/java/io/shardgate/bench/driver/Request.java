@@ -38,14 +38,20 @@ public abstract class Request {
      * @param itemTotal the sum of the inventory's values, or {@link #NO_ITEM_TOTAL}
      * @param errorText starts with the kind of error; empty if there is none
      */
-    public record Answer(Outcome outcome, long purchaseCount, long gold, long itemTotal, String errorText, @Nullable ContentSummary content) {
+    public record Answer(
+            Outcome outcome,
+            long purchaseCount,
+            long gold,
+            long itemTotal,
+            String errorText,
+            @Nullable ContentSummary content) {
         public static Answer createState(long purchaseCount, long gold, long itemTotal) {
             return new Answer(Outcome.OK, purchaseCount, gold, itemTotal, "", null);
-}
+        }
 
-public Answer withContent(ContentSummary summary) {
-return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, summary);
-}
+        public Answer withContent(ContentSummary summary) {
+            return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, summary);
+        }
 
         public static Answer createWithoutState(Outcome outcome, String errorText) {
             return new Answer(outcome, 0, 0, NO_ITEM_TOTAL, errorText, null);

@@ -33,8 +33,10 @@ final class HistoryFormat {
     }
 
     static void encodeOperation(Operation operation, long previousEndNanos, ByteBuffer output) {
-ContentSummary content = operation.content();
-output.put((byte) ((content == null ? 0 : CONTENT_FLAG) | operation.kind().ordinal() << 4 | operation.outcome().ordinal()));
+        ContentSummary content = operation.content();
+        output.put((byte) ((content == null ? 0 : CONTENT_FLAG)
+                | operation.kind().ordinal() << 4
+                | operation.outcome().ordinal()));
         writeVarint(output, operation.shardId());
         writeVarint(output, operation.playerId());
         writeVarint(output, operation.sessionId());
@@ -48,11 +50,11 @@ output.put((byte) ((content == null ? 0 : CONTENT_FLAG) | operation.kind().ordin
             writeVarint(output, operation.purchaseCount());
             writeVarint(output, Dataset.INITIAL_GOLD - operation.gold());
             writeVarint(output, operation.itemTotal() + 1);
-}
-if (content != null) {
-writeVarint(output, content.itemResidue());
-writeVarint(output, content.saveChecksum() + 1);
-}
+        }
+        if (content != null) {
+            writeVarint(output, content.itemResidue());
+            writeVarint(output, content.saveChecksum() + 1);
+        }
     }
 
     /** Throws a {@link RuntimeException} if {@code input} does not start with an operation. */
@@ -82,7 +84,7 @@ writeVarint(output, content.saveChecksum() + 1);
                 hasState ? readVarint(input) : 0,
                 hasState ? Dataset.INITIAL_GOLD - readVarint(input) : 0,
                 hasState ? readVarint(input) - 1 : -1,
-(tag & CONTENT_FLAG) == 0 ? null : new ContentSummary(readVarint(input), readVarint(input) - 1));
+                (tag & CONTENT_FLAG) == 0 ? null : new ContentSummary(readVarint(input), readVarint(input) - 1));
     }
 
     private static void writeVarint(ByteBuffer output, long value) {

@@ -81,8 +81,8 @@ public final class HistoryReader implements Closeable {
             }
             int version = input.readInt();
             if (version < 1 || version > HistoryFormat.VERSION) {
-                throw new IOException(
-                        "history " + path + " has formatVersion=" + version + ", expected 1 to " + HistoryFormat.VERSION);
+                throw new IOException("history " + path + " has formatVersion=" + version + ", expected 1 to "
+                        + HistoryFormat.VERSION);
             }
             int length = readBlock();
             return HistoryHeader.readHeader(new DataInputStream(new ByteArrayInputStream(block, 0, length)));

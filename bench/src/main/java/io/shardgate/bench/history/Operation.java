@@ -1,8 +1,8 @@
 package io.shardgate.bench.history;
 
 import io.shardgate.bench.driver.ContentSummary;
-import org.jspecify.annotations.Nullable;
 import io.shardgate.bench.driver.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One finished request. Times are comparable only within one generator.
@@ -28,7 +28,8 @@ public record Operation(
         long price,
         long purchaseCount,
         long gold,
-        long itemTotal, @Nullable ContentSummary content) {
+        long itemTotal,
+        @Nullable ContentSummary content) {
 
     /** Histories store the ordinal. */
     public enum Kind {

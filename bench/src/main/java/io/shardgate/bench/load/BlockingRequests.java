@@ -43,7 +43,8 @@ public final class BlockingRequests {
     /** Runs tasks in parallel, and stops at the first failure. {@code action} completes "cannot ...". */
     public void runTasks(String action, int taskCount, Task task) throws IOException, InterruptedException {
         int playerBytes = context.dataset.getParameters().profileBytes()
-                + context.dataset.getParameters().saveBytes() + 16 * context.dataset.getParameters().itemCount();
+                + context.dataset.getParameters().saveBytes()
+                + 16 * context.dataset.getParameters().itemCount();
         int threadCount = Math.min(taskCount, Math.clamp(MAX_PARALLEL_BYTES / playerBytes, 2, MAX_PARALLEL_TASK_COUNT));
         AtomicInteger nextIndex = new AtomicInteger();
         AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
@@ -92,8 +93,7 @@ public final class BlockingRequests {
     public Answer runOperation(
             @Nullable Kind kind, RequestType type, GameSession session, int playerId, @Nullable Purchase purchase)
             throws IOException, InterruptedException {
-        boolean isFresh =
-                kind != Kind.SESSION_READ && type != RequestType.CREATE && type != RequestType.PURCHASE;
+        boolean isFresh = kind != Kind.SESSION_READ && type != RequestType.CREATE && type != RequestType.PURCHASE;
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (Kind attemptKind = kind; ; attemptKind = kind == Kind.PURCHASE ? Kind.RESEND : kind) {
             CompletableFuture<Answer> future = new CompletableFuture<>();

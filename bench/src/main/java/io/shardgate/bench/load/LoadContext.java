@@ -59,12 +59,13 @@ public final class LoadContext {
 
     public Purchase createPurchase(RandomGenerator random, boolean isAffordable) {
         byte[] requestId = RequestIds.generateUuidV7(System.currentTimeMillis(), random);
-int itemIndex = random.nextInt(dataset.getParameters().itemCount());
-long price = random.nextLong(1, PRICES_PER_ITEM) * Dataset.PRICE_MODULUS + itemIndex;
-return new Purchase(
+        int itemIndex = random.nextInt(dataset.getParameters().itemCount());
+        long price = random.nextLong(1, PRICES_PER_ITEM) * Dataset.PRICE_MODULUS + itemIndex;
+        return new Purchase(
                 lastPurchaseId.incrementAndGet(),
                 new String(requestId, StandardCharsets.US_ASCII),
-                isAffordable ? price : 2 * Dataset.INITIAL_GOLD, itemIndex);
+                isAffordable ? price : 2 * Dataset.INITIAL_GOLD,
+                itemIndex);
     }
 
     public int computeShardId(int playerId) {
@@ -135,6 +136,7 @@ return new Purchase(
                 kind.isWrite() ? request.getPurchase().price() : 0,
                 answer.purchaseCount(),
                 answer.gold(),
-                answer.itemTotal(), answer.content());
+                answer.itemTotal(),
+                answer.content());
     }
 }

@@ -49,9 +49,9 @@ public final class LoadGenerator {
         for (LoadStream stream : streams) {
             int[] playerIds = stream.playerIds();
             int[] ownIds = new int[Math.ceilDiv(playerIds.length - context.generatorIndex, generatorCount)];
-Arrays.setAll(ownIds, index -> playerIds[index * generatorCount + context.generatorIndex]);
-Arrays.stream(ownIds).forEach(createdPlayerIds::set);
-requests.runTasks("create the players", ownIds.length, index -> requests.createPlayer(ownIds[index]));
+            Arrays.setAll(ownIds, index -> playerIds[index * generatorCount + context.generatorIndex]);
+            Arrays.stream(ownIds).forEach(createdPlayerIds::set);
+            requests.runTasks("create the players", ownIds.length, index -> requests.createPlayer(ownIds[index]));
         }
         // The player with the ID -1 - n marks that generator n has finished.
         requests.createPlayer(-1 - context.generatorIndex);
@@ -117,7 +117,7 @@ requests.runTasks("create the players", ownIds.length, index -> requests.createP
     public void readFinalStates(BitSet extraPlayerIds) throws IOException, InterruptedException {
         List<Request> unknownPurchases = new ArrayList<>();
         BitSet playerIds = (BitSet) extraPlayerIds.clone();
-playerIds.or(createdPlayerIds);
+        playerIds.or(createdPlayerIds);
         for (Worker worker : workers) {
             unknownPurchases.addAll(worker.unknownPurchases);
             playerIds.or(worker.touchedPlayerIds);

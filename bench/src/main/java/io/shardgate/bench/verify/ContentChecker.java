@@ -38,7 +38,8 @@ record ContentChecker(Dataset dataset, Findings findings) {
         } else if (!isExpected) {
             findings.addViolation(ViolationKind.UNEXPLAINED_WRITE, read, "no purchase wrote its saved game");
         } else if (!lastPrices.isEmpty()
-                && lastPrices.stream().noneMatch(price -> dataset.computeSaveChecksum(read.playerId(), price) == checksum)) {
+                && lastPrices.stream()
+                        .noneMatch(price -> dataset.computeSaveChecksum(read.playerId(), price) == checksum)) {
             findings.addViolation(ViolationKind.PARTIAL_WRITE, read, "the saved game is not that of the last purchase");
         }
     }
@@ -47,7 +48,8 @@ record ContentChecker(Dataset dataset, Findings findings) {
         ContentSummary previous = requireNonNull(previousRead.content());
         ContentSummary current = requireNonNull(read.content());
         if (current.itemResidue() != previous.itemResidue()) {
-            findings.addViolation(ViolationKind.PARTIAL_WRITE, read, "the inventory holds other items than were bought");
+            findings.addViolation(
+                    ViolationKind.PARTIAL_WRITE, read, "the inventory holds other items than were bought");
         } else if (read.purchaseCount() == previousRead.purchaseCount() && !current.equals(previous)) {
             findings.addViolation(
                     ViolationKind.DIVERGENT_STATE, read, "the saved game differs from " + previousRead.formatSummary());

@@ -99,8 +99,9 @@ public final class HistoryVerifier {
         };
         readOperations(collector);
         liveReads.forEach(collector);
-ContentChecker contentChecker = new ContentChecker(new Dataset(header.dataset()), findings);
-shards.parallelStream().forEach(operations -> new ShardChecker(operations, isPartial, findings).checkShard(contentChecker));
+        ContentChecker contentChecker = new ContentChecker(new Dataset(header.dataset()), findings);
+        shards.parallelStream()
+                .forEach(operations -> new ShardChecker(operations, isPartial, findings).checkShard(contentChecker));
     }
 
     private void readOperations(Consumer<Operation> visitor) throws IOException {

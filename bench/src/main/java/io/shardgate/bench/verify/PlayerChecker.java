@@ -54,20 +54,23 @@ final class PlayerChecker {
         if (!isPartial) {
             checkUnacknowledgedPurchases();
         }
-contentChecker.checkContents(operations, this::listPossiblePrices);
-checkFinalReads();
-}
+        contentChecker.checkContents(operations, this::listPossiblePrices);
+        checkFinalReads();
+    }
 
-private List<Long> listPossiblePrices(long purchaseCount) {
-State before = statesByCount.get(purchaseCount - 1);
-State after = statesByCount.get(purchaseCount);
-if (before != null && after != null) {
-return List.of(before.gold - after.gold);
-} else if (isPartial || purchaseCount <= initialCount) {
-return List.of();
-}
-return purchasesByKey.values().stream().filter(PurchaseAttempts::isUnknown).map(purchase -> purchase.firstAttempt.price()).toList();
-}
+    private List<Long> listPossiblePrices(long purchaseCount) {
+        State before = statesByCount.get(purchaseCount - 1);
+        State after = statesByCount.get(purchaseCount);
+        if (before != null && after != null) {
+            return List.of(before.gold - after.gold);
+        } else if (isPartial || purchaseCount <= initialCount) {
+            return List.of();
+        }
+        return purchasesByKey.values().stream()
+                .filter(PurchaseAttempts::isUnknown)
+                .map(purchase -> purchase.firstAttempt.price())
+                .toList();
+    }
 
     Collection<PurchaseAttempts> getAcknowledgedPurchases() {
         return purchasesByCount.values();
@@ -207,7 +210,9 @@ return purchasesByKey.values().stream().filter(PurchaseAttempts::isUnknown).map(
     private void checkFinalReads() {
         Set<Integer> unreadGenerators = new HashSet<>();
         purchasesByKey.keySet().forEach(key -> unreadGenerators.add(key.generatorIndex));
-operations.stream().filter(operation -> operation.kind() == Kind.INITIAL_READ && operation.content() != null).forEach(creation -> unreadGenerators.add(creation.generatorIndex()));
+        operations.stream()
+                .filter(operation -> operation.kind() == Kind.INITIAL_READ && operation.content() != null)
+                .forEach(creation -> unreadGenerators.add(creation.generatorIndex()));
         for (Operation operation : operations) {
             if (operation.kind() == Kind.FINAL_READ && !operation.outcome().isError()) {
                 if (operation.generatorIndex() == HistoryVerifier.LIVE_GENERATOR_INDEX) {

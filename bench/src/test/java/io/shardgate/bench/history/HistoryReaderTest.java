@@ -1,9 +1,9 @@
 package io.shardgate.bench.history;
 
-import io.shardgate.bench.driver.ContentSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardgate.bench.driver.ContentSummary;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.history.Operation.Kind;
@@ -59,7 +59,20 @@ class HistoryReaderTest {
     private static List<Operation> createOperations(int count) {
         return IntStream.range(0, count)
                 .mapToObj(index -> new Operation(
-                        1, Kind.RESEND, Outcome.OK, 3, index, 9, -index, index % 7, index, Long.MAX_VALUE, 5, -8, -1, index % 2 == 0 ? null : new ContentSummary(index, index - 2L)))
+                        1,
+                        Kind.RESEND,
+                        Outcome.OK,
+                        3,
+                        index,
+                        9,
+                        -index,
+                        index % 7,
+                        index,
+                        Long.MAX_VALUE,
+                        5,
+                        -8,
+                        -1,
+                        index % 2 == 0 ? null : new ContentSummary(index, index - 2L)))
                 .toList();
     }
 

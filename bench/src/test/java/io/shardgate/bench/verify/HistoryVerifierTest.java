@@ -270,6 +270,8 @@ class HistoryVerifierTest {
                 purchaseId,
                 price,
                 purchaseCount,
-                Dataset.INITIAL_GOLD - spent, itemTotal, null));
+                Dataset.INITIAL_GOLD - spent,
+                itemTotal,
+                null));
     }
 }

@@ -2,27 +2,37 @@ package io.shardgate.coordinator.zookeeper;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.io.UncheckedIOException;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
 
 /**
  * ZooKeeper's files, with every snapshot synced. ZooKeeper itself syncs only a snapshot that it received from a leader,
  * and refuses to start if a power loss has left it a log without a valid snapshot. Each snapshot also deletes the files
- * that are no longer needed.
+ * that are no longer needed. Every durable change is also recorded as {@link DurableProgress}.
  */
 final class DurableSnapshotLog extends FileTxnSnapLog {
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
     private boolean isClosed;
 
-    DurableSnapshotLog(Path directory) throws IOException {
+    /** Includes the appended transactions, so it is written only after they are synced. */
+    private DurableProgress progress;
+
+    DurableSnapshotLog(Path directory, DurableProgress progress) throws IOException {
         super(directory.toFile(), directory.toFile());
+        this.progress = progress;
     }
 
     /**
@@ -53,7 +63,9 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
 
     private File writeSnapshot(DataTree dataTree, ConcurrentHashMap<Long, Integer> sessionTimeouts) throws IOException {
         File snapshotFile = super.save(dataTree, sessionTimeouts, true);
-        syncDirectory();
+        progress = progress.withSnapshot(Util.getZxidFromName(snapshotFile.getName(), "snapshot"));
+        saveProgress();
+        syncFile(getSnapDir().toPath());
         PurgeTxnLog.purge(getDataLogDir().getParentFile(), getSnapDir().getParentFile(), RETAINED_SNAPSHOT_COUNT);
         return snapshotFile;
     }
@@ -65,25 +77,72 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
         super.close();
     }
 
-    /** Closes the files and opens them again. */
+    /** Closes the files and opens them again. ZooKeeper does not sync a truncation, so a power loss could undo it. */
     @Override
     public synchronized boolean truncateLog(long zxid) {
-        boolean isTruncated = super.truncateLog(zxid);
-        isClosed = !isTruncated;
-        return isTruncated;
+        try {
+            progress = progress.withoutTransactionsAfter(zxid);
+            saveProgress();
+            syncFile(getSnapDir().toPath());
+            isClosed = !super.truncateLog(zxid);
+            syncFiles(getSnapDir().toPath());
+            return !isClosed;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot truncate the log in " + getSnapDir(), e);
+        }
     }
 
-    /** ZooKeeper creates log files and renames its epoch files without syncing their directory. */
     @Override
-    public void commit() throws IOException {
-        super.commit();
-        syncDirectory();
+    public synchronized boolean append(Request request) throws IOException {
+        boolean isAppended = super.append(request);
+        if (isAppended) {
+            progress = progress.withTransaction(request.getHdr().getZxid());
+        }
+        return isAppended;
     }
 
-    /** Snapshots, logs and epoch files share one directory. */
-    private void syncDirectory() throws IOException {
-        try (FileChannel directory = FileChannel.open(getSnapDir().toPath())) {
-            directory.force(true);
+    @Override
+    public synchronized void commit() throws IOException {
+        saveProgress();
+    }
+
+    /** Syncs the current log first, so that a power loss leaves no gap before the next one. */
+    @Override
+    public synchronized void rollLog() throws IOException {
+        super.commit();
+        super.rollLog();
+    }
+
+    synchronized void saveEpochs(long acceptedEpoch, long currentEpoch) throws IOException {
+        progress = progress.withEpochs(acceptedEpoch, currentEpoch);
+        saveProgress();
+        syncFile(getSnapDir().toPath());
+    }
+
+    /** ZooKeeper creates files without syncing their directory, and the progress must not name what a power loss can remove. */
+    private void saveProgress() throws IOException {
+        super.commit();
+        syncFile(getSnapDir().toPath());
+        progress.writeFile(getSnapDir().toPath());
+    }
+
+    static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.toList();
+        }
+    }
+
+    static void syncFiles(Path directory) throws IOException {
+        for (Path file : listFiles(directory)) {
+            syncFile(file);
+        }
+        syncFile(directory);
+    }
+
+    /** A shutdown interrupts ZooKeeper's threads, which would fail the sync of a {@code FileChannel}. */
+    static void syncFile(Path path) throws IOException {
+        try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path)) {
+            channel.force(true);
         }
     }
 }

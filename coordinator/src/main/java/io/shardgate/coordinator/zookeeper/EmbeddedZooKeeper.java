@@ -3,38 +3,26 @@ package io.shardgate.coordinator.zookeeper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.security.sasl.SaslException;
-import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
-import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * This coordinator's ZooKeeper server. A member with an empty disk must not vote, because it could form a quorum with
- * an outdated member. The exception is the first start, which it recognizes when every other member confirms that it
- * has never been part of a quorum.
- */
+/** This coordinator's ZooKeeper server. */
 final class EmbeddedZooKeeper implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
-    private static final int PROBE_INTERVAL_MILLIS = 100;
-    private static final int PROBES_PER_WARNING = 100;
     /** ZooKeeper turns each key that is not a server setting into the system property {@code zookeeper.<key>}. */
     private static final Map<String, String> FIXED_PROPERTIES = Map.ofEntries(
             Map.entry("db.autocreate", "false"),
@@ -48,6 +36,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
             Map.entry("admin.enableServer", "false"),
             Map.entry("4lw.commands.whitelist", ""),
             Map.entry("preAllocSize", "1024"),
+            // A leader would otherwise send a follower logs from before its snapshot, which no start verifies.
+            Map.entry("snapshotSizeFactor", "-1"),
             Map.entry("snapCount", "10000"),
             Map.entry("nio.numSelectorThreads", "1"),
             Map.entry("nio.numWorkerThreads", "1"),
@@ -55,31 +45,44 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
     private final ZooKeeperSettings settings;
     private final Path directory;
-    private final Path databaseDirectory;
-    private final HistoryProbe probe;
-    private @Nullable QuorumPeer peer;
+    private final AtomicLong metadataId = new AtomicLong(MemberHistory.NO_DATABASE);
+    private volatile long initialAcceptedEpoch;
+    private @Nullable HistoryProbe probe;
+    private volatile @Nullable DurablePeer peer;
 
-    EmbeddedZooKeeper(ZooKeeperSettings settings) throws IOException {
+    EmbeddedZooKeeper(ZooKeeperSettings settings) {
         this.settings = settings;
         this.directory = settings.dataDirectory().resolve("zookeeper");
-        this.databaseDirectory = Files.createDirectories(directory.resolve("version-2"));
-        this.probe = new HistoryProbe(settings, this::hasHistory);
     }
 
-    /** Blocks while the disk is empty and it is unknown whether the ensemble has existed before. */
+    /** Blocks until {@link EnsembleAdmission} has decided. */
     void startServer() throws IOException, InterruptedException {
+        DatabaseRecovery recovery = new DatabaseRecovery(directory);
         QuorumPeerConfig config = createConfig();
         ZooKeeperSecurity.configureSasl(settings);
-        quarantineIfDamaged();
-        if (!hasFile("snapshot.") && detectFirstStart()) {
-            LOGGER.info("no coordinator of {} has metadata: creating the ensemble", settings.coordinatorAddresses());
-            // An earlier start without a vote has left the epoch -1, which ZooKeeper refuses beside a database.
-            Files.deleteIfExists(databaseDirectory.resolve(QuorumPeer.CURRENT_EPOCH_FILENAME));
-            Files.deleteIfExists(databaseDirectory.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME));
-            Files.write(directory.resolve("initialize"), new byte[0]);
+        DatabaseRecovery.Database database = recovery.recoverDatabase();
+        DurableProgress progress = database.progress();
+        metadataId.set(MemberHistory.readMetadataId(database.tree()));
+        initialAcceptedEpoch = progress.acceptedEpoch();
+        probe = new HistoryProbe(settings, this::getHistory);
+        switch (new EnsembleAdmission(settings, probe).awaitDecision(getHistory())) {
+            case CREATE_ENSEMBLE -> recovery.allowEmptyDatabase(progress);
+            case AWAIT_RESTORE -> {
+                if (database.tree() != null) {
+                    LOGGER.warn("Moved a database without metadata to {}", recovery.quarantineDatabase());
+                    progress = DurableProgress.EMPTY;
+                    metadataId.set(MemberHistory.NO_DATABASE);
+                }
+                LOGGER.warn(
+                        "{} is empty: this coordinator does not vote until a quorum of the others has "
+                                + "restored it. If no quorum has its data, restart every coordinator with a "
+                                + "new empty directory; the storage groups restore the metadata.",
+                        directory);
+            }
+            case VOTE -> {}
         }
         try {
-            peer = new Launcher(new DurableSnapshotLog(directory)).launchPeer(config);
+            peer = new Launcher(new DurableSnapshotLog(directory, progress)).launchPeer(config);
         } catch (CompletionException e) {
             EnsembleMember self = EnsembleMember.getListeningMember(settings);
             throw new IOException(
@@ -91,7 +94,9 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        probe.close();
+        if (probe != null) {
+            probe.close();
+        }
         if (peer != null) {
             peer.shutdown();
             try {
@@ -102,77 +107,14 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         }
     }
 
-    private boolean detectFirstStart() throws InterruptedException {
-        long selfId = EnsembleMember.getAdvertisedMember(settings).serverId();
-        for (int round = 1; ; round++) {
-            List<String> failures = new ArrayList<>();
-            for (EnsembleMember member : EnsembleMember.listMembers(settings)) {
-                try {
-                    if (member.serverId() != selfId && probe.queryHistory(member)) {
-                        LOGGER.warn(
-                                "{} is empty: this coordinator does not vote until a quorum of the others has "
-                                        + "restored it. If no quorum has its data, empty every coordinator's data "
-                                        + "directory and restart them; the storage groups restore the metadata.",
-                                directory);
-                        return false;
-                    }
-                } catch (IOException e) {
-                    failures.add(member.getProbeAddress() + ": " + e.getMessage());
-                }
-            }
-            if (failures.isEmpty()) {
-                return true;
-            } else if (round % PROBES_PER_WARNING == 0) {
-                LOGGER.warn("{} is empty, and a first start needs every coordinator: {}", directory, failures);
-            }
-            Thread.sleep(PROBE_INTERVAL_MILLIS);
+    private MemberHistory getHistory() {
+        DurablePeer startedPeer = peer;
+        if (startedPeer == null) {
+            return new MemberHistory(initialAcceptedEpoch > 0, metadataId.get());
         }
-    }
-
-    /** The other members restore a member whose files are damaged, as they do one with an empty disk. */
-    private void quarantineIfDamaged() throws IOException {
-        if (!hasFile("snapshot.") && !hasFile("log.")) {
-            return;
-        }
-        FileTxnSnapLog files = new DurableSnapshotLog(directory);
-        try {
-            long lastZxid = files.restore(new DataTree(), new ConcurrentHashMap<>(), (_, _, _) -> {});
-            long currentEpoch = readEpoch(QuorumPeer.CURRENT_EPOCH_FILENAME);
-            long acceptedEpoch = readEpoch(QuorumPeer.ACCEPTED_EPOCH_FILENAME);
-            if (ZxidUtils.getEpochFromZxid(lastZxid) > currentEpoch || currentEpoch > acceptedEpoch) {
-                throw new IOException("lastZxid=0x%x, currentEpoch=%d and acceptedEpoch=%d are inconsistent"
-                        .formatted(lastZxid, currentEpoch, acceptedEpoch));
-            }
-        } catch (IOException | RuntimeException e) {
-            Path quarantineDirectory = Files.createTempDirectory(directory, "quarantine-");
-            Files.move(databaseDirectory, quarantineDirectory, StandardCopyOption.ATOMIC_MOVE);
-            Files.createDirectories(databaseDirectory);
-            LOGGER.error("Moved damaged metadata to {}; starting with an empty disk", quarantineDirectory, e);
-        } finally {
-            files.close();
-        }
-    }
-
-    private long readEpoch(String fileName) throws IOException {
-        return Long.parseLong(
-                Files.readString(databaseDirectory.resolve(fileName)).strip());
-    }
-
-    private boolean hasFile(String namePrefix) throws IOException {
-        try (Stream<Path> files = Files.list(databaseDirectory)) {
-            return files.anyMatch(file -> file.getFileName().toString().startsWith(namePrefix));
-        }
-    }
-
-    /** A member accepts an epoch before it logs anything in it. An unreadable epoch counts as history. */
-    private boolean hasHistory() {
-        Path epochFile = databaseDirectory.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME);
-        try {
-            return !Files.notExists(epochFile) && readEpoch(QuorumPeer.ACCEPTED_EPOCH_FILENAME) > 0;
-        } catch (IOException | NumberFormatException e) {
-            LOGGER.warn("cannot read {}", epochFile, e);
-            return true;
-        }
+        // The tree is empty while ZooKeeper reloads it, so the highest value that it has had is the answer.
+        long currentId = metadataId.accumulateAndGet(MemberHistory.readMetadataId(startedPeer.getTree()), Math::max);
+        return new MemberHistory(initialAcceptedEpoch > 0 || startedPeer.hasAcceptedEpoch, currentId);
     }
 
     private QuorumPeerConfig createConfig() throws IOException {
@@ -208,14 +150,14 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
     /** Runs ZooKeeper's blocking entry point on a thread, and reports when the server has started. */
     private static final class Launcher extends QuorumPeerMain {
-        private final CompletableFuture<QuorumPeer> startedPeer = new CompletableFuture<>();
-        private final FileTxnSnapLog files;
+        private final CompletableFuture<DurablePeer> startedPeer = new CompletableFuture<>();
+        private final DurableSnapshotLog files;
 
-        Launcher(FileTxnSnapLog files) {
+        Launcher(DurableSnapshotLog files) {
             this.files = files;
         }
 
-        QuorumPeer launchPeer(QuorumPeerConfig config) {
+        DurablePeer launchPeer(QuorumPeerConfig config) {
             Thread.ofPlatform().daemon().name("zookeeper").start(() -> {
                 try {
                     runFromConfig(config);
@@ -228,18 +170,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
         @Override
         protected QuorumPeer getQuorumPeer() throws SaslException {
-            return new QuorumPeer() {
-                @Override
-                public void setTxnFactory(FileTxnSnapLog defaultFiles) {
-                    super.setTxnFactory(files);
-                }
-
-                @Override
-                public synchronized void start() {
-                    super.start();
-                    startedPeer.complete(this);
-                }
-            };
+            return new DurablePeer(files, startedPeer::complete);
         }
     }
 }

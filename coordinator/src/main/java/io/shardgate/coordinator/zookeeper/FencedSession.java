@@ -19,7 +19,7 @@ import org.apache.zookeeper.data.ACL;
  * No operation is retried: after any exception the session must be discarded.
  */
 final class FencedSession {
-    private static final String METADATA_PATH = "/shardgate/metadata";
+    static final String METADATA_PATH = "/shardgate/metadata";
     /** Keeps a reply below ZooKeeper's limit of 1 MB. */
     private static final int KEYS_PER_READ = 200;
 

@@ -5,35 +5,37 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks and answers whether a member has ever been part of a ZooKeeper quorum. A request is a version byte and a nonce.
- * A reply is a MAC of the nonce, the ensemble, the member and the answer, under the cluster secret.
+ * Asks for and reports a {@link MemberHistory}. A request is a version byte and a nonce.
+ * A reply is the answer, and a MAC of the nonce, the ensemble, the member and the answer, under the cluster secret.
  */
 final class HistoryProbe implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryProbe.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int NONCE_BYTES = 16;
+    private static final int ANSWER_BYTES = 1 + Long.BYTES;
     private static final int TIMEOUT_MILLIS = 1_000;
     private static final int MAX_CONNECTION_COUNT = 16;
 
     private final ZooKeeperSettings settings;
-    private final BooleanSupplier hasHistory;
+    private final Supplier<MemberHistory> ownHistory;
     private final ServerSocket listener = new ServerSocket();
     private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
     private final SecureRandom random = new SecureRandom();
     private final Thread acceptor;
 
-    HistoryProbe(ZooKeeperSettings settings, BooleanSupplier hasHistory) throws IOException {
+    HistoryProbe(ZooKeeperSettings settings, Supplier<MemberHistory> ownHistory) throws IOException {
         this.settings = settings;
-        this.hasHistory = hasHistory;
+        this.ownHistory = ownHistory;
         EnsembleMember self = EnsembleMember.getListeningMember(settings);
         try {
             listener.setReuseAddress(true);
@@ -45,7 +47,7 @@ final class HistoryProbe implements AutoCloseable {
         acceptor = Thread.ofPlatform().daemon().name("history-probe").start(this::acceptConnections);
     }
 
-    boolean queryHistory(EnsembleMember member) throws IOException {
+    MemberHistory queryHistory(EnsembleMember member) throws IOException {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
         try (Socket socket = new Socket()) {
@@ -53,14 +55,12 @@ final class HistoryProbe implements AutoCloseable {
             socket.setSoTimeout(TIMEOUT_MILLIS);
             socket.getOutputStream().write(FORMAT_VERSION);
             socket.getOutputStream().write(nonce);
-            byte[] expectedIfTrue = signAnswer(nonce, member, true);
-            byte[] reply = socket.getInputStream().readNBytes(expectedIfTrue.length);
-            if (MessageDigest.isEqual(reply, expectedIfTrue)) {
-                return true;
-            } else if (MessageDigest.isEqual(reply, signAnswer(nonce, member, false))) {
-                return false;
+            byte[] answer = socket.getInputStream().readNBytes(ANSWER_BYTES);
+            byte[] expectedMac = signAnswer(nonce, member, answer);
+            if (MessageDigest.isEqual(socket.getInputStream().readNBytes(expectedMac.length), expectedMac)) {
+                return new MemberHistory(answer[0] != 0, ByteBuffer.wrap(answer).getLong(1));
             }
-            throw new IOException("its reply does not match this cluster secret and coordinator list");
+            throw new IOException("its reply does not match this release, cluster secret and coordinator list");
         }
     }
 
@@ -94,7 +94,13 @@ final class HistoryProbe implements AutoCloseable {
             if (socket.getInputStream().read() == FORMAT_VERSION) {
                 byte[] nonce = socket.getInputStream().readNBytes(NONCE_BYTES);
                 EnsembleMember self = EnsembleMember.getAdvertisedMember(settings);
-                socket.getOutputStream().write(signAnswer(nonce, self, hasHistory.getAsBoolean()));
+                MemberHistory history = ownHistory.get();
+                byte[] answer = ByteBuffer.allocate(ANSWER_BYTES)
+                        .put((byte) (history.hasJoinedQuorum() ? 1 : 0))
+                        .putLong(history.metadataId())
+                        .array();
+                socket.getOutputStream().write(answer);
+                socket.getOutputStream().write(signAnswer(nonce, self, answer));
             }
         } catch (IOException e) {
             LOGGER.debug("probe from {} failed", socket.getRemoteSocketAddress(), e);
@@ -103,9 +109,9 @@ final class HistoryProbe implements AutoCloseable {
         }
     }
 
-    private byte[] signAnswer(byte[] nonce, EnsembleMember member, boolean answer) {
+    private byte[] signAnswer(byte[] nonce, EnsembleMember member, byte[] answer) {
         String statement = "history " + HexFormat.of().formatHex(nonce) + " " + settings.coordinatorAddresses() + " "
-                + member.serverId() + " " + answer;
+                + member.serverId() + " " + HexFormat.of().formatHex(answer);
         return ZooKeeperSecurity.deriveKey(settings, statement).getBytes(UTF_8);
     }
 }

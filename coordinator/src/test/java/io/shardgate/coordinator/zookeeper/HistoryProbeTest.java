@@ -23,14 +23,14 @@ class HistoryProbeTest {
                 new ZooKeeperSettings(directory, HOST, port, address, List.of(address), null, null, null);
 
         for (int i = 0; i < 200; i++) {
-            boolean hasHistory = i % 2 == 0;
-            try (HistoryProbe probe = new HistoryProbe(settings, () -> hasHistory)) {
+            MemberHistory history = new MemberHistory(i % 2 == 0, i);
+            try (HistoryProbe probe = new HistoryProbe(settings, () -> history)) {
                 // A query can time out on a loaded machine, and its caller then repeats it.
-                boolean answer = await().pollInSameThread()
+                MemberHistory answer = await().pollInSameThread()
                         .pollDelay(Duration.ZERO)
                         .ignoreException(SocketTimeoutException.class)
                         .until(() -> probe.queryHistory(EnsembleMember.getAdvertisedMember(settings)), _ -> true);
-                assertThat(answer).isEqualTo(hasHistory);
+                assertThat(answer).isEqualTo(history);
             }
         }
     }

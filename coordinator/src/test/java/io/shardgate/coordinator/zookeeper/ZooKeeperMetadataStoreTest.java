@@ -1,50 +1,26 @@
 package io.shardgate.coordinator.zookeeper;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings.TlsKeys;
-import io.shardgate.transport.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
-import org.awaitility.core.ConditionFactory;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class ZooKeeperMetadataStoreTest {
-    private static final String HOST = "127.0.0.1";
-    private static final int PORTS_PER_MEMBER = 6;
-    private static final int MAX_WRITE_ATTEMPT_COUNT = 3;
-
-    @TempDir
-    Path directory;
-
-    private final List<TestCandidate> running = new ArrayList<>();
-    private final int basePort = Ports.reserveRange(3 * PORTS_PER_MEMBER);
-    private int directoryCount;
-
-    @AfterEach
-    void stopAll() {
-        running.parallelStream().forEach(TestCandidate::close);
-    }
-
+class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
     @Test
     void firstStartWaitsForEveryMemberAndFailoverKeepsWrites() throws Exception {
         startMember(0, 3, null, null);
@@ -171,90 +147,6 @@ class ZooKeeperMetadataStoreTest {
             createAwait().until(() -> candidate.failure != null);
             assertThat(candidate.failure).hasMessageContaining(String.valueOf(occupied.getLocalPort()));
         }
-    }
-
-    private List<TestCandidate> startEnsemble(String secret, TlsKeys tls) {
-        return IntStream.range(0, 3)
-                .mapToObj(index -> startMember(index, 3, secret, tls))
-                .toList();
-    }
-
-    /** Starts a member with an empty data directory. */
-    private TestCandidate startMember(int index, int memberCount, String secret, TlsKeys tls) {
-        return startCandidate(createSettings(index, memberCount, null, secret, tls));
-    }
-
-    private ZooKeeperSettings createSettings(int index, int memberCount, String external, String secret, TlsKeys tls) {
-        List<String> addresses = IntStream.range(0, memberCount)
-                .mapToObj(i -> HOST + ":" + (basePort + i * PORTS_PER_MEMBER))
-                .toList();
-        Path dataDirectory = directory.resolve("data-" + directoryCount++);
-        int port = basePort + index * PORTS_PER_MEMBER;
-        return new ZooKeeperSettings(dataDirectory, HOST, port, addresses.get(index), addresses, external, secret, tls);
-    }
-
-    private TestCandidate startCandidate(ZooKeeperSettings settings) {
-        running.add(new TestCandidate(settings));
-        return running.getLast();
-    }
-
-    private void stopCandidate(TestCandidate candidate) {
-        candidate.close();
-        running.remove(candidate);
-    }
-
-    /** Waits until one candidate has stayed elected, with every session connected, for longer than a reconnect. */
-    private TestCandidate awaitElected(int candidateCount) {
-        createAwait().during(Duration.ofMillis(500)).untilAsserted(() -> {
-            assertThat(running)
-                    .allSatisfy(candidate -> assertThat(candidate.failure).isNull());
-            assertThat(running).allMatch(candidate -> candidate.store.isConnected());
-            assertThat(listElected()).hasSize(1);
-            assertThat(listElected().getFirst().candidateIds).hasSize(candidateCount);
-        });
-        return listElected().getFirst();
-    }
-
-    private void writeEntries(int candidateCount, Map<String, String> updates) throws Exception {
-        runWrites(candidateCount, elected -> elected.writeEntries(updates));
-    }
-
-    private interface WriteSequence {
-        /** Returns false if {@code elected} was deposed before it had acknowledged every write. */
-        boolean tryWrites(TestCandidate elected) throws Exception;
-    }
-
-    /** Returns the candidate that acknowledged all {@code writes}. A stall of the disk or the JVM can depose one. */
-    private TestCandidate runWrites(int candidateCount, WriteSequence writes) throws Exception {
-        for (int attempt = 0; attempt < MAX_WRITE_ATTEMPT_COUNT; attempt++) {
-            TestCandidate elected = awaitElected(candidateCount);
-            if (writes.tryWrites(elected)) {
-                return elected;
-            }
-        }
-        throw new AssertionError("the writer was deposed in each of " + MAX_WRITE_ATTEMPT_COUNT + " attempts");
-    }
-
-    /** Reads from the database of one member, which ZooKeeper does without consulting the others. */
-    private static String readLocalEntry(ZooKeeperSettings settings, String key) throws Exception {
-        try (CuratorFramework client = ZooKeeperClients.createClient(settings)) {
-            client.start();
-            return new String(client.getData().forPath("/shardgate/metadata/" + key), UTF_8);
-        }
-    }
-
-    private void assertNobodyIsElected() {
-        createAwait().during(Duration.ofSeconds(3)).until(() -> listElected().isEmpty());
-    }
-
-    private List<TestCandidate> listElected() {
-        return running.stream()
-                .filter(candidate -> candidate.contentsAtElection != null)
-                .toList();
-    }
-
-    private static ConditionFactory createAwait() {
-        return await().atMost(Duration.ofSeconds(60)).dontCatchUncaughtExceptions();
     }
 
     private TlsKeys createTlsKeys() throws Exception {
