@@ -106,7 +106,8 @@ final class FakeNode extends RecordingPeer {
                 isPrimaryDisconnected,
                 commitStallMillis,
                 isShuttingDown,
-                isServing ? cluster.listReports(groupId) : null));
+                isServing ? cluster.listReports(groupId) : null,
+                null));
     }
 
     @Override

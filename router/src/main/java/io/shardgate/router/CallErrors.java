@@ -36,6 +36,7 @@ final class CallErrors {
             case UNAVAILABLE -> "the storage node is unavailable";
             case OVERLOADED -> "the storage node is overloaded";
             case DISK_BUSY -> "the storage node's disk is overloaded";
+            case DAMAGED -> "a store of the shard is damaged";
             case THROTTLED -> "a move is throttling the shard's writes";
             case BAD_TOKEN -> "the token is ahead of the shard";
             case OUTCOME_UNKNOWN -> "the primary lost its term";

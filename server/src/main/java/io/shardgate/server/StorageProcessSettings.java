@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.storage.ScrubSettings;
 import io.shardgate.storage.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,7 +10,11 @@ import java.time.Duration;
  * tenths, which allows a heap limit of one half.
  */
 public record StorageProcessSettings(
-        ProcessSettings process, Path dataDirectory, Duration requestIdRetention, boolean isFaultInjectionEnabled) {
+        ProcessSettings process,
+        Path dataDirectory,
+        Duration requestIdRetention,
+        boolean isFaultInjectionEnabled,
+        ScrubSettings scrub) {
     public static final Duration DEFAULT_REQUEST_ID_RETENTION = Duration.ofHours(1);
 
     private static final long MEBIBYTE = 1L << 20;
@@ -22,6 +27,12 @@ public record StorageProcessSettings(
         }
         process.requireClusterSecretUnlessLoopback();
         process.requireSpecificAdvertisedHost();
+    }
+
+    /** Uses the default schedule of the scrub. */
+    public StorageProcessSettings(
+            ProcessSettings process, Path dataDirectory, Duration requestIdRetention, boolean isFaultInjectionEnabled) {
+        this(process, dataDirectory, requestIdRetention, isFaultInjectionEnabled, ScrubSettings.DEFAULT);
     }
 
     StorageSettings createStorageSettings() {
@@ -41,7 +52,8 @@ public record StorageProcessSettings(
                 rowCacheBytes,
                 logCacheBytes,
                 retainedLogBytes,
-                pinnedLogBytes);
+                pinnedLogBytes,
+                scrub);
     }
 
     /** Returns the native memory of RocksDB's block cache and memtables. */

@@ -26,18 +26,22 @@ import io.shardgate.core.message.MoveMessage.ExportRequest;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.move.CheckpointExports;
 import io.shardgate.storage.move.CheckpointImports;
 import io.shardgate.storage.move.MoveManager;
 import io.shardgate.storage.move.MoveMetrics;
+import io.shardgate.storage.repair.RepairService;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.request.RequestHandler;
+import io.shardgate.storage.scrub.Scrubber;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;
@@ -60,6 +64,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final CheckpointExports exports;
     private final CheckpointImports imports;
     private final CoordinatorLink coordinator;
+    private final RepairService repairs;
+    private final Scrubber scrubber;
     private final StatusReporter reporter;
     private final MoveMetrics moveMetrics;
     private final Peer self;
@@ -79,6 +85,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.exports = new CheckpointExports(data);
         this.imports = new CheckpointImports(context, data);
         this.coordinator = new CoordinatorLink(context, this::createHeartbeat);
+        this.repairs = new RepairService(context, data, () -> coordinator.requestHeartbeat(false));
+        this.scrubber = new Scrubber(context, data, repairs.getPeerReports());
         this.reporter = new StatusReporter(context, data, roles);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
         this.self = new Peer() {
@@ -99,7 +107,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     }
 
     Heartbeat createHeartbeat(boolean includesShardReports) {
-        return reporter.createHeartbeat(includesShardReports ? moves : null, isShuttingDown);
+        return reporter.createHeartbeat(includesShardReports ? moves : null, isShuttingDown, repairs.describeHealth());
     }
 
     boolean isReady() {
@@ -125,6 +133,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                 roles.handleMessage(sender, replication);
                 continueSwitchover();
             }
+            case RepairMessage repair -> repairs.handleMessage(sender, repair);
             case ExportRequest request -> exports.handleRequest(sender, request);
             case CopyRequest request -> imports.handleRequest(sender, request);
             case MoveMessage move when moves != null -> moves.handleMessage(sender, move);
@@ -225,6 +234,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             role.handleTick();
         }
         requests.handleTick();
+        repairs.handleTick();
+        scrubber.handleTick(roles.findServingPrimary());
         exports.updateExports();
         data.replicas().startApply();
         data.compactor().compactLog(role instanceof Primary primary ? primary.getRetainedIndex() : Long.MAX_VALUE);
@@ -282,6 +293,11 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         }
         exports.updateExports();
         requests.retryHeldCalls();
+    }
+
+    @Override
+    public void handleScrubEntry(ShardState shard, ControlEntry.ScrubEntry entry) {
+        scrubber.handleEntry(shard, entry);
     }
 
     @Override

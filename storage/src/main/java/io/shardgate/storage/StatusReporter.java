@@ -6,6 +6,7 @@ import static io.shardgate.storage.NodeContext.SECOND;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.runtime.Metrics;
+import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.storage.move.MoveManager;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
@@ -52,7 +53,7 @@ final class StatusReporter {
     }
 
     /** Includes the shard reports if {@code moves} is present. */
-    Heartbeat createHeartbeat(@Nullable MoveManager moves, boolean isShuttingDown) {
+    Heartbeat createHeartbeat(@Nullable MoveManager moves, boolean isShuttingDown, @Nullable StoreHealth storeHealth) {
         LocalMember member = data.member();
         Role role = roles.getRole();
         return new Heartbeat(
@@ -75,7 +76,8 @@ final class StatusReporter {
                 role instanceof Follower follower && follower.isPrimaryDisconnected(),
                 role instanceof Primary primary ? primary.getCommitStallNanos() / MILLISECOND : 0,
                 isShuttingDown,
-                moves == null ? null : listShardReports(moves));
+                moves == null ? null : listShardReports(moves),
+                storeHealth);
     }
 
     void reportReadLoad() {

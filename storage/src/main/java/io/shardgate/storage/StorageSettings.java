@@ -22,7 +22,8 @@ public record StorageSettings(
         long rowCacheBytes,
         long logCacheBytes,
         long retainedLogBytes,
-        long pinnedLogBytes) {
+        long pinnedLogBytes,
+        ScrubSettings scrub) {
     /**
      * Returns the size of a request and its rows from which a write runs on a worker thread. Only a simulation has a log
      * cache that is small enough to lower it.

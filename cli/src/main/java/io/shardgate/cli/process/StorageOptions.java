@@ -1,7 +1,9 @@
 package io.shardgate.cli.process;
 
+import io.shardgate.cli.text.Units;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.StorageProcessSettings;
+import io.shardgate.storage.ScrubSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Option;
@@ -14,9 +16,26 @@ public final class StorageOptions {
             description = "How long a UUIDv7 request ID is remembered. Default: 1h.")
     Duration requestIdRetention = StorageProcessSettings.DEFAULT_REQUEST_ID_RETENTION;
 
+    @Option(
+            names = "--scrub-interval",
+            paramLabel = "DURATION",
+            description = "Time between the scrubs of a shard. Default: 168h.")
+    Duration scrubInterval = Duration.ofMillis(ScrubSettings.DEFAULT.intervalMillis());
+
+    @Option(
+            names = "--scrub-rate",
+            paramLabel = "SIZE",
+            converter = Units.SizeConverter.class,
+            description = "Bytes per second that a scrub reads. Default: 8MiB.")
+    long scrubBytesPerSecond = ScrubSettings.DEFAULT.bytesPerSecond();
+
     public StorageProcessSettings createSettings(
             ProcessSettings process, Path dataDirectory, CommonServerOptions commonOptions) {
         return new StorageProcessSettings(
-                process, dataDirectory, requestIdRetention, commonOptions.isFaultInjectionEnabled);
+                process,
+                dataDirectory,
+                requestIdRetention,
+                commonOptions.isFaultInjectionEnabled,
+                new ScrubSettings(scrubInterval.toMillis(), scrubBytesPerSecond));
     }
 }

@@ -6,6 +6,7 @@ import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public sealed interface ControlMessage extends Message {
      * @param isPrimaryDisconnected on a follower, the primary's connection closed after its last message
      * @param commitStallMillis on a primary, the time for which entries have waited without commit progress
      * @param shards from a serving primary once a second, after a change, and when asked
+     * @param storeHealth absent if no file of the node needs attention
      */
     @Tag(70)
     record Heartbeat(
@@ -48,7 +50,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(17) boolean isPrimaryDisconnected,
             @Tag(18) long commitStallMillis,
             @Tag(19) boolean isShuttingDown,
-            @Tag(20) @Nullable List<ShardReport> shards)
+            @Tag(20) @Nullable List<ShardReport> shards,
+            @Tag(40) @Nullable StoreHealth storeHealth)
             implements ControlMessage {}
 
     /**

@@ -137,6 +137,9 @@ public sealed interface DataMessage extends Message {
         OUTCOME_UNKNOWN,
         /** The request needs the disk, which has a persistent queue. The node still answers requests for cached rows. */
         @Tag(8)
-        DISK_BUSY
+        DISK_BUSY,
+        /** The node's store of the shard is damaged, or no follower could rebuild it. Try another member. */
+        @Tag(12)
+        DAMAGED
     }
 }

@@ -7,5 +7,6 @@ public sealed interface Message
                 DataMessage,
                 MapMessage,
                 MoveMessage,
+                RepairMessage,
                 ReplicationMessage,
                 TransferMessage {}

@@ -24,6 +24,14 @@ public sealed interface MoveMessage extends Message {
             @Tag(3) String nodeId,
             @Tag(4) CheckpointLocation checkpoint) implements MoveMessage {}
 
+    /** The member cannot serve a checkpoint for this move, or no longer. */
+    @Tag(59)
+    record ExportFailure(
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) String nodeId,
+            @Tag(4) String reason) implements MoveMessage {}
+
     /** Source primary to the target members, repeated until the target imports. */
     @Tag(42)
     record MoveOffer(

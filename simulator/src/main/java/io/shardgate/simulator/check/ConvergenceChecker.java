@@ -38,6 +38,7 @@ public final class ConvergenceChecker {
                 .map(ShardStatus::shardId)
                 .toList();
         Map<StoreId, Long> firstSequences = null;
+        List<StoreId> firstAlteredStores = null;
         for (StorageHost host : cluster.getGroupHosts(group.groupId())) {
             if (!group.memberIds().contains(host.getNodeId())) {
                 continue;
@@ -54,6 +55,15 @@ public final class ConvergenceChecker {
                 return Optional.of(host + " leaked checkpointCount=" + disk.getCheckpointCount() + ", copyCount="
                         + disk.getCopyCount());
             }
+            if (host.getImage().hasUndetectedDamage()) {
+                return Optional.of(host + " has a damaged store that no scrub has found");
+            }
+            List<StoreId> alteredStores = host.getImage().listAlteredStores();
+            if (firstAlteredStores != null && !firstAlteredStores.equals(alteredStores)) {
+                return Optional.of(
+                        host + " has alteredStores=" + alteredStores + ", another member has " + firstAlteredStores);
+            }
+            firstAlteredStores = alteredStores;
             if (disk.hasStagedValues()) {
                 return Optional.of(host + " leaked the chunks of a staged value");
             }

@@ -46,7 +46,8 @@ public final class StorageHost extends DiskHost {
                 limits.rowCacheBytes(),
                 limits.logCacheBytes(),
                 limits.retainedLogBytes(),
-                limits.pinnedLogBytes());
+                limits.pinnedLogBytes(),
+                limits.scrub());
     }
 
     @Override

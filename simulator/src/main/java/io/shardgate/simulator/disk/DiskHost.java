@@ -1,10 +1,13 @@
 package io.shardgate.simulator.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.storage.disk.StoreId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ public abstract class DiskHost extends Host {
     DiskImage image = new DiskImage();
     double writeFailureProbability;
     double copyFailureProbability;
+    double checkpointFailureProbability;
     boolean isCorrupt;
     private @Nullable SimulatedDisk disk;
     private int imageVersion;
@@ -78,6 +82,29 @@ public abstract class DiskHost extends Host {
 
     public final void setCopyFailureProbability(double probability) {
         copyFailureProbability = probability;
+    }
+
+    public final void setCheckpointFailureProbability(double probability) {
+        checkpointFailureProbability = probability;
+    }
+
+    /** Damages one file of a store. Its verification and its copies always fail, and other calls do at random. */
+    public final void damageStore(StoreId storeId) {
+        image.damagedStoreIds.add(storeId);
+    }
+
+    /** Lets background work of an open store, such as a compaction, meet its damage now. */
+    public final void revealDamage(StoreId storeId) {
+        requireNonNull(requireNonNull(disk).openStores.get(storeId)).revealDamage();
+    }
+
+    /** Changes the content of a store, and leaves its checksums valid. */
+    public final void alterStore(StoreId storeId) {
+        requireNonNull(image.stores.get(storeId)).addExtraRow();
+        SimulatedShardStore store = disk == null ? null : disk.openStores.get(storeId);
+        if (store != null) {
+            store.getRows().addExtraRow();
+        }
     }
 
     /** Makes a later read throw CorruptionException. The host then restarts with an empty disk. */

@@ -6,13 +6,19 @@ import io.shardgate.storage.disk.StoreId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The durable content of a disk: what a crash keeps. */
 public final class DiskImage {
     final Map<String, byte[]> stateFiles = new TreeMap<>();
     final Map<StoreId, Rows> stores = new TreeMap<>();
+    /** The stores of which one file has a wrong checksum. */
+    final Set<StoreId> damagedStoreIds = new TreeSet<>();
+
     final List<Quarantine> quarantines = new ArrayList<>();
     final List<LogEntry> logEntries = new ArrayList<>();
     long firstLogIndex = 1;
@@ -21,6 +27,7 @@ public final class DiskImage {
         DiskImage copy = new DiskImage();
         copy.stateFiles.putAll(stateFiles);
         stores.forEach((storeId, rows) -> copy.stores.put(storeId, new Rows(rows)));
+        copy.damagedStoreIds.addAll(damagedStoreIds);
         copy.quarantines.addAll(quarantines);
         copy.logEntries.addAll(logEntries);
         copy.firstLogIndex = firstLogIndex;
@@ -39,6 +46,36 @@ public final class DiskImage {
         return index < firstLogIndex || index > getLastLogIndex()
                 ? null
                 : logEntries.get((int) (index - firstLogIndex));
+    }
+
+    public List<Quarantine> listQuarantines() {
+        return List.copyOf(quarantines);
+    }
+
+    public void deleteQuarantine(String name) {
+        quarantines.removeIf(quarantine -> quarantine.name().equals(name));
+    }
+
+    public boolean hasUndetectedDamage() {
+        return !damagedStoreIds.isEmpty();
+    }
+
+    /** Returns the shards with a store that is damaged, or that is quarantined and has not been replaced. */
+    public List<Integer> listDamagedShardIds() {
+        Stream<StoreId> missingStoreIds = quarantines.stream()
+                .flatMap(quarantine -> Stream.ofNullable(quarantine.storeId()))
+                .filter(storeId -> !stores.containsKey(storeId));
+        return Stream.concat(damagedStoreIds.stream(), missingStoreIds)
+                .map(StoreId::shardId)
+                .toList();
+    }
+
+    /** Returns the stores that {@link DiskHost#alterStore} changed, and the copies of those. */
+    public List<StoreId> listAlteredStores() {
+        return stores.entrySet().stream()
+                .filter(store -> store.getValue().hasExtraRow())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     public List<StoreId> listStores() {

@@ -1,11 +1,15 @@
 package io.shardgate.simulator.disk;
 
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.storage.disk.StoreId;
 
 /** Sees the effects of disk calls, for checks and for faults that follow a given call. */
 public interface DiskObserver {
     /** Called before a call that writes takes effect, and again after. The observer may stop the host's process. */
     default void handleWrite(Host host, DiskOperation operation) {}
+
+    /** A node quarantines a store; {@code isDamaged} tells whether one of its files really is damaged. */
+    default void handleQuarantine(Host host, StoreId storeId, String reason, boolean isDamaged) {}
 
     /** A store has reached {@code sequence}; {@code digest} is a hash of its rows. */
     default void handleStoreState(Host host, int shardId, long sequence, long digest) {}

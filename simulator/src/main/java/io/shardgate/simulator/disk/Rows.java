@@ -17,6 +17,9 @@ final class Rows implements RowReader {
     /** {@code hash} is 0 for a discarded row. */
     private record Row(byte[] value, long hash) {}
 
+    /** No command reads this row, so it makes a replica different without making a reply wrong. */
+    private static final byte[] EXTRA_KEY = {'Z'};
+
     private final TreeMap<byte[], Row> rowsByKey;
     private final TreeMap<byte[], byte[]> discardedRanges;
     private final List<byte[]> discardedKeys;
@@ -90,6 +93,17 @@ final class Rows implements RowReader {
             }
         }
         sequence = newSequence;
+    }
+
+    /** Adds a row that {@link #getDigest} ignores. */
+    void addExtraRow() {
+        if (rowsByKey.put(EXTRA_KEY, new Row(new byte[0], 0)) == null) {
+            sizeBytes += EXTRA_KEY.length;
+        }
+    }
+
+    boolean hasExtraRow() {
+        return rowsByKey.containsKey(EXTRA_KEY);
     }
 
     void purgeDiscardedRows() {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.storage.disk.CheckpointCopy;
+import io.shardgate.storage.disk.CheckpointCopy.State;
 import org.jspecify.annotations.Nullable;
 
 /** A checkpoint copy that advances in steps, each of which needs the source to be reachable and to hold the files. */
@@ -80,6 +81,12 @@ final class SimulatedCopy implements CheckpointCopy {
             return;
         }
         copiedRows = isStalled || sourceDisk == null ? null : sourceDisk.checkpoints.get(checkpoint.checkpointId());
+        SimulatedShardStore damagedStore =
+                sourceDisk == null ? null : sourceDisk.damagedStoresByCheckpointId.get(checkpoint.checkpointId());
+        if (copiedRows != null && damagedStore != null) {
+            damagedStore.revealDamage();
+            copiedRows = null;
+        }
         if (copiedRows == null
                 || disk.host.writeFailureProbability == 1
                 || disk.context.random().nextBoolean(disk.host.copyFailureProbability)) {

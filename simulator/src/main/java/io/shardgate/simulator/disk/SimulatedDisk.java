@@ -11,6 +11,7 @@ import io.shardgate.storage.disk.Disk;
 import io.shardgate.storage.disk.LogStore;
 import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +30,9 @@ public final class SimulatedDisk implements Disk {
     final DiskImage image;
     final Map<StoreId, SimulatedShardStore> openStores = new TreeMap<>();
     final Map<String, Rows> checkpoints = new TreeMap<>();
+    /** The checkpoints that share a damaged file with their store. */
+    final Map<String, SimulatedShardStore> damagedStoresByCheckpointId = new TreeMap<>();
+
     final List<SimulatedCopy> copies = new ArrayList<>();
     private boolean isLogOpen;
     private boolean isStarted;
@@ -76,6 +80,9 @@ public final class SimulatedDisk implements Disk {
             performWrite(DiskOperation.CREATE_STORE, () -> image.stores.put(storeId, new Rows()));
         }
         checkClosed(storeId, "openStore");
+        if (image.damagedStoreIds.contains(storeId) && context.random().nextBoolean()) {
+            throw new StoreDamageException(storeId, SimulatedShardStore.DAMAGE_REASON);
+        }
         SimulatedShardStore store = new SimulatedShardStore(this, storeId);
         openStores.put(storeId, store);
         return store;
@@ -85,6 +92,7 @@ public final class SimulatedDisk implements Disk {
     public void deleteStore(StoreId storeId) {
         performWrite(DiskOperation.DELETE_STORE, () -> {
             checkClosed(storeId, "deleteStore");
+            image.damagedStoreIds.remove(storeId);
             image.stores.remove(storeId);
         });
     }
@@ -93,6 +101,8 @@ public final class SimulatedDisk implements Disk {
     public void quarantineStore(StoreId storeId, String reason) {
         performWrite(DiskOperation.DELETE_STORE, () -> {
             checkClosed(storeId, "quarantineStore");
+            boolean isDamaged = image.damagedStoreIds.remove(storeId);
+            host.diskObservers.forEach(observer -> observer.handleQuarantine(host, storeId, reason, isDamaged));
             Rows rows = image.stores.remove(storeId);
             if (rows != null) {
                 String name = "quarantine-" + Long.toHexString(context.random().nextLong());
@@ -104,14 +114,12 @@ public final class SimulatedDisk implements Disk {
     @Override
     public List<Quarantine> listQuarantines() {
         beginBlockingCall();
-        return List.copyOf(image.quarantines);
+        return image.listQuarantines();
     }
 
     @Override
     public void deleteQuarantine(String name) {
-        performWrite(
-                DiskOperation.DELETE_STORE,
-                () -> image.quarantines.removeIf(quarantine -> quarantine.name().equals(name)));
+        performWrite(DiskOperation.DELETE_STORE, () -> image.deleteQuarantine(name));
     }
 
     @Override
@@ -126,6 +134,7 @@ public final class SimulatedDisk implements Disk {
     public ShardStore installCopy(CheckpointCopy copy, StoreId storeId) {
         performWrite(DiskOperation.INSTALL_COPY, () -> {
             checkClosed(storeId, "installCopy");
+            image.damagedStoreIds.remove(storeId);
             checkUsage(copies.remove(copy), "installCopy got a copy that is cancelled or already installed");
             image.stores.put(storeId, ((SimulatedCopy) copy).getCopiedRows());
         });

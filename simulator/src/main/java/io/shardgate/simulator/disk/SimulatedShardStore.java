@@ -6,8 +6,11 @@ import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowVisitor;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.simulator.runtime.SeededRandom;
+import io.shardgate.storage.disk.CheckpointFailedException;
 import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.disk.StoreSnapshot;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An open shard store. A crash or a close keeps a random prefix of the batches since the last flush. */
 final class SimulatedShardStore implements ShardStore {
+    static final String DAMAGE_REASON = "injected checksum mismatch";
+    private static final double DAMAGE_DETECTION_PROBABILITY = 0.05;
+
     private record Batch(List<RowChange> changes, long sequence) {}
 
     private final SimulatedDisk disk;
@@ -25,6 +31,8 @@ final class SimulatedShardStore implements ShardStore {
     private final ArrayDeque<Batch> unflushedBatches = new ArrayDeque<>();
     private final double directApplyProbability;
     private long batchCount;
+    private int snapshotCount;
+    private boolean isDamageFound;
     private boolean isClosed;
 
     SimulatedShardStore(SimulatedDisk disk, StoreId storeId) {
@@ -48,12 +56,14 @@ final class SimulatedShardStore implements ShardStore {
     public byte @Nullable [] getRowIfCached(byte[] key) {
         disk.process.interleaveThreads();
         checkOpen();
+        checkFiles(DAMAGE_DETECTION_PROBABILITY);
         return random.nextBoolean(disk.host.diskSettings.cacheMissProbability()) ? NOT_CACHED : rows.getRow(key);
     }
 
     @Override
     public byte @Nullable [] getRow(byte[] key) {
         disk.beginRead();
+        checkFiles(DAMAGE_DETECTION_PROBABILITY);
         byte[] value = rows.getRow(key);
         disk.process.interleaveThreads();
         checkOpen();
@@ -67,10 +77,12 @@ final class SimulatedShardStore implements ShardStore {
         disk.process.interleaveThreads();
         checkOpen();
         Rows.visitRows(scannedRows, visitor);
+        checkFiles(DAMAGE_DETECTION_PROBABILITY);
     }
 
     @Override
     public void applyBatch(List<RowChange> changes, long sequence) {
+        checkFiles(DAMAGE_DETECTION_PROBABILITY);
         disk.performWrite(DiskOperation.APPLY_BATCH, () -> addBatch(changes, sequence));
     }
 
@@ -100,6 +112,7 @@ final class SimulatedShardStore implements ShardStore {
 
     @Override
     public void flushStore() {
+        checkFiles(DAMAGE_DETECTION_PROBABILITY);
         long flushedBatchCount = batchCount;
         disk.performWrite(DiskOperation.FLUSH_STORE, () -> {
             checkOpen();
@@ -109,10 +122,17 @@ final class SimulatedShardStore implements ShardStore {
 
     @Override
     public CheckpointLocation createCheckpoint() {
+        checkFiles(DAMAGE_DETECTION_PROBABILITY);
+        if (disk.host.checkpointFailureProbability > 0 && random.nextBoolean(disk.host.checkpointFailureProbability)) {
+            throw new CheckpointFailedException("injected failure of a checkpoint on " + disk.host);
+        }
         String checkpointId = Long.toHexString(random.nextLong());
         disk.performWrite(DiskOperation.CREATE_CHECKPOINT, () -> {
             checkOpen();
             disk.checkpoints.put(checkpointId, new Rows(rows));
+            if (isDamaged()) {
+                disk.damagedStoresByCheckpointId.put(checkpointId, this);
+            }
         });
         Rows checkpoint = requireNonNull(disk.checkpoints.get(checkpointId));
         return new CheckpointLocation(
@@ -126,14 +146,23 @@ final class SimulatedShardStore implements ShardStore {
     @Override
     public @Nullable String findDamage() {
         checkOpen();
-        return null;
+        return isDamageFound ? DAMAGE_REASON : null;
     }
 
     @Override
     public long verifyNextFiles(long maxBytes) {
         disk.beginRead();
         checkOpen();
-        return 0;
+        checkFiles(1);
+        return random.nextInt(2);
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot() {
+        disk.beginBlockingCall();
+        checkOpen();
+        checkFiles(DAMAGE_DETECTION_PROBABILITY);
+        return new Snapshot();
     }
 
     @Override
@@ -146,6 +175,7 @@ final class SimulatedShardStore implements ShardStore {
     public void closeStore() {
         disk.beginBlockingCall();
         checkOpen();
+        disk.checkUsage(snapshotCount == 0, storeId + " was closed with snapshotCount=" + snapshotCount);
         isClosed = true;
         disk.openStores.remove(storeId);
         keepBatchPrefix();
@@ -153,6 +183,10 @@ final class SimulatedShardStore implements ShardStore {
 
     Rows getRows() {
         return rows;
+    }
+
+    void revealDamage() {
+        isDamageFound = isDamaged();
     }
 
     void keepBatchPrefix() {
@@ -179,6 +213,55 @@ final class SimulatedShardStore implements ShardStore {
     private void checkOpen() {
         if (isClosed) {
             disk.checkUsage(false, storeId + " was used after close");
+        }
+    }
+
+    private boolean isDamaged() {
+        return disk.image.damagedStoreIds.contains(storeId);
+    }
+
+    private void checkFiles(double detectionProbability) {
+        if (isDamaged() && random.nextBoolean(detectionProbability)) {
+            isDamageFound = true;
+            throw new StoreDamageException(storeId, DAMAGE_REASON);
+        }
+    }
+
+    private final class Snapshot implements StoreSnapshot {
+        private final Rows snapshotRows = new Rows(rows);
+
+        Snapshot() {
+            snapshotRows.purgeDiscardedRows();
+            snapshotCount++;
+        }
+
+        @Override
+        public long getSequence() {
+            return snapshotRows.getSequence();
+        }
+
+        @Override
+        public byte @Nullable [] getRow(byte[] key) {
+            beginRead();
+            return snapshotRows.getRow(key);
+        }
+
+        @Override
+        public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+            beginRead();
+            snapshotRows.scanRows(fromKey, toKey, visitor);
+        }
+
+        @Override
+        public void closeSnapshot() {
+            disk.beginBlockingCall();
+            snapshotCount--;
+        }
+
+        private void beginRead() {
+            disk.beginRead();
+            checkOpen();
+            checkFiles(DAMAGE_DETECTION_PROBABILITY);
         }
     }
 }

@@ -55,6 +55,23 @@ public sealed interface ControlEntry {
     record DroppedShard(
             @Tag(1) ShardRoute route, @Tag(2) @Nullable GroupRoute owner) {}
 
+    /** A step of one shard's scrub. */
+    sealed interface ScrubEntry extends ControlEntry {
+        int shardId();
+    }
+
+    /** Every member computes the digest of the shard as it is at this entry. It ends any earlier scrub of the group. */
+    @Tag(20)
+    record ScrubBegin(@Tag(1) int shardId) implements ScrubEntry {}
+
+    /** The three members' digests for the ScrubBegin at {@code beginIndex}. */
+    @Tag(21)
+    record ScrubEnd(
+            @Tag(1) int shardId,
+            @Tag(2) long beginIndex,
+            @Tag(3) long timeMillis,
+            @Tag(4) List<Long> digests) implements ScrubEntry {}
+
     /** A step of one shard's move. */
     sealed interface MoveEntry extends ControlEntry {
         int shardId();

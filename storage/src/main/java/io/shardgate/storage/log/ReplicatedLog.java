@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A member's log. Entries are appended in memory, submitted to the disk in batches, and then durable. The newest
- * entries stay in memory, including all that are uncommitted or not durable.
+ * entries stay in memory, including all that this process appended and that are uncommitted or not durable. Those of an
+ * earlier process are on the disk only.
  */
 public final class ReplicatedLog {
     private static final int ENTRY_OVERHEAD_BYTES = 48;
@@ -52,6 +53,8 @@ public final class ReplicatedLog {
         this.store = store;
         this.positions = new LogPositions(Math.max(1, context.settings().retainedLogBytes() / 32));
         this.syncTimer = context.getMetrics().createTimer("shardgate_log_sync_seconds", "Append and sync of a batch");
+        context.getMetrics()
+                .registerGauge("shardgate_log_cache_bytes", "Size of the log entries in memory", () -> cachedBytes);
         startAfter(index, termStarts);
         firstIndex = store.getFirstIndex();
     }
@@ -62,11 +65,10 @@ public final class ReplicatedLog {
 
     /** Accounts for an entry that is on the disk already. Called in index order during recovery. */
     public void restoreEntry(long index, LogEntry entry) {
-        if (index <= lastIndex) {
-            positions.recordEntry(index, getSizeBytes(entry));
-        } else {
-            submittedIndex = appendEntry(entry);
-            durableIndex = submittedIndex;
+        positions.recordEntry(index, getSizeBytes(entry));
+        if (index > lastIndex) {
+            terms.recordEntry(entry.term(), index);
+            continueAfter(index);
         }
     }
 
@@ -152,7 +154,7 @@ public final class ReplicatedLog {
         return entries;
     }
 
-    /** Reads committed entries that are no longer in memory. The list is empty if they were discarded. */
+    /** Reads entries that are not in memory. The list is empty if they were discarded. */
     public void readFromDisk(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
         long maxCount = firstCachedIndex - fromIndex;
         context.environment()
@@ -188,9 +190,11 @@ public final class ReplicatedLog {
 
     /** Removes the uncommitted entries after {@code index}. */
     public void truncateAfter(long index) {
-        for (; lastIndex > index; lastIndex--) {
+        for (; lastIndex > index && isCached(lastIndex); lastIndex--) {
             evictEntry(lastIndex);
         }
+        lastIndex = Math.min(lastIndex, index);
+        firstCachedIndex = Math.min(firstCachedIndex, lastIndex + 1);
         terms.truncateAfter(index);
         positions.truncateAfter(index);
         if (submittedIndex > index) {
@@ -216,12 +220,17 @@ public final class ReplicatedLog {
         neededIndex = index;
     }
 
-    /** Evicts committed, durable entries from memory early, so that the garbage collector need not copy them. */
-    public void trimCache(long commitIndex) {
+    /**
+     * Evicts committed, durable entries from memory early, so that the garbage collector need not copy them. Those after
+     * {@code effectiveIndex} have yet to take effect, and stay within the configured bytes.
+     */
+    public void trimCache(long effectiveIndex, long commitIndex) {
         long limitIndex = Math.min(commitIndex, durableIndex);
+        long firstNeededIndex = Math.min(neededIndex, effectiveIndex + 1);
         long maxBytes = context.settings().logCacheBytes();
         long minBytes = Math.min(maxBytes, MIN_CACHED_BYTES);
-        while (firstCachedIndex <= limitIndex && cachedBytes > (firstCachedIndex < neededIndex ? minBytes : maxBytes)) {
+        while (firstCachedIndex <= limitIndex
+                && cachedBytes > (firstCachedIndex < firstNeededIndex ? minBytes : maxBytes)) {
             evictEntry(firstCachedIndex);
             firstCachedIndex++;
         }
@@ -240,6 +249,11 @@ public final class ReplicatedLog {
     private void startAfter(long index, List<TermStart> termStarts) {
         terms = new TermHistory(termStarts);
         firstIndex = index + 1;
+        continueAfter(index);
+    }
+
+    /** Makes {@code index} the durable end of the log. No entry is in memory. */
+    private void continueAfter(long index) {
         firstCachedIndex = index + 1;
         lastIndex = index;
         submittedIndex = index;

@@ -1,10 +1,12 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.ExportRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
@@ -19,7 +21,12 @@ public final class CheckpointExports {
         @Nullable
         CheckpointLocation checkpoint;
 
-        boolean isStarted;
+        /** Absent until the export has started. */
+        @Nullable
+        ShardReplica replica;
+
+        @Nullable
+        String failure;
 
         Export(Peer requester) {
             this.requester = requester;
@@ -69,22 +76,33 @@ public final class CheckpointExports {
     }
 
     private void startExport(StoreId move, Export export, ShardState shard) {
-        if (export.isStarted || !shard.getReplica().equals(data.replicas().findReplica(shard.getStoreId()))) {
+        boolean isBeingReplaced =
+                !shard.isDamaged() && !shard.getReplica().equals(data.replicas().findReplica(shard.getStoreId()));
+        if (export.replica != null || isBeingReplaced) {
             return;
         }
-        export.isStarted = true;
-        shard.getReplica().createCheckpoint(checkpoint -> {
-            if (export.equals(exportsByMove.get(move))) {
-                export.checkpoint = checkpoint;
-                sendReply(move, export);
-            } else {
-                data.replicas().deleteCheckpoint(checkpoint);
-            }
-        });
+        export.replica = shard.getReplica();
+        shard.getReplica()
+                .createCheckpoint(
+                        checkpoint -> {
+                            if (export.equals(exportsByMove.get(move))) {
+                                export.checkpoint = checkpoint;
+                                sendReply(move, export);
+                            } else {
+                                data.replicas().deleteCheckpoint(checkpoint);
+                            }
+                        },
+                        reason -> export.failure = reason);
     }
 
     private void sendReply(StoreId move, Export export) {
-        if (export.checkpoint != null) {
+        String failure = export.failure != null || export.replica == null
+                ? export.failure
+                : export.replica.getHandle().getDamage();
+        if (failure != null) {
+            export.requester.sendMessage(new ExportFailure(
+                    move.shardId(), move.moveId(), data.member().getNodeId(), failure));
+        } else if (export.checkpoint != null) {
             export.requester.sendMessage(
                     new ExportReply(move.shardId(), move.moveId(), data.member().getNodeId(), export.checkpoint));
         }

@@ -2,7 +2,6 @@ package io.shardgate.storage.move;
 
 import static io.shardgate.storage.NodeContext.MILLISECOND;
 import static io.shardgate.storage.NodeContext.SECOND;
-import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
@@ -93,8 +92,10 @@ public final class CheckpointImports {
             return true;
         } else if (state == CheckpointCopy.State.COMPLETED) {
             data.replicas().installCopy(storeId, running.copy, () -> {
-                CacheWarmer.startWarming(
-                        data.replicas(), requireNonNull(data.replicas().findReplica(storeId)), () -> isOwned(storeId));
+                ShardReplica replica = data.replicas().findReplica(storeId);
+                if (replica != null) {
+                    CacheWarmer.startWarming(data.replicas(), replica, () -> isOwned(storeId));
+                }
                 // The move may have been aborted meanwhile.
                 data.compactor().requestSave();
                 sendReply(running.requester, storeId, running.checkpoint.byteCount());

@@ -3,6 +3,7 @@ package io.shardgate.storage.move;
 import static io.shardgate.storage.NodeContext.MILLISECOND;
 import static io.shardgate.storage.NodeContext.SECOND;
 
+import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.ExportRequest;
 import io.shardgate.core.topology.CheckpointLocation;
@@ -10,6 +11,7 @@ import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.MovePlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Obtains a move's checkpoint from a source member: a follower where possible, and another one if that fails. */
@@ -20,6 +22,7 @@ final class CheckpointSelector {
 
     private final MoveContext context;
     private final ExportRequest request;
+    private final TreeMap<String, String> failuresByNodeId = new TreeMap<>();
     private @Nullable Member exporter;
     private @Nullable CheckpointLocation checkpoint;
     private long requestedNanos;
@@ -41,11 +44,15 @@ final class CheckpointSelector {
         Member self = context.primary().getRoute().primary();
         List<Member> candidates = new ArrayList<>(context.primary().listResponsiveFollowers());
         candidates.add(self);
+        candidates.removeIf(member -> failuresByNodeId.containsKey(member.nodeId()));
+        if (candidates.isEmpty()) {
+            return;
+        }
         Member current = exporter;
         if (current == null || !candidates.contains(current)) {
             current = candidates.getFirst();
         } else if (nowNanos - heardNanos > REPLY_TIMEOUT_NANOS) {
-            current = self;
+            current = candidates.getLast();
         }
         if (!current.equals(exporter)) {
             exporter = current;
@@ -55,6 +62,19 @@ final class CheckpointSelector {
         }
         requestedNanos = nowNanos;
         context.sendToMember(current, request);
+    }
+
+    void handleFailure(ExportFailure failure) {
+        failuresByNodeId.put(failure.nodeId(), failure.reason());
+    }
+
+    /** Returns why no member can serve a checkpoint, or null if one may. */
+    @Nullable
+    String findFailure() {
+        return failuresByNodeId.size()
+                        < context.primary().getRoute().listMembers().size()
+                ? null
+                : "no source member can create a checkpoint: " + failuresByNodeId;
     }
 
     /** Returns whether the checkpoint has changed. */

@@ -220,7 +220,7 @@ final class IncomingMove {
             reportedSequence = isTailFull && reportedSequence >= 0 ? reportedSequence : shard.getSequence();
         }
         long copiedBytes = copiesByNodeId.isEmpty() ? 0 : Long.MAX_VALUE;
-        String blockingReason = "";
+        String blockingReason = shard.hasDamagedMember() ? "a target member's copy is damaged" : "";
         for (Map.Entry<String, MemberCopy> copy : copiesByNodeId.entrySet()) {
             copiedBytes = Math.min(copiedBytes, copy.getValue().copiedBytes);
             if (!isImporting()

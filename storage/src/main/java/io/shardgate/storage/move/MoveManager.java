@@ -7,6 +7,7 @@ import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.ActivationNotice;
 import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.CopyReply;
+import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
@@ -164,6 +165,7 @@ public final class MoveManager implements ShardAccess {
         if (outgoing != null) {
             switch (message) {
                 case ImportStatus status -> outgoing.handleImportStatus(sender, status);
+                case ExportFailure failure -> outgoing.handleExportFailure(failure);
                 case ExportReply reply -> outgoing.handleExportReply(reply);
                 case ActivationNotice _ -> outgoing.handleActivation();
                 default -> {}

@@ -5,6 +5,7 @@ import static io.shardgate.storage.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage.AbortNotice;
+import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
@@ -157,6 +158,14 @@ final class OutgoingMove {
         }
     }
 
+    void handleExportFailure(ExportFailure failure) {
+        checkpointSelector.handleFailure(failure);
+        String reason = checkpointSelector.findFailure();
+        if (reason != null) {
+            abortMove(reason);
+        }
+    }
+
     void handleImportStatus(Peer sender, ImportStatus newStatus) {
         if (status != null && newStatus.streamId() < status.streamId()) {
             return;
@@ -183,6 +192,7 @@ final class OutgoingMove {
         stream.acknowledgeSequence(newStatus.committedSequence());
         if (isUndecided()
                 && !context.requests().isHoldingWrites()
+                && newStatus.blockingReason().isEmpty()
                 && freezePolicy.shouldFreeze(
                         context.getNanoTime(),
                         getAppendedSequence(),

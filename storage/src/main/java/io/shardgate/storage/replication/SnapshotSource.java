@@ -24,7 +24,7 @@ final class SnapshotSource {
         this.replicas = data.replicas();
         this.state = data.state().createSnapshot(data.state().getCommitIndex() + 1);
         for (ShardState shard : data.state().listShards()) {
-            if (shard.getPhase().hasStore()) {
+            if (shard.getPhase().hasStore() && !shard.isDamaged()) {
                 shard.getReplica().retainStore();
                 replicasByShardId.put(shard.getShardId(), shard.getReplica());
             }
@@ -47,15 +47,17 @@ final class SnapshotSource {
         deleteCheckpoint();
         isExporting = true;
         exportedShardId = shardId;
-        replica.createCheckpoint(created -> {
-            isExporting = false;
-            checkpoint = created;
-            if (isClosed) {
-                deleteCheckpoint();
-            } else {
-                callback.accept(created);
-            }
-        });
+        replica.createCheckpoint(
+                created -> {
+                    isExporting = false;
+                    checkpoint = created;
+                    if (isClosed) {
+                        deleteCheckpoint();
+                    } else {
+                        callback.accept(created);
+                    }
+                },
+                _ -> isExporting = false);
     }
 
     void closeSource() {

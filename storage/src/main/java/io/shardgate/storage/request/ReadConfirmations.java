@@ -8,21 +8,18 @@ import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.state.GroupState;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * Batches the requests that need a read index. One exchange runs at a time, and covers the requests that arrived before
- * it started. A request continues once the member's committed state has reached the index.
+ * it started. A request continues if the member's committed state has reached the index.
  */
 final class ReadConfirmations {
     private static final long RESEND_INTERVAL_NANOS = 50 * MILLISECOND;
     private static final long TIMEOUT_NANOS = 300 * MILLISECOND;
     private static final int MAX_CALL_COUNT = 16_384;
-
-    private record ConfirmedBatch(long readIndex, List<Call> calls) {}
 
     private final NodeContext context;
     private final GroupState state;
@@ -30,7 +27,7 @@ final class ReadConfirmations {
     private final Responder responder;
     private final Consumer<Call> continuation;
     private final CoalescedTask startTask;
-    private final ArrayDeque<ConfirmedBatch> confirmedBatches = new ArrayDeque<>();
+
     private List<Call> waitingCalls = new ArrayList<>();
     private List<Call> confirmingCalls = List.of();
     private long batchId;
@@ -66,17 +63,10 @@ final class ReadConfirmations {
         List<Call> calls = confirmingCalls;
         confirmingCalls = List.of();
         startTask.deferRun();
-        if (readIndex > state.getKnownCommitIndex()) {
+        if (readIndex > state.getCommitIndex()) {
             calls.forEach(call -> responder.sendRefusal(call, RefusalReason.BEHIND));
         } else {
-            confirmedBatches.add(new ConfirmedBatch(readIndex, calls));
-            handleCommit();
-        }
-    }
-
-    void handleCommit() {
-        while (!confirmedBatches.isEmpty() && confirmedBatches.element().readIndex() <= state.getCommitIndex()) {
-            confirmedBatches.remove().calls().forEach(continuation);
+            calls.forEach(continuation);
         }
     }
 

@@ -2,6 +2,7 @@ package io.shardgate.storage.request;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.ReadResult;
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.replication.Primary;
@@ -70,7 +71,11 @@ final class ReadExecutor {
                     finish.run();
                 },
                 readBytes -> {
-                    submitToWorker(call, shard, replica, readBytes);
+                    if (replica.isDamaged()) {
+                        responder.sendRefusal(call, RefusalReason.DAMAGED);
+                    } else {
+                        submitToWorker(call, shard, replica, readBytes);
+                    }
                     finish.run();
                 });
     }

@@ -128,7 +128,7 @@ public final class RequestHandler {
      * all cached would otherwise do so in the freeze of its first incoming move; see journal/fleet.md.
      */
     public void warmUpRowFetches(ShardState shard) {
-        if (serving != null && !areRowFetchesWarm) {
+        if (serving != null && !areRowFetchesWarm && !shard.isDamaged()) {
             areRowFetchesWarm = true;
             for (Call call : WarmUpCalls.createWrites(shard.getShardId())) {
                 serving.writes().fetchWithoutExecuting(call, shard.getReplica());
@@ -171,7 +171,6 @@ public final class RequestHandler {
 
     public void handleCommit() {
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
-        confirmations.handleCommit();
     }
 
     public void handleTick() {
@@ -188,6 +187,7 @@ public final class RequestHandler {
                             shard,
                             () -> serving == current
                                     && shard.getPhase() == ShardPhase.OWNED
+                                    && shard.hasTwoCopies()
                                     && !isHoldingWrites()
                                     && !current.primary().isLogFull());
         }
@@ -247,6 +247,8 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
         } else if (request.tokenSequence() > shard.getReplica().getAppendedSequence()) {
             confirmations.addCall(call);
+        } else if (!shard.hasTwoCopies()) {
+            heldCalls.holdCall(call, RefusalReason.DAMAGED);
         } else if (serving.primary().isLogFull() || data.replicas().isTailAbove(1) || pendingReplies.isFull()) {
             heldCalls.holdCall(call, RefusalReason.OVERLOADED);
         } else if (gate == null
@@ -319,6 +321,8 @@ public final class RequestHandler {
     private void executeRead(Call call, ShardState shard) {
         if (shard.isSequenceLost(call.request.tokenSequence())) {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
+        } else if (shard.isDamaged()) {
+            responder.sendRefusal(call, RefusalReason.DAMAGED);
         } else {
             reads.executeRead(call, shard);
         }

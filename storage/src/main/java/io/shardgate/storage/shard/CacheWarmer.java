@@ -42,9 +42,10 @@ public final class CacheWarmer {
 
     private void loadRows(byte[] fromKey) {
         BlockingReader reader = replica.openBlockingReader(replica.getCommittedSequence(), Long.MAX_VALUE);
-        replicas.getContext()
-                .environment()
-                .runBlocking(WorkerLane.READ, () -> scanRows(reader, fromKey), lastKey -> cacheRows(reader, lastKey));
+        replica.runReader(
+                WorkerLane.READ,
+                () -> scanRows(reader, fromKey),
+                lastKey -> cacheRows(reader, lastKey.orElse(Optional.empty())));
     }
 
     private void cacheRows(BlockingReader reader, Optional<byte[]> lastKey) {

@@ -50,7 +50,8 @@ public final class PrefetchedRows {
 
     /**
      * Records the rows that {@code trialRun} reads, and those of {@code miss}, so that each call makes progress. If they
-     * exceed {@code maxBytes}, {@code limitCallback} gets the bytes read instead, and this object must be discarded.
+     * exceed {@code maxBytes}, {@code limitCallback} gets the bytes read instead, and this object must be discarded. If
+     * the store is damaged, {@code callback} runs without the rows; its checks then refuse the write.
      */
     public void fetchRows(
             @Nullable RowsNotCached miss,
@@ -74,7 +75,11 @@ public final class PrefetchedRows {
                 },
                 result -> {
                     fetchedBytes += source.getReadBytes();
-                    result.ifPresentOrElse(_ -> callback.run(), () -> limitCallback.accept(source.getReadBytes()));
+                    if (result.isPresent() || replica.isDamaged()) {
+                        callback.run();
+                    } else {
+                        limitCallback.accept(source.getReadBytes());
+                    }
                     replica.closeBlockingReader(source);
                 });
     }

@@ -1,21 +1,38 @@
 package io.shardgate.storage.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The open stores of a node, including those copied for a move that the member's log does not yet contain. */
 public final class ReplicaSet {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
+
+    /** Learns of damaged stores. */
+    public interface DamageListener {
+        /** A store is out of use, and no longer found. */
+        default void handleDamage() {}
+
+        /** The store's files are in quarantine, so that a copy can be installed. */
+        default void handleQuarantine() {}
+    }
+
     private final NodeContext context;
     private final RowCache rowCache;
     private final TreeMap<StoreId, ShardReplica> replicas = new TreeMap<>();
@@ -26,6 +43,8 @@ public final class ReplicaSet {
     private final List<ShardReplica> closingReplicas = new ArrayList<>();
 
     private final ArrayDeque<ShardReplica> committedReplicas = new ArrayDeque<>();
+    private @Nullable Runnable tailSpaceListener;
+    private DamageListener damageListener = new DamageListener() {};
     private int nextReplicaId;
     private long tailBytes;
     private long tailWriteCount;
@@ -37,13 +56,38 @@ public final class ReplicaSet {
         this.context = context;
         this.rowCache = new RowCache(context.settings().rowCacheBytes());
         for (StoreId storeId : context.disk().listStores()) {
-            addReplica(storeId, context.disk().openStore(storeId));
+            openOrQuarantine(storeId, () -> context.disk().openStore(storeId))
+                    .ifPresent(store -> addReplica(storeId, store));
         }
         context.getMetrics().registerGauge("shardgate_tail_bytes", "Size of the tail index", () -> tailBytes);
     }
 
     public @Nullable ShardReplica findReplica(StoreId storeId) {
         return replicas.get(storeId);
+    }
+
+    /** Like {@link #findReplica}, but also finds an intact replica that was removed and is still in use. */
+    public @Nullable ShardReplica findOpenReplica(StoreId storeId) {
+        return closingReplicas.stream()
+                .filter(replica -> replica.getStoreId().equals(storeId) && !replica.isDamaged())
+                .findFirst()
+                .orElse(replicas.get(storeId));
+    }
+
+    /** Returns a damaged replica that stands for a store which the node lacks. */
+    public ShardReplica createMissingReplica(StoreId storeId) {
+        LOGGER.error("{} is missing; refusing its shard until it is repaired", storeId);
+        damageListener.handleDamage();
+        return new ShardReplica(this, storeId, nextReplicaId++, null);
+    }
+
+    public void setDamageListener(DamageListener listener) {
+        damageListener = listener;
+    }
+
+    /** Takes the stores out of use whose background work has found damage. */
+    public void pollDamage() {
+        listReplicas().forEach(replica -> replica.getHandle().pollDamage());
     }
 
     /** Returns whether the node holds {@code storeId} at or after {@code sequence}. */
@@ -63,6 +107,11 @@ public final class ReplicaSet {
 
     public boolean isTailAbove(double fractionOfLimit) {
         return tailBytes > context.settings().tailBytes() * fractionOfLimit;
+    }
+
+    /** Runs {@code listener} once, when the full tail index has space again. It replaces an earlier listener. */
+    public void awaitTailSpace(Runnable listener) {
+        tailSpaceListener = listener;
     }
 
     public long getTailWriteCount() {
@@ -97,7 +146,8 @@ public final class ReplicaSet {
         openReplica(storeId, () -> context.disk().openStore(storeId), callback);
     }
 
-    /** Makes {@code copy} the store {@code storeId}. A replica of that ID is closed first, and is not found meanwhile. */
+    /** Makes {@code copy} the store {@code storeId}. A replica of that ID is closed first, and is not found meanwhile.
+     * {@code callback} finds none either if the copy cannot be opened. */
     public void installCopy(StoreId storeId, CheckpointCopy copy, Runnable callback) {
         closeReplica(storeId, () -> openReplica(storeId, () -> context.disk().installCopy(copy, storeId), callback));
     }
@@ -115,13 +165,44 @@ public final class ReplicaSet {
         context.runBlocking(WorkerLane.MAINTENANCE, () -> context.disk().deleteCheckpoint(checkpoint), () -> {});
     }
 
-    private void openReplica(StoreId storeId, Callable<ShardStore> opener, Runnable callback) {
+    /** A replica that is already being deleted or replaced needs no quarantine. */
+    void handleDamage(ShardReplica replica) {
+        StoreId storeId = replica.getStoreId();
+        String reason = requireNonNull(replica.getHandle().getDamage());
+        logDamage(storeId, reason);
+        if (replica.equals(replicas.get(storeId))) {
+            closeReplica(
+                    storeId,
+                    () -> context.runBlocking(
+                            WorkerLane.MAINTENANCE, () -> context.disk().quarantineStore(storeId, reason), () -> {
+                                busyStoreIds.remove(storeId);
+                                damageListener.handleQuarantine();
+                            }));
+        }
+        damageListener.handleDamage();
+    }
+
+    private static void logDamage(StoreId storeId, String reason) {
+        LOGGER.error("{} is damaged; refusing its shard until it is repaired: {}", storeId, reason);
+    }
+
+    private void openReplica(StoreId storeId, Supplier<ShardStore> opener, Runnable callback) {
         busyStoreIds.add(storeId);
-        context.environment().runBlocking(WorkerLane.MAINTENANCE, opener, store -> {
+        context.environment().runBlocking(WorkerLane.MAINTENANCE, () -> openOrQuarantine(storeId, opener), opened -> {
             busyStoreIds.remove(storeId);
-            addReplica(storeId, store);
+            opened.ifPresentOrElse(store -> addReplica(storeId, store), damageListener::handleQuarantine);
             callback.run();
         });
+    }
+
+    private Optional<ShardStore> openOrQuarantine(StoreId storeId, Supplier<ShardStore> opener) {
+        try {
+            return Optional.of(opener.get());
+        } catch (StoreDamageException e) {
+            logDamage(storeId, e.getReason());
+            context.disk().quarantineStore(storeId, e.getReason());
+            return Optional.empty();
+        }
     }
 
     private void closeReplica(StoreId storeId, Runnable callback) {
@@ -151,6 +232,10 @@ public final class ReplicaSet {
     void accountTail(int writeCount, long byteCount) {
         tailWriteCount += writeCount;
         tailBytes += byteCount;
+        if (tailSpaceListener != null && !isTailAbove(1)) {
+            context.environment().scheduleTask(0, tailSpaceListener);
+            tailSpaceListener = null;
+        }
     }
 
     boolean isStarted() {

@@ -7,9 +7,10 @@ import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.disk.StoreSnapshot;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.shard.CacheAdmission.Source;
 import java.util.ArrayDeque;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * A member's copy of one shard: a store, and the tail of writes that it lacks. Its sequences satisfy {@code applied <=
  * committed <= appended}, and only a primary has uncommitted writes. A copied store may be ahead of the member's log;
  * it holds committed data only, and the writes that it already has are skipped.
+ *
+ * <p>A replica whose store is damaged or missing has no rows. It only counts sequences, until a repaired one replaces it.
  */
 public final class ShardReplica {
     public static final long NO_INDEX = Long.MAX_VALUE;
@@ -46,8 +48,7 @@ public final class ShardReplica {
     private final ReplicaSet owner;
     private final StoreId storeId;
     private final int replicaId;
-    private final ShardStore store;
-    private final TailIndex tail;
+    private final StoreHandle handle;
     private final ArrayDeque<TailWrite> tailWrites = new ArrayDeque<>();
     /** The newest of {@link #tailWrites}. A write that is applied before any read needs it never enters the index. */
     private final ArrayDeque<ShardWrite> unindexedWrites = new ArrayDeque<>();
@@ -55,6 +56,7 @@ public final class ShardReplica {
     private final TreeMap<Long, Integer> pinCountsBySequence = new TreeMap<>();
     private final List<ApplyWaiter> applyWaiters = new ArrayList<>();
 
+    private TailIndex tail;
     private long appliedSequence;
     private long committedSequence;
     private long appendedSequence;
@@ -67,19 +69,17 @@ public final class ShardReplica {
     /** The log index of the oldest write that the running flush covers. */
     private long flushingIndex = NO_INDEX;
 
-    private int useCount;
-    private @Nullable Runnable closeAction;
     private boolean isRetired;
     private LostHistory lostHistory = LostHistory.NONE;
     private @Nullable HotRowLoader hotRowLoader;
 
-    ShardReplica(ReplicaSet owner, StoreId storeId, int replicaId, ShardStore store) {
+    ShardReplica(ReplicaSet owner, StoreId storeId, int replicaId, @Nullable ShardStore store) {
         this.owner = owner;
         this.storeId = storeId;
         this.replicaId = replicaId;
-        this.store = store;
+        this.handle = new StoreHandle(getContext(), store, this::handleDamage);
         tail = new TailIndex(getContext().settings().getLargeWriteRowCount());
-        appliedSequence = store.getAppliedSequence();
+        appliedSequence = store == null ? 0 : store.getAppliedSequence();
         committedSequence = appliedSequence;
         appendedSequence = appliedSequence;
     }
@@ -105,7 +105,15 @@ public final class ShardReplica {
     }
 
     public long getSizeBytes() {
-        return store.getSizeBytes();
+        return isDamaged() ? 0 : handle.getStore().getSizeBytes();
+    }
+
+    public StoreHandle getHandle() {
+        return handle;
+    }
+
+    public boolean isDamaged() {
+        return handle.getDamage() != null;
     }
 
     /** Returns the first log index that a restart would need in order to rebuild this replica. */
@@ -116,21 +124,38 @@ public final class ShardReplica {
 
     /** Adds a write that may be uncommitted. */
     public void appendWrite(ShardWrite write, long logIndex) {
+        appendedSequence = write.sequence();
+        if (isDamaged()) {
+            return;
+        }
         long sizeBytes = ROW_OVERHEAD_BYTES;
         for (RowChange change : write.changes()) {
             sizeBytes += ROW_OVERHEAD_BYTES + change.key().length + change.value().length;
         }
         unindexedWrites.add(write);
         tailWrites.add(new TailWrite(write, logIndex, sizeBytes, getContext().getNanoTime()));
-        appendedSequence = write.sequence();
         accountTail(1, sizeBytes);
+    }
+
+    /** Returns whether the replica has every write before that in {@code payload}. */
+    public boolean isContinuedBy(byte[] payload) {
+        return ShardWrite.readSequence(payload) <= appendedSequence + 1 || ShardWrite.isGapEnd(payload);
+    }
+
+    /** Makes a damaged replica count the writes up to {@code sequence} as committed. */
+    public void skipWrites(long sequence) {
+        committedSequence = Math.max(committedSequence, sequence);
+        appendedSequence = Math.max(appendedSequence, sequence);
     }
 
     /** Commits the write in {@code payload}, unless the replica is past it. */
     public void commitWrite(byte[] payload, long logIndex) {
         long sequence = ShardWrite.readSequence(payload);
-        if (sequence > appendedSequence + 1 && !ShardWrite.isGapEnd(payload)) {
-            throw new CorruptionException(
+        if (isDamaged()) {
+            skipWrites(sequence);
+            return;
+        } else if (!isContinuedBy(payload)) {
+            throw new IllegalStateException(
                     storeId + " ends at sequence=" + appendedSequence + " and the log continues at " + sequence);
         } else if (sequence > appendedSequence) {
             appendWrite(ShardWrite.decodePayload(payload), logIndex);
@@ -179,7 +204,7 @@ public final class ShardReplica {
 
     /**
      * Runs {@code read} on a worker thread, on the rows that are committed now. If it reads more than {@code maxBytes},
-     * it is cancelled, and {@code limitCallback} gets the bytes that it has read.
+     * it is cancelled, and {@code limitCallback} gets the bytes that it has read. It is also cancelled by damage.
      */
     public <T> void readOnWorker(
             long maxBytes, Function<RowReader, T> read, Consumer<T> callback, LongConsumer limitCallback) {
@@ -190,41 +215,43 @@ public final class ShardReplica {
         });
     }
 
-    /** The result is empty if {@code read} has exceeded its reader's limit. */
+    /** The result is empty if {@code read} has exceeded its reader's limit, or the store is damaged. */
     <T> void runReader(WorkerLane lane, Supplier<T> read, Consumer<Optional<T>> callback) {
-        Callable<Optional<T>> task = () -> {
+        Function<ShardStore, Optional<T>> task = _ -> {
             try {
                 return Optional.of(read.get());
             } catch (ReadLimitExceeded e) {
                 return Optional.empty();
             }
         };
-        getContext().environment().runBlocking(lane, task, callback);
+        handle.runTask(lane, task, result -> callback.accept(isDamaged() ? Optional.empty() : result));
     }
 
-    /** Creates a checkpoint of at least the writes that are committed now. */
-    public void createCheckpoint(Consumer<CheckpointLocation> callback) {
-        runWhenApplied(store::createCheckpoint, callback);
+    /** Creates a checkpoint of at least the writes that are committed now, or gives {@code failureCallback} the reason. */
+    public void createCheckpoint(Consumer<CheckpointLocation> callback, Consumer<String> failureCallback) {
+        runWhenApplied(() -> handle.createCheckpoint(callback, failureCallback));
     }
 
-    /** Applies and flushes the writes that are committed now. */
+    /** Applies and flushes the writes that are committed now, unless {@code callback} finds the store damaged. */
     public void persistWrites(Runnable callback) {
-        runWhenApplied(
-                () -> {
-                    store.flushStore();
-                    return true;
-                },
-                _ -> callback.run());
+        runWhenApplied(() -> handle.runAction(WorkerLane.MAINTENANCE, ShardStore::flushStore, callback));
     }
 
-    private <T> void runWhenApplied(Callable<T> task, Consumer<T> callback) {
+    /** Opens a snapshot of exactly the writes that are committed now. There is none if the store is damaged. */
+    public void openSnapshot(Consumer<Optional<StoreSnapshot>> callback) {
+        BlockingReader pin = openBlockingReader(committedSequence, 0);
+        runWhenApplied(() -> handle.runTask(WorkerLane.APPLY, store -> Optional.of(store.openSnapshot()), snapshot -> {
+            closeBlockingReader(pin);
+            callback.accept(snapshot);
+        }));
+    }
+
+    private void runWhenApplied(Runnable action) {
         retainStore();
-        applyWaiters.add(new ApplyWaiter(
-                committedSequence,
-                () -> getContext().environment().runBlocking(WorkerLane.MAINTENANCE, task, result -> {
-                    releaseStore();
-                    callback.accept(result);
-                })));
+        applyWaiters.add(new ApplyWaiter(committedSequence, () -> {
+            action.run();
+            releaseStore();
+        }));
         continueApply();
     }
 
@@ -235,43 +262,53 @@ public final class ShardReplica {
         }
         flushingIndex = unflushedIndex;
         unflushedIndex = NO_INDEX;
-        retainStore();
-        getContext().runBlocking(WorkerLane.MAINTENANCE, store::flushStore, () -> {
+        handle.runAction(WorkerLane.MAINTENANCE, ShardStore::flushStore, () -> {
             flushingIndex = NO_INDEX;
-            releaseStore();
             callback.run();
         });
     }
 
     /** Keeps the store open until {@link #releaseStore}. */
     public void retainStore() {
-        useCount++;
+        handle.retainStore();
     }
 
     public void releaseStore() {
-        Runnable action = closeAction;
-        if (--useCount == 0 && action != null) {
-            closeAction = null;
-            accountTail(-tailWrites.size(), -tailBytes);
-            tailWrites.clear();
-            unindexedWrites.clear();
-            action.run();
-        }
+        handle.releaseStore();
     }
 
     /** Runs {@code action} when the last user has released the store. */
     void retireStore(Consumer<ShardStore> action) {
         isRetired = true;
-        closeAction = () -> action.accept(store);
-        retainStore();
-        releaseStore();
+        handle.runWhenUnused(() -> {
+            clearTail();
+            action.accept(handle.getStore());
+        });
+    }
+
+    private void handleDamage() {
+        clearTail();
+        owner.handleDamage(this);
+        continueApply();
+    }
+
+    /** Running readers keep the former index. */
+    private void clearTail() {
+        accountTail(-tailWrites.size(), -tailBytes);
+        tailWrites.clear();
+        unindexedWrites.clear();
+        tail = new TailIndex(getContext().settings().getLargeWriteRowCount());
     }
 
     /** Applies the committed writes on the calling thread, during recovery. */
     public void applyBlocking() {
         for (ApplyBatch batch = collectBatch(); batch != null && !isApplying; batch = collectBatch()) {
-            store.applyBatch(batch.changes(), batch.lastSequence());
-            finishBatch(batch, 0);
+            try {
+                handle.getStore().applyBatch(batch.changes(), batch.lastSequence());
+                finishBatch(batch, 0);
+            } catch (StoreDamageException e) {
+                handle.reportDamage(e.getReason());
+            }
         }
     }
 
@@ -279,9 +316,7 @@ public final class ShardReplica {
     void applyCommittedWrites() {
         hasNewCommits = false;
         ApplyBatch batch = isApplying || isRetired ? null : collectBatch();
-        if (batch != null
-                && batch.sizeBytes() <= MAX_EVENT_LOOP_BATCH_BYTES
-                && store.tryApplyBatch(batch.changes(), batch.lastSequence())) {
+        if (batch != null && batch.sizeBytes() <= MAX_EVENT_LOOP_BATCH_BYTES && handle.tryApplyBatch(batch)) {
             finishBatch(batch, 0);
             continueApply();
         } else if (batch != null) {
@@ -299,17 +334,19 @@ public final class ShardReplica {
         }
         isApplying = true;
         retainStore();
-        getContext()
-                .runBlocking(
-                        WorkerLane.APPLY,
-                        () -> store.applyBatch(batch.changes(), batch.lastSequence()),
-                        () -> finishApply(batch, 0));
+        handle.runAction(
+                WorkerLane.APPLY,
+                store -> store.applyBatch(batch.changes(), batch.lastSequence()),
+                () -> finishApply(batch, 0));
     }
 
     /** Updates the row cache over several iterations of the event loop. The tail hides the batch's rows until the last. */
     private void finishApply(ApplyBatch batch, int cachedCount) {
         int endIndex = cachedCount + 2 * getContext().settings().getLargeWriteRowCount();
-        if (endIndex < batch.changes().size()) {
+        if (isDamaged()) {
+            releaseStore();
+            return;
+        } else if (endIndex < batch.changes().size()) {
             cacheWrittenRows(batch.changes().subList(cachedCount, endIndex));
             getContext().environment().scheduleTask(0, () -> finishApply(batch, endIndex));
             return;
@@ -321,7 +358,8 @@ public final class ShardReplica {
     }
 
     private void continueApply() {
-        while (!applyWaiters.isEmpty() && applyWaiters.getFirst().sequence() <= appliedSequence) {
+        while (!applyWaiters.isEmpty()
+                && (isDamaged() || applyWaiters.getFirst().sequence() <= appliedSequence)) {
             applyWaiters.removeFirst().callback().run();
         }
         if (!applyWaiters.isEmpty() || isBatchFull()) {
@@ -399,7 +437,7 @@ public final class ShardReplica {
             if (largeBytes > 0) {
                 throw new RowsNotCached(key.bytes(), null, largeBytes);
             }
-            value = store.getRowIfCached(key.bytes());
+            value = handle.getRowIfCached(key.bytes());
             if (value != null && value != ShardStore.NOT_CACHED) {
                 owner.getRowCache().putRow(replicaId, key, value, Source.READ);
             }
@@ -411,7 +449,7 @@ public final class ShardReplica {
     BlockingReader openBlockingReader(long sequence, long maxBytes) {
         retainStore();
         pinCountsBySequence.merge(sequence, 1, Integer::sum);
-        return new BlockingReader(getTail(), store, lostHistory, sequence, maxBytes);
+        return new BlockingReader(getTail(), handle.getStore(), lostHistory, sequence, maxBytes);
     }
 
     /** Moves up to {@code maxRowCount} rows of an open reader into the row cache, and returns whether more remain. */

@@ -41,7 +41,8 @@ public record GroupSnapshot(
             @Tag(8) @Nullable MovePlan plan,
             @Tag(9) long pinIndex,
             @Tag(10) List<byte[]> finalWrites,
-            @Tag(11) @Nullable MoveState lastMove) {
+            @Tag(11) @Nullable MoveState lastMove,
+            @Tag(20) @Nullable ScrubResult scrubResult) {
         public StoreId getStoreId() {
             return new StoreId(route.shardId(), storeMoveId);
         }

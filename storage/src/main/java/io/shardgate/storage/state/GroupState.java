@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.DroppedShard;
@@ -13,7 +13,9 @@ import io.shardgate.storage.log.ControlEntry.MoveEntry;
 import io.shardgate.storage.log.ControlEntry.NoOperation;
 import io.shardgate.storage.log.ControlEntry.RecoveredShard;
 import io.shardgate.storage.log.ControlEntry.RecoveryBegin;
+import io.shardgate.storage.log.ControlEntry.ScrubEnd;
 import io.shardgate.storage.log.ControlEntry.TermBegin;
+import io.shardgate.storage.log.LogCursor;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.shard.LostRanges;
@@ -32,6 +34,9 @@ public final class GroupState {
         /** Runs directly after a control entry changed {@code shard}, before later entries take effect. */
         void handleShardChange(ShardState shard);
 
+        /** Runs when {@code entry} takes effect, before later entries do. */
+        void handleScrubEntry(ShardState shard, ControlEntry.ScrubEntry entry);
+
         /** Runs after the commit index has advanced. */
         void handleCommit();
     }
@@ -40,6 +45,7 @@ public final class GroupState {
     private final ReplicaSet replicas;
     private final LocalMember member;
     private final Listener listener;
+    private final LogCursor cursor;
     private @Nullable ShardState[] shardsById = new ShardState[0];
     private final List<ShardState> shards = new ArrayList<>();
     /** The index of the last entry that has taken effect. */
@@ -56,6 +62,7 @@ public final class GroupState {
         this.replicas = replicas;
         this.member = member;
         this.listener = listener;
+        this.cursor = new LogCursor(log, this::resumeCommit);
     }
 
     public long getCommitIndex() {
@@ -79,6 +86,15 @@ public final class GroupState {
         return shards;
     }
 
+    /** Returns the shards of which this member needs a store, and has no intact one. */
+    public List<ShardState> listDamagedShards() {
+        return shards.stream().filter(ShardState::isDamaged).toList();
+    }
+
+    public boolean hasDamagedShard() {
+        return shards.stream().anyMatch(ShardState::isDamaged);
+    }
+
     /** Returns the committed state; the stores hold every write before {@code replayIndex}. */
     public GroupSnapshot createSnapshot(long replayIndex) {
         return new GroupSnapshot(
@@ -89,7 +105,7 @@ public final class GroupState {
                 shards.stream().map(ShardState::createSnapshot).toList());
     }
 
-    /** Replaces the state. The node holds every store of {@code snapshot}. */
+    /** Replaces the state. A shard whose store the node lacks is damaged. */
     public void restoreSnapshot(GroupSnapshot snapshot) {
         shards.clear();
         Arrays.fill(shardsById, null);
@@ -121,7 +137,7 @@ public final class GroupState {
 
     private void finishStoreChange(Runnable callback) {
         pendingStoreCount--;
-        advanceCommit(knownCommitIndex);
+        resumeCommit();
         callback.run();
     }
 
@@ -130,7 +146,10 @@ public final class GroupState {
         return pendingStoreCount > 0;
     }
 
-    /** Lets the entries up to {@code index} take effect. */
+    /**
+     * Lets the entries up to {@code index} take effect. That continues in later events if an entry is on the disk only, or
+     * the tail index is full. Neither delays a serving primary, whose writes are in the tail index before they commit.
+     */
     public void advanceCommit(long index) {
         knownCommitIndex = Math.max(knownCommitIndex, index);
         if (isAdvancing || pendingStoreCount > 0 || commitIndex == knownCommitIndex) {
@@ -138,22 +157,39 @@ public final class GroupState {
         }
         isAdvancing = true;
         while (commitIndex < knownCommitIndex && pendingStoreCount == 0) {
-            LogEntry entry = log.getEntry(commitIndex + 1);
-            if (ShardWrite.isWrite(entry.payload())) {
+            LogEntry entry = cursor.findEntry(commitIndex + 1, knownCommitIndex);
+            if (entry == null) {
+                break;
+            } else if (replicas.isTailAbove(1) && needsTailSpace(entry.payload())) {
+                replicas.awaitTailSpace(this::resumeCommit);
+                break;
+            } else if (ShardWrite.isWrite(entry.payload())) {
                 commitWrite(entry.payload(), ++commitIndex);
             } else {
                 ControlEntry control = ControlEntry.decodePayload(entry.payload());
-                createMissingStores(control);
-                if (pendingStoreCount == 0) {
-                    commitIndex++;
-                    commitControlEntry(control, entry.term());
+                if (!prepareStores(control)) {
+                    break;
                 }
+                commitIndex++;
+                commitControlEntry(control, entry.term());
             }
         }
         isAdvancing = false;
         replicas.applyCommittedWrites();
         listener.handleCommit();
-        log.trimCache(commitIndex);
+        log.trimCache(commitIndex, knownCommitIndex);
+    }
+
+    /** Lets the committed entries take effect that had to wait. */
+    public void resumeCommit() {
+        advanceCommit(knownCommitIndex);
+    }
+
+    private boolean needsTailSpace(byte[] payload) {
+        ShardState shard = ShardWrite.isWrite(payload) ? findShard(ShardWrite.readShardId(payload)) : null;
+        return shard != null
+                && shard.replica != null
+                && ShardWrite.readSequence(payload) > shard.replica.getAppendedSequence();
     }
 
     private void commitWrite(byte[] payload, long index) {
@@ -167,9 +203,18 @@ public final class GroupState {
             case TermBegin entry -> entry.createdShardIds().forEach(this::createShard);
             case NoOperation _ -> {}
             case RecoveryBegin entry -> commitRecovery(entry, term);
+            case ControlEntry.ScrubEntry entry -> commitScrubEntry(entry);
             case MoveEntry entry ->
                 changeShard(entry.shardId(), shard -> ShardTransitions.applyEntry(shard, entry, commitIndex));
         }
+    }
+
+    private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
+        ShardState shard = getShard(entry.shardId());
+        if (entry instanceof ScrubEnd end && shard.phase.isOwner()) {
+            shard.scrubResult = shard.scrubResult.applyEntry(end);
+        }
+        listener.handleScrubEntry(shard, entry);
     }
 
     private void createShard(int shardId) {
@@ -190,21 +235,32 @@ public final class GroupState {
             ShardReplica replica = getShard(kept.shardId()).getReplica();
             replica.skipLostRange(kept.lostRange(), commitIndex);
             if (replica.getCommittedSequence() <= kept.lostRange().last()) {
-                throw new CorruptionException(replica.getStoreId() + " at sequence=" + replica.getCommittedSequence()
-                        + " differs from the history that the forced recovery of term=" + term + " kept");
+                boolean isAhead =
+                        replica.getCommittedSequence() >= kept.lostRange().first();
+                replica.getHandle()
+                        .reportDamage((isAhead ? Quarantine.DIFFERENT_CONTENT : "missing writes") + ": sequence="
+                                + replica.getCommittedSequence()
+                                + " is not the end of the history that the forced recovery of term=" + term + " kept");
+                replica.skipWrites(kept.lostRange().last() + 1);
             }
         }
     }
 
-    private void createMissingStores(ControlEntry control) {
+    /** Returns whether the stores exist that {@code control} begins empty. Otherwise the commit resumes once they do. */
+    private boolean prepareStores(ControlEntry control) {
         List<StoreId> storeIds = new ArrayList<>();
         if (control instanceof TermBegin entry) {
             entry.createdShardIds().forEach(shardId -> storeIds.add(new StoreId(shardId, 0)));
         } else if (control instanceof RecoveryBegin entry) {
-            entry.keptShards().forEach(kept -> storeIds.add(new StoreId(kept.shardId(), kept.storeMoveId())));
+            entry.keptShards().stream()
+                    .filter(kept -> kept.lostRange().first() == 1)
+                    .forEach(kept -> storeIds.add(new StoreId(kept.shardId(), kept.storeMoveId())));
         }
         storeIds.removeIf(storeId -> replicas.findReplica(storeId) != null);
-        storeIds.forEach(storeId -> createStore(storeId, () -> {}));
+        if (storeIds.stream().noneMatch(replicas::isBusy)) {
+            storeIds.forEach(storeId -> createStore(storeId, () -> {}));
+        }
+        return storeIds.isEmpty();
     }
 
     private void changeShard(int shardId, Consumer<ShardState> transition) {
@@ -215,19 +271,36 @@ public final class GroupState {
         transition.accept(shard);
         if (!shard.phase.hasStore()) {
             changeCount++;
+            shard.scrubResult = ScrubResult.NONE;
         }
         attachReplica(shard);
+        if (shard.phase == ShardPhase.IMPORTING) {
+            // A copy that replaced a damaged one may be older than the sequence at which the import begins.
+            new StoreReplay(shard, shard.getReplica()).checkComplete();
+        }
         listener.handleShardChange(shard);
     }
 
-    private void attachReplica(ShardState shard) {
-        shard.replica = shard.phase.hasStore() ? replicas.findReplica(shard.getStoreId()) : null;
-        if (shard.phase.hasStore() && shard.replica == null) {
-            throw new CorruptionException(shard.getStoreId() + " is missing in phase=" + shard.phase);
+    /** Gives {@code shard} the replica of its store. A repaired one replaces a damaged one only once it has caught up. */
+    public void attachReplica(ShardState shard) {
+        ShardReplica replica = shard.phase.hasStore() ? selectReplica(shard) : null;
+        shard.replica = replica;
+        if (replica != null) {
+            replica.setLostHistory(new LostRanges(shard.lostRanges));
+            if (replica.isDamaged()) {
+                replica.skipWrites(shard.sequence);
+            }
         }
-        if (shard.replica != null) {
-            shard.replica.setLostHistory(new LostRanges(shard.lostRanges));
+    }
+
+    private ShardReplica selectReplica(ShardState shard) {
+        ShardReplica current = shard.replica;
+        ShardReplica found = replicas.findReplica(shard.getStoreId());
+        if (current == null || !current.isDamaged() || !current.getStoreId().equals(shard.getStoreId())) {
+            return found != null ? found : replicas.createMissingReplica(shard.getStoreId());
         }
+        long lastSequence = Math.max(shard.sequence, current.getAppendedSequence());
+        return found != null && found.getCommittedSequence() >= lastSequence ? found : current;
     }
 
     private ShardState getShard(int shardId) {

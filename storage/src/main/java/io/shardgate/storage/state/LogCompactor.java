@@ -38,7 +38,8 @@ public final class LogCompactor {
             return;
         }
         long retainedBytes = context.settings().retainedLogBytes();
-        long replayIndex = state.getCommitIndex() + 1;
+        // A repaired store may need every entry since its damage was found, also after a restart.
+        long replayIndex = state.hasDamagedShard() ? saved.replayIndex() : state.getCommitIndex() + 1;
         for (ShardState shard : state.listShards()) {
             if (shard.getPhase().hasStore()) {
                 long shardReplayIndex = shard.getReplica().getReplayIndex();
@@ -69,6 +70,10 @@ public final class LogCompactor {
         this.isSuspended = isSuspended;
     }
 
+    public boolean isSuspended() {
+        return isSuspended;
+    }
+
     public boolean isSaving() {
         return isSaving;
     }
@@ -92,7 +97,11 @@ public final class LogCompactor {
         savedChangeCount = -1;
     }
 
+    /** A damaged member's log may hold the only second copy of writes that the intact, lagging peer lacks. */
     private void discardLog(long followerIndex) {
+        if (state.hasDamagedShard()) {
+            return;
+        }
         long index = Math.min(
                 saved.replayIndex(), log.findIndexBeforeEnd(context.settings().retainedLogBytes() / 2));
         for (GroupSnapshot.Shard shard : saved.shards()) {

@@ -43,7 +43,11 @@ public record MemberData(
             }
             replicas.listReplicas().forEach(ShardReplica::applyBlocking);
         }
-        state.listShards().forEach(shard -> checkReplayed(shard, saved.index() + 1));
+        for (ShardState shard : state.listShards()) {
+            if (shard.getPhase().hasStore()) {
+                new StoreReplay(shard, shard.getReplica()).finishReplay(saved.index() + 1);
+            }
+        }
         return new MemberData(member, log, replicas, state, new LogCompactor(context, log, replicas, state, saved));
     }
 
@@ -64,25 +68,8 @@ public record MemberData(
 
     private static void replayWrite(GroupState state, byte[] payload, long index) {
         ShardState shard = state.findShard(ShardWrite.readShardId(payload));
-        if (shard != null
-                && shard.getPhase().hasStore()
-                && !shard.isSequenceSkipped(ShardWrite.readSequence(payload))) {
-            skipLostRanges(shard, index);
-            shard.getReplica().commitWrite(payload, index);
+        if (shard != null && shard.getPhase().hasStore()) {
+            new StoreReplay(shard, shard.getReplica()).replayWrite(payload, index);
         }
-    }
-
-    private static void checkReplayed(ShardState shard, long nextIndex) {
-        if (shard.getPhase().hasStore()) {
-            skipLostRanges(shard, nextIndex);
-            if (shard.getReplica().getCommittedSequence() < shard.getSequence()) {
-                throw new CorruptionException(shard.getStoreId() + " ends at sequence="
-                        + shard.getReplica().getCommittedSequence() + ", expected " + shard.getSequence());
-            }
-        }
-    }
-
-    private static void skipLostRanges(ShardState shard, long index) {
-        shard.getLostRanges().forEach(range -> shard.getReplica().skipLostRange(range, index));
     }
 }

@@ -13,6 +13,7 @@ import io.shardgate.storage.shard.ShardReplica;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A group's committed state of one shard that it holds or has held. Only log entries change it. */
@@ -38,8 +39,13 @@ public final class ShardState {
     @Nullable
     MoveState lastMove;
 
+    ScrubResult scrubResult = ScrubResult.NONE;
+
     @Nullable
     ShardReplica replica;
+
+    /** It comes from the reports of the peers, and is neither logged nor saved. */
+    private PeerDamage peerDamage = PeerDamage.NONE;
     // Load statistics, which are neither logged nor saved.
     private long readCount;
     private long writeCount;
@@ -60,6 +66,7 @@ public final class ShardState {
         pinIndex = saved.pinIndex();
         finalWrites.addAll(saved.finalWrites());
         lastMove = saved.lastMove();
+        scrubResult = Objects.requireNonNullElse(saved.scrubResult(), ScrubResult.NONE);
     }
 
     GroupSnapshot.Shard createSnapshot() {
@@ -74,7 +81,8 @@ public final class ShardState {
                 plan,
                 pinIndex,
                 List.copyOf(finalWrites),
-                lastMove);
+                lastMove,
+                scrubResult);
     }
 
     public int getShardId() {
@@ -149,6 +157,28 @@ public final class ShardState {
     /** Returns the replica of a shard whose phase has a store. */
     public ShardReplica getReplica() {
         return requireNonNull(replica);
+    }
+
+    /** Returns whether this member needs a store of the shard, and has no intact one. */
+    public boolean isDamaged() {
+        return replica != null && replica.isDamaged();
+    }
+
+    public boolean hasDamagedMember() {
+        return isDamaged() || peerDamage != PeerDamage.NONE;
+    }
+
+    /** Returns whether this member could execute a write, and the write would survive this member's loss once it commits. */
+    public boolean hasTwoCopies() {
+        return !isDamaged() && peerDamage != PeerDamage.UNRECOVERABLE;
+    }
+
+    public void setPeerDamage(PeerDamage peerDamage) {
+        this.peerDamage = peerDamage;
+    }
+
+    public ScrubResult getScrubResult() {
+        return scrubResult;
     }
 
     public void countReads(long count) {

@@ -1,0 +1,55 @@
+package io.shardgate.commands;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+
+/**
+ * A hash of a shard's logical content, computed in steps. Replicas apply the same after-images, so that content is exactly
+ * the rows outside the discarded ranges. One thread at a time may use it.
+ */
+public final class ShardDigest {
+    /** Visiting a row takes about as long as reading this many further bytes. */
+    private static final int ROW_COST_BYTES = 64;
+    /** It is above every row key, whose first byte is a letter. */
+    private static final byte[] END_KEY = {-1};
+
+    private final MessageDigest hash;
+    private final ByteBuffer lengths = ByteBuffer.allocate(2 * Integer.BYTES);
+    private byte[] nextKey = {0};
+    private long remainingBytes;
+
+    public ShardDigest() {
+        try {
+            hash = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks SHA-256", e);
+        }
+    }
+
+    /** Adds about {@code maxBytes} further rows of a store's snapshot, and returns whether it has added the last one. */
+    public boolean addNextRows(RowReader snapshot, long maxBytes) {
+        remainingBytes = maxBytes;
+        snapshot.scanRows(nextKey, END_KEY, this::addRow);
+        return remainingBytes >= 0;
+    }
+
+    /** Returns the digest, which is never 0. It may be called once. */
+    public long finishDigest() {
+        return ByteBuffer.wrap(hash.digest()).getLong() | 1;
+    }
+
+    private boolean addRow(byte[] key, byte[] value) {
+        hash.update(lengths.putInt(0, key.length)
+                .putInt(Integer.BYTES, value.length)
+                .array());
+        hash.update(key);
+        hash.update(value);
+        remainingBytes -= ROW_COST_BYTES + key.length + value.length;
+        if (remainingBytes < 0) {
+            nextKey = Arrays.copyOf(key, key.length + 1);
+        }
+        return remainingBytes >= 0;
+    }
+}

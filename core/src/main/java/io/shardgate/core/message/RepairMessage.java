@@ -1,0 +1,56 @@
+package io.shardgate.core.message;
+
+import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.CheckpointLocation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Messages with which the members of a group compare and copy their stores. Any member may send them to any other. */
+public sealed interface RepairMessage extends Message {
+    /**
+     * Sent to both peers once a second, and at every tick while a member is known to be damaged.
+     *
+     * @param firstLogIndex the first entry that the member can send to another
+     * @param commitIndex the member durably holds the committed log up to this index, and it has taken effect
+     * @param scrubIndex the log index that began the scrub in which the member takes part, or 0
+     * @param digest the result of that scrub, or 0 while it runs
+     */
+    @Tag(200)
+    record StoreReport(
+            @Tag(1) String nodeId,
+            @Tag(2) boolean isBlank,
+            @Tag(3) long firstLogIndex,
+            @Tag(4) long commitIndex,
+            @Tag(5) List<Integer> damagedShardIds,
+            @Tag(6) long scrubIndex,
+            @Tag(7) long digest)
+            implements RepairMessage {}
+
+    /**
+     * Asks for a checkpoint of a store at or after {@code minSequence}. It is repeated for as long as the checkpoint is needed.
+     *
+     * @param term the checkpoint must hold no write that committed in a later term
+     * @param recoveryTerm the last forced recovery in the history that the checkpoint must belong to
+     */
+    @Tag(201)
+    record StoreRequest(
+            @Tag(1) long requestId,
+            @Tag(2) String nodeId,
+            @Tag(3) long term,
+            @Tag(4) long recoveryTerm,
+            @Tag(5) int shardId,
+            @Tag(6) long storeMoveId,
+            @Tag(7) long minSequence)
+            implements RepairMessage {}
+
+    /** {@code checkpoint} is absent while it is being created, and in a refusal. */
+    @Tag(202)
+    record StoreReply(
+            @Tag(1) long requestId,
+            @Tag(2) boolean isRefused,
+            @Tag(3) @Nullable CheckpointLocation checkpoint) implements RepairMessage {}
+
+    /** The checkpoint of {@code requestId} is no longer needed. */
+    @Tag(203)
+    record StoreRelease(@Tag(1) long requestId) implements RepairMessage {}
+}

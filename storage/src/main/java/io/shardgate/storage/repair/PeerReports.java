@@ -1,0 +1,131 @@
+package io.shardgate.storage.repair;
+
+import static io.shardgate.storage.NodeContext.SECOND;
+
+import io.shardgate.core.message.RepairMessage.StoreReport;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.Membership;
+import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.state.LocalMember;
+import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.PeerDamage;
+import io.shardgate.storage.state.ShardState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Exchanges {@link StoreReport}s with the other two members, and derives from them which shards may take writes. */
+public final class PeerReports {
+    private static final long REPORT_INTERVAL_NANOS = SECOND;
+    private static final long SILENCE_NANOS = 3 * SECOND;
+
+    private record ReceivedReport(StoreReport report, long receivedNanos) {}
+
+    private final NodeContext context;
+    private final MemberData data;
+    private final Map<String, ReceivedReport> reportsByNodeId = new HashMap<>();
+    private long nextReportNanos;
+    private long scrubIndex;
+    private long digest;
+
+    PeerReports(NodeContext context, MemberData data) {
+        this.context = context;
+        this.data = data;
+        this.nextReportNanos = context.getNanoTime();
+    }
+
+    static List<Member> listPeers(LocalMember member) {
+        Membership membership = member.getMembership();
+        return membership == null
+                ? List.of()
+                : membership.members().stream()
+                        .filter(other -> !other.nodeId().equals(member.getNodeId()))
+                        .toList();
+    }
+
+    /** Sets the components of these names in this member's reports. */
+    public void setScrubProgress(long newScrubIndex, long newDigest) {
+        if (scrubIndex != newScrubIndex || digest != newDigest) {
+            scrubIndex = newScrubIndex;
+            digest = newDigest;
+            nextReportNanos = context.getNanoTime();
+        }
+    }
+
+    /** Returns the last report of each peer that has sent one in the last seconds. */
+    public List<StoreReport> listRecentReports() {
+        return listReports(SILENCE_NANOS);
+    }
+
+    void handleReport(StoreReport report) {
+        reportsByNodeId.put(report.nodeId(), new ReceivedReport(report, context.getNanoTime()));
+        updateShards();
+    }
+
+    void handleTick() {
+        updateShards();
+        if (context.getNanoTime() - nextReportNanos >= 0
+                || data.state().listShards().stream().anyMatch(ShardState::hasDamagedMember)) {
+            sendReports();
+        }
+    }
+
+    void sendReports() {
+        if (!data.member().hasJoined()) {
+            return;
+        }
+        nextReportNanos = context.getNanoTime() + REPORT_INTERVAL_NANOS;
+        StoreReport report = new StoreReport(
+                data.member().getNodeId(),
+                data.member().isBlank(),
+                data.log().getFirstIndex(),
+                Math.min(data.state().getCommitIndex(), data.log().getDurableIndex()),
+                data.state().listDamagedShards().stream()
+                        .map(ShardState::getShardId)
+                        .toList(),
+                scrubIndex,
+                digest);
+        for (Member member : listPeers(data.member())) {
+            Peer peer = context.environment().getPeer(member.nodeId(), member.address());
+            if (peer.isWritable()) {
+                peer.sendMessage(report);
+            }
+        }
+    }
+
+    /** A member that is down keeps its disk, so its last report stays valid. */
+    private void updateShards() {
+        List<StoreReport> reports = listReports(Long.MAX_VALUE).stream()
+                .filter(report -> !report.isBlank())
+                .toList();
+        for (ShardState shard : data.state().listShards()) {
+            shard.setPeerDamage(classifyDamage(shard.getShardId(), reports));
+        }
+    }
+
+    private static PeerDamage classifyDamage(int shardId, List<StoreReport> reports) {
+        long neededIndex = -1;
+        long intactIndex = -1;
+        for (StoreReport report : reports) {
+            if (report.damagedShardIds().contains(shardId)) {
+                neededIndex = Math.max(neededIndex, report.firstLogIndex() - 1);
+            } else {
+                intactIndex = Math.max(intactIndex, report.commitIndex());
+            }
+        }
+        if (neededIndex < 0) {
+            return PeerDamage.NONE;
+        }
+        return intactIndex >= neededIndex ? PeerDamage.RECOVERABLE : PeerDamage.UNRECOVERABLE;
+    }
+
+    private List<StoreReport> listReports(long maxAgeNanos) {
+        return listPeers(data.member()).stream()
+                .flatMap(peer -> Stream.ofNullable(reportsByNodeId.get(peer.nodeId())))
+                .filter(received -> context.getNanoTime() - received.receivedNanos() <= maxAgeNanos)
+                .map(ReceivedReport::report)
+                .toList();
+    }
+}

@@ -1,0 +1,105 @@
+package io.shardgate.storage.repair;
+
+import static io.shardgate.storage.NodeContext.SECOND;
+
+import io.shardgate.core.message.RepairMessage.StoreReply;
+import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.core.topology.Membership;
+import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.state.MemberData;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The checkpoints that this member serves to the {@link StoreFetcher}s of its peers. */
+final class StoreExports {
+    private static final long REQUEST_TIMEOUT_NANOS = 10 * SECOND;
+
+    private static final class Export {
+        final StoreRequest request;
+
+        @Nullable
+        CheckpointLocation checkpoint;
+
+        boolean isRefused;
+        long requestedNanos;
+
+        Export(StoreRequest request) {
+            this.request = request;
+        }
+
+        StoreReply createReply() {
+            return new StoreReply(request.requestId(), isRefused, checkpoint);
+        }
+    }
+
+    private final NodeContext context;
+    private final MemberData data;
+    private final TreeMap<Long, Export> exportsByRequestId = new TreeMap<>();
+
+    StoreExports(NodeContext context, MemberData data) {
+        this.context = context;
+        this.data = data;
+    }
+
+    void handleRequest(Peer sender, StoreRequest request) {
+        Export export = exportsByRequestId.get(request.requestId());
+        if (export == null) {
+            export = new Export(request);
+            exportsByRequestId.put(request.requestId(), export);
+            startExport(sender, export);
+        }
+        export.requestedNanos = context.getNanoTime();
+        sender.sendMessage(export.createReply());
+    }
+
+    void endExport(long requestId) {
+        Export export = exportsByRequestId.remove(requestId);
+        if (export != null && export.checkpoint != null) {
+            data.replicas().deleteCheckpoint(export.checkpoint);
+        }
+    }
+
+    void endAbandonedExports() {
+        for (Export export : List.copyOf(exportsByRequestId.values())) {
+            if (context.getNanoTime() - export.requestedNanos > REQUEST_TIMEOUT_NANOS) {
+                endExport(export.request.requestId());
+            }
+        }
+    }
+
+    private void startExport(Peer requester, Export export) {
+        StoreRequest request = export.request;
+        ShardReplica replica = data.replicas().findOpenReplica(new StoreId(request.shardId(), request.storeMoveId()));
+        if (replica == null
+                || replica.getCommittedSequence() < request.minSequence()
+                || !hasRequestedHistory(request)) {
+            export.isRefused = true;
+            return;
+        }
+        replica.createCheckpoint(
+                checkpoint -> {
+                    if (export.equals(exportsByRequestId.get(request.requestId())) && hasRequestedHistory(request)) {
+                        export.checkpoint = checkpoint;
+                    } else {
+                        export.isRefused = true;
+                        data.replicas().deleteCheckpoint(checkpoint);
+                    }
+                    requester.sendMessage(export.createReply());
+                },
+                _ -> export.isRefused = true);
+    }
+
+    /** A deposed primary must not get a store that is ahead of its log, because its next write would leave a gap there. */
+    private boolean hasRequestedHistory(StoreRequest request) {
+        Membership membership = data.member().getMembership();
+        return membership != null
+                && membership.hasMember(request.nodeId())
+                && data.member().getTerm() <= request.term()
+                && data.state().getRecoveryTerm() == request.recoveryTerm();
+    }
+}

@@ -1,0 +1,136 @@
+package io.shardgate.storage.repair;
+
+import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.NodeContext.SECOND;
+
+import io.shardgate.core.message.RepairMessage.StoreRelease;
+import io.shardgate.core.message.RepairMessage.StoreReply;
+import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.Member;
+import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.disk.CheckpointCopy;
+import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.state.LocalMember;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Copies one store at a time from whichever other member has it intact. Its owner polls it. */
+public final class StoreFetcher {
+    /** The rate of all copies that one member makes from its peers. */
+    public static final long COPY_BYTES_PER_SECOND = 100_000_000;
+
+    private static final long REQUEST_INTERVAL_NANOS = 100 * MILLISECOND;
+    private static final long MAX_RETRY_DELAY_NANOS = 2 * SECOND;
+    private static final long MIN_REPLY_TIMEOUT_NANOS = 300 * MILLISECOND;
+    /** Allows for a peer whose apply step lags by seconds. */
+    private static final long MIN_CHECKPOINT_TIMEOUT_NANOS = 10 * SECOND;
+
+    private static final int MAX_BACKOFF_FACTOR = 32;
+
+    /** The store {@code storeId} at or after {@code minSequence}, in the history after the forced recovery of {@code recoveryTerm}. */
+    public record Target(StoreId storeId, long minSequence, long recoveryTerm) {}
+
+    /** The request to one peer. */
+    private record Attempt(Peer peer, StoreRequest request, long startNanos, long bytesPerSecond) {}
+
+    private final NodeContext context;
+    private final LocalMember member;
+    private @Nullable Attempt attempt;
+    private @Nullable CheckpointCopy copy;
+    private int peerIndex;
+    /** Grows with each failed attempt, and lengthens the timeouts so that slow peers succeed in the end. */
+    private int backoffFactor = 1;
+
+    private long nextRequestNanos;
+    private long heardNanos;
+
+    public StoreFetcher(NodeContext context, LocalMember member) {
+        this.context = context;
+        this.member = member;
+        this.nextRequestNanos = context.getNanoTime();
+    }
+
+    /**
+     * Returns a verified copy, which the caller must install, or null while there is none. {@code target} may change only
+     * after a copy was returned, or after {@link #cancelFetch}.
+     */
+    public @Nullable CheckpointCopy pollCopy(Target target, long bytesPerSecond) {
+        long nowNanos = context.getNanoTime();
+        if (copy != null && copy.getState() == CheckpointCopy.State.COMPLETED) {
+            CheckpointCopy completedCopy = copy;
+            copy = null;
+            backoffFactor = 1;
+            cancelFetch();
+            return completedCopy;
+        } else if (hasAttemptFailed(nowNanos)) {
+            selectNextPeer();
+        } else if (nowNanos - nextRequestNanos >= 0) {
+            if (attempt == null) {
+                attempt = createAttempt(target, bytesPerSecond);
+                heardNanos = nowNanos;
+            }
+            nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
+            attempt.peer().sendMessage(attempt.request());
+        }
+        return null;
+    }
+
+    public void handleReply(StoreReply reply) {
+        if (attempt == null || attempt.request().requestId() != reply.requestId() || copy != null) {
+            return;
+        }
+        heardNanos = context.getNanoTime();
+        if (reply.isRefused()) {
+            selectNextPeer();
+        } else if (reply.checkpoint() != null) {
+            copy = context.disk().startCopy(reply.checkpoint(), attempt.bytesPerSecond());
+        }
+    }
+
+    public void cancelFetch() {
+        if (copy != null) {
+            copy.cancelCopy();
+            copy = null;
+        }
+        if (attempt != null) {
+            attempt.peer().sendMessage(new StoreRelease(attempt.request().requestId()));
+            attempt = null;
+        }
+        nextRequestNanos = context.getNanoTime();
+    }
+
+    private boolean hasAttemptFailed(long nowNanos) {
+        if (copy != null) {
+            return copy.getState() == CheckpointCopy.State.FAILED;
+        }
+        return attempt != null
+                && (nowNanos - heardNanos > backoffFactor * MIN_REPLY_TIMEOUT_NANOS
+                        || nowNanos - attempt.startNanos() > backoffFactor * MIN_CHECKPOINT_TIMEOUT_NANOS);
+    }
+
+    private void selectNextPeer() {
+        cancelFetch();
+        peerIndex++;
+        nextRequestNanos += Math.min((backoffFactor - 1) * REQUEST_INTERVAL_NANOS, MAX_RETRY_DELAY_NANOS);
+        backoffFactor = Math.min(backoffFactor + 1, MAX_BACKOFF_FACTOR);
+    }
+
+    private Attempt createAttempt(Target target, long bytesPerSecond) {
+        List<Member> peers = PeerReports.listPeers(member);
+        Member peer = peers.get(Math.floorMod(peerIndex, peers.size()));
+        StoreRequest request = new StoreRequest(
+                context.environment().getRandom().nextLong(),
+                member.getNodeId(),
+                member.getTerm(),
+                target.recoveryTerm(),
+                target.storeId().shardId(),
+                target.storeId().moveId(),
+                target.minSequence());
+        return new Attempt(
+                context.environment().getPeer(peer.nodeId(), peer.address()),
+                request,
+                context.getNanoTime(),
+                bytesPerSecond);
+    }
+}

@@ -1,0 +1,84 @@
+package io.shardgate.storage.scrub;
+
+import static io.shardgate.storage.NodeContext.MILLISECOND;
+
+import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.state.GroupState;
+import io.shardgate.storage.state.ShardPhase;
+import io.shardgate.storage.state.ShardState;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Decides which shard is due for a scrub. */
+final class ScrubSchedule {
+    /** A scrub does not directly follow a restart, a move or an unsuccessful scrub of its shard. */
+    private static final long MAX_START_DELAY_MILLIS = 3_600_000;
+
+    /** When this process first saw the group own the shard, and when it last saw its scrub begin or first saw the shard. */
+    private record ShardTimes(long ownedNanos, long attemptNanos) {}
+
+    private final NodeContext context;
+    private final GroupState state;
+    private final Map<Integer, ShardTimes> timesByShardId = new HashMap<>();
+
+    ScrubSchedule(NodeContext context, GroupState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    /** Notes the shards that the group has gained or lost. */
+    void updateShards() {
+        for (ShardState shard : state.listShards()) {
+            if (shard.getPhase().isOwner()) {
+                getTimes(shard);
+            } else {
+                timesByShardId.remove(shard.getShardId());
+            }
+        }
+    }
+
+    void recordAttempt(ShardState shard) {
+        timesByShardId.put(shard.getShardId(), new ShardTimes(getTimes(shard).ownedNanos(), context.getNanoTime()));
+    }
+
+    /** The shard with the oldest attempt goes first, so that one whose scrubs fail does not delay the others. */
+    Optional<ShardState> findDueShard() {
+        return state.listShards().stream().filter(this::isDue).max(Comparator.comparingLong(this::getAttemptAgeMillis));
+    }
+
+    /** Returns the longest time for which an owned shard has had no successful scrub. */
+    long getMaxAgeMillis() {
+        return state.listShards().stream()
+                .filter(shard -> shard.getPhase().isOwner())
+                .mapToLong(this::getAgeMillis)
+                .max()
+                .orElse(0);
+    }
+
+    private boolean isDue(ShardState shard) {
+        long intervalMillis = context.settings().scrub().intervalMillis();
+        return shard.getPhase() == ShardPhase.OWNED
+                && !shard.hasDamagedMember()
+                && getAttemptAgeMillis(shard) >= Math.min(intervalMillis, MAX_START_DELAY_MILLIS)
+                && (shard.getScrubResult().timeMillis() == 0 || getAgeMillis(shard) >= intervalMillis);
+    }
+
+    /** A time in the future comes from a wrong clock, and must not postpone the next scrub. */
+    private long getAgeMillis(ShardState shard) {
+        long timeMillis = shard.getScrubResult().timeMillis();
+        return timeMillis == 0
+                ? (context.getNanoTime() - getTimes(shard).ownedNanos()) / MILLISECOND
+                : Math.abs(context.environment().getWallClockMillis() - timeMillis);
+    }
+
+    private long getAttemptAgeMillis(ShardState shard) {
+        return (context.getNanoTime() - getTimes(shard).attemptNanos()) / MILLISECOND;
+    }
+
+    private ShardTimes getTimes(ShardState shard) {
+        return timesByShardId.computeIfAbsent(
+                shard.getShardId(), _ -> new ShardTimes(context.getNanoTime(), context.getNanoTime()));
+    }
+}

@@ -1,0 +1,148 @@
+package io.shardgate.storage.scrub;
+
+import io.shardgate.core.message.RepairMessage.StoreReport;
+import io.shardgate.core.runtime.Metrics;
+import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.log.ControlEntry.ScrubBegin;
+import io.shardgate.storage.log.ControlEntry.ScrubEnd;
+import io.shardgate.storage.log.ControlEntry.ScrubEntry;
+import io.shardgate.storage.repair.PeerReports;
+import io.shardgate.storage.replication.Primary;
+import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Scrubs one shard of the group at a time. The primary logs ScrubBegin, every member reports the digest of the shard at that
+ * entry, and the primary logs the three digests in ScrubEnd. A scrub continues across a change of primary.
+ */
+public final class Scrubber {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+    private static final int PEER_COUNT = 2;
+
+    private record RunningScrub(int shardId, long beginIndex, ShardScrub scrub) {}
+
+    private final NodeContext context;
+    private final MemberData data;
+    private final PeerReports peerReports;
+    private final ScrubSchedule schedule;
+    private final LongConsumer scrubCounter;
+    private @Nullable RunningScrub running;
+    // These two identify the last scrub entry that this member appended as a primary.
+    private long appendedTerm;
+    private long appendedIndex;
+
+    public Scrubber(NodeContext context, MemberData data, PeerReports peerReports) {
+        this.context = context;
+        this.data = data;
+        this.peerReports = peerReports;
+        this.schedule = new ScrubSchedule(context, data.state());
+        Metrics metrics = context.getMetrics();
+        this.scrubCounter =
+                metrics.createCounter("shardgate_scrubs_total", "Scrubs of a shard that this member completed");
+        metrics.registerGauge(
+                "shardgate_scrub_age_seconds",
+                "Longest time since a successful scrub of an owned shard",
+                () -> schedule.getMaxAgeMillis() / 1000.0);
+        metrics.registerGauge(
+                "shardgate_scrub_interval_seconds",
+                "Configured time between the scrubs of a shard",
+                () -> context.settings().scrub().intervalMillis() / 1000.0);
+        metrics.registerGauge(
+                "shardgate_mismatched_shards",
+                "Shards whose last scrub found three different digests",
+                () -> data.state().listShards().stream()
+                        .filter(shard -> shard.getScrubResult().isMismatched())
+                        .count());
+    }
+
+    /** Runs when {@code entry} takes effect, before any later entry does. */
+    public void handleEntry(ShardState shard, ScrubEntry entry) {
+        if (entry instanceof ScrubEnd end && running != null && running.beginIndex() == end.beginIndex()) {
+            LOGGER.info(
+                    "Scrubbed shardId={}: digests={}",
+                    shard.getShardId(),
+                    end.digests().stream().map(Long::toHexString).toList());
+            scrubCounter.accept(1);
+            running.scrub().compareDigests(end.digests());
+        }
+        stopScrub();
+        if (entry instanceof ScrubBegin && shard.getPhase().isOwner()) {
+            schedule.recordAttempt(shard);
+            ShardReplica replica = data.replicas().findReplica(shard.getStoreId());
+            // A store that is ahead of the log no longer has the rows at this entry.
+            if (replica != null && replica.getCommittedSequence() == shard.getSequence()) {
+                running = new RunningScrub(
+                        shard.getShardId(),
+                        data.state().getCommitIndex(),
+                        new ShardScrub(context, data.replicas(), replica));
+                peerReports.setScrubProgress(running.beginIndex(), 0);
+            }
+        }
+    }
+
+    /** {@code primary} is this member's role while it is the serving primary. */
+    public void handleTick(@Nullable Primary primary) {
+        schedule.updateShards();
+        List<StoreReport> reports = peerReports.listRecentReports();
+        if (running != null && canComplete(running, reports, primary != null)) {
+            peerReports.setScrubProgress(running.beginIndex(), running.scrub().getDigest());
+        } else {
+            stopScrub();
+        }
+        boolean hasUncommittedEntry = appendedTerm == data.member().getTerm()
+                && appendedIndex > data.state().getCommitIndex();
+        if (primary != null
+                && !hasUncommittedEntry
+                && reports.size() == PEER_COUNT
+                && reports.stream().noneMatch(StoreReport::isBlank)) {
+            createNextEntry(reports).ifPresent(entry -> {
+                appendedTerm = data.member().getTerm();
+                appendedIndex = primary.appendControlEntry(entry);
+            });
+        }
+    }
+
+    /**
+     * A peer that has passed ScrubBegin without taking part never will. A follower still keeps its digest, because that
+     * peer may have passed ScrubEnd too.
+     */
+    private static boolean canComplete(RunningScrub current, List<StoreReport> reports, boolean isPrimary) {
+        return !current.scrub().isAbandoned()
+                && !(isPrimary
+                        && reports.stream()
+                                .anyMatch(report -> report.commitIndex() >= current.beginIndex()
+                                        && report.scrubIndex() != current.beginIndex()));
+    }
+
+    private Optional<ScrubEntry> createNextEntry(List<StoreReport> reports) {
+        RunningScrub current = running;
+        if (current == null) {
+            return schedule.findDueShard().map(shard -> new ScrubBegin(shard.getShardId()));
+        }
+        List<Long> digests = new ArrayList<>(List.of(current.scrub().getDigest()));
+        reports.forEach(report -> digests.add(report.scrubIndex() == current.beginIndex() ? report.digest() : 0));
+        return digests.contains(0L)
+                ? Optional.empty()
+                : Optional.of(new ScrubEnd(
+                        current.shardId(),
+                        current.beginIndex(),
+                        context.environment().getWallClockMillis(),
+                        digests));
+    }
+
+    private void stopScrub() {
+        if (running != null) {
+            running.scrub().abandonScrub();
+            running = null;
+            peerReports.setScrubProgress(0, 0);
+        }
+    }
+}

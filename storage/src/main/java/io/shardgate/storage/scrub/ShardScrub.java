@@ -1,0 +1,107 @@
+package io.shardgate.storage.scrub;
+
+import static io.shardgate.storage.NodeContext.SECOND;
+
+import io.shardgate.commands.ShardDigest;
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.disk.Quarantine;
+import io.shardgate.storage.disk.StoreSnapshot;
+import io.shardgate.storage.shard.ReplicaSet;
+import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.shard.StoreHandle;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One member's part of a scrub. It computes the digest of a snapshot of the store, and then verifies the store's files, in
+ * short, paced steps on a worker thread.
+ */
+final class ShardScrub {
+    private static final int STEPS_PER_SECOND = 16;
+
+    private enum Phase {
+        DIGESTING,
+        VERIFYING,
+        COMPLETED,
+        ABANDONED
+    }
+
+    private final NodeContext context;
+    private final ReplicaSet replicas;
+    private final ShardReplica replica;
+    private final StoreHandle handle;
+    private final ShardDigest digester = new ShardDigest();
+    private final long stepBytes;
+    private Phase phase = Phase.DIGESTING;
+    private long digest;
+
+    /** Starts at the sequence that {@code replica} has committed now. */
+    ShardScrub(NodeContext context, ReplicaSet replicas, ShardReplica replica) {
+        this.context = context;
+        this.replicas = replicas;
+        this.replica = replica;
+        this.handle = replica.getHandle();
+        this.stepBytes = Math.ceilDiv(context.settings().scrub().bytesPerSecond(), STEPS_PER_SECOND);
+        handle.retainStore();
+        replica.openSnapshot(opened -> opened.ifPresentOrElse(this::digestRows, handle::releaseStore));
+    }
+
+    /** Returns 0 until both the digest and the verification are complete. */
+    long getDigest() {
+        return phase == Phase.COMPLETED ? digest : 0;
+    }
+
+    /** Returns whether the scrub was stopped, or its store was damaged, replaced or deleted. */
+    boolean isAbandoned() {
+        return phase == Phase.ABANDONED || !replica.equals(replicas.findReplica(replica.getStoreId()));
+    }
+
+    void abandonScrub() {
+        phase = Phase.ABANDONED;
+    }
+
+    /** Takes the store out of use if both peers have the same digest, and this member has another. */
+    void compareDigests(List<Long> digests) {
+        List<Long> otherDigests =
+                digests.stream().filter(other -> other != digest).toList();
+        if (getDigest() != 0
+                && otherDigests.size() == 2
+                && otherDigests.getFirst().equals(otherDigests.getLast())) {
+            handle.reportDamage(Quarantine.DIFFERENT_CONTENT + ": digest=" + Long.toHexString(digest)
+                    + ", and both peers have " + Long.toHexString(otherDigests.getFirst()));
+        }
+    }
+
+    private void digestRows(StoreSnapshot snapshot) {
+        if (isAbandoned() || phase != Phase.DIGESTING) {
+            context.runBlocking(WorkerLane.READ, snapshot::closeSnapshot, handle::releaseStore);
+            verifyFiles();
+            return;
+        }
+        handle.runTask(WorkerLane.READ, _ -> Optional.of(digester.addNextRows(snapshot, stepBytes)), isComplete -> {
+            if (isComplete.orElse(false) && phase == Phase.DIGESTING) {
+                digest = digester.finishDigest();
+                phase = Phase.VERIFYING;
+            }
+            scheduleStep(() -> digestRows(snapshot));
+        });
+    }
+
+    private void verifyFiles() {
+        if (isAbandoned()) {
+            return;
+        }
+        handle.runTask(WorkerLane.READ, store -> Optional.of(store.verifyNextFiles(stepBytes) == 0), isComplete -> {
+            if (isComplete.orElse(false) && phase == Phase.VERIFYING) {
+                phase = Phase.COMPLETED;
+            } else {
+                scheduleStep(this::verifyFiles);
+            }
+        });
+    }
+
+    private void scheduleStep(Runnable step) {
+        context.environment().scheduleTask(SECOND / STEPS_PER_SECOND, step);
+    }
+}

@@ -1,0 +1,46 @@
+package io.shardgate.storage.state;
+
+import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.shard.ShardReplica;
+
+/**
+ * Brings a store that was opened or copied up to its shard's committed state, from the log. A store that the log does not
+ * continue lacks data, and is reported as damaged.
+ */
+public record StoreReplay(ShardState shard, ShardReplica replica) {
+    /** Commits a write of the shard that has already taken effect in the group state. */
+    public void replayWrite(byte[] payload, long index) {
+        long sequence = ShardWrite.readSequence(payload);
+        if (shard.isSequenceSkipped(sequence)) {
+            return;
+        }
+        skipLostRanges(index);
+        if (!replica.isContinuedBy(payload)) {
+            reportMissingWrites(sequence - 1);
+        }
+        replica.commitWrite(payload, index);
+    }
+
+    /** Ends the replay after the last entry that has taken effect, which precedes {@code nextIndex}. */
+    public void finishReplay(long nextIndex) {
+        skipLostRanges(nextIndex);
+        checkComplete();
+    }
+
+    void checkComplete() {
+        if (replica.getCommittedSequence() < shard.getSequence()) {
+            reportMissingWrites(shard.getSequence());
+            replica.skipWrites(shard.getSequence());
+        }
+    }
+
+    private void reportMissingWrites(long expectedSequence) {
+        replica.getHandle()
+                .reportDamage("the store ends at sequence=" + replica.getCommittedSequence() + ", expected "
+                        + expectedSequence);
+    }
+
+    private void skipLostRanges(long index) {
+        shard.getLostRanges().forEach(range -> replica.skipLostRange(range, index));
+    }
+}
