@@ -14,6 +14,7 @@ import io.shardgate.cli.local.DemoCommand;
 import io.shardgate.cli.process.ServerCommand;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
+import io.shardgate.transport.HostNames;
 import io.shardgate.transport.HostPort;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -61,6 +62,7 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider {
             ServerCommand.RouterCommand.class);
 
     public static void main(String[] arguments) {
+        HostNames.disableCache();
         System.exit(executeCommandLine(arguments));
     }
 

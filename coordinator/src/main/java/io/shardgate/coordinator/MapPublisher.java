@@ -66,8 +66,7 @@ final class MapPublisher {
 
     void publishShard(ShardRoute route) {
         Versioned<ShardRoute> replaced = shardRoutes.putLast(route.shardId(), new Versioned<>(advanceVersion(), route));
-        checksums.replaceShard(
-                route.shardId(), replaced == null ? 0 : replaced.value().generation(), route.generation());
+        checksums.replaceShard(replaced == null ? null : replaced.value(), route);
     }
 
     void publishGroup(GroupRoute route) {
@@ -82,7 +81,10 @@ final class MapPublisher {
     }
 
     void handleSubscribe(Peer router, MapSubscribe request) {
-        if (request.streamId() != streamId || request.version() <= 0 || request.version() > version) {
+        // A router with every update may still have taken routes from a deposed coordinator that answered first.
+        boolean hasOtherRoutes = request.version() == version
+                && !checksums.findDifferentBuckets(request.checksums()).isEmpty();
+        if (request.streamId() != streamId || request.version() <= 0 || request.version() > version || hasOtherRoutes) {
             enqueueResync(router, request.checksums());
         } else if (!resyncQueue.containsKey(router)) {
             sendDelta(router, request.version());

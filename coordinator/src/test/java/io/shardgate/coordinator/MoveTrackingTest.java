@@ -188,7 +188,7 @@ class MoveTrackingTest {
         cluster.advanceTime(100);
         MapUpdate fullMap = router.listMessages(MapUpdate.class).getFirst();
         MapChecksums checksums = new MapChecksums();
-        fullMap.shards().forEach(route -> checksums.replaceShard(route.shardId(), 0, route.generation()));
+        fullMap.shards().forEach(route -> checksums.replaceShard(null, route));
         fullMap.groups().forEach(route -> checksums.replaceGroup(route.groupId(), null, route));
         cluster.executeCommand(new MoveShard(6, 1));
         cluster.advanceCompletingMoves(1_000);

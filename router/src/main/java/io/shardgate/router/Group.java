@@ -5,6 +5,7 @@ import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.protocol.command.CommandType;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,10 @@ final class Group {
     private static final byte[] OWNER_PROBE_COMMAND = CommandType.TYPE.name().getBytes(StandardCharsets.US_ASCII);
 
     GroupRoute route;
+
+    /** The coordinator's stream during which {@link #route} was learned. */
+    long streamId;
+
     private final Node[] nodesByRole = new Node[Role.values().length];
 
     /** The last report of the primary or the semi-synchronous follower. */
@@ -67,6 +72,10 @@ final class Group {
 
     Node getNode(Role role) {
         return nodesByRole[role.ordinal()];
+    }
+
+    boolean hasAnsweredSince(long startNanos) {
+        return Arrays.stream(nodesByRole).anyMatch(node -> node.lastMessageNanos - startNanos >= 0);
     }
 
     boolean isAsyncLagging(long nowNanos) {

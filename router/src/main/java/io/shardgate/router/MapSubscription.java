@@ -23,6 +23,7 @@ final class MapSubscription {
     private final Environment environment;
     private final List<String> coordinatorAddresses;
     private final RoutingTable routes;
+    private final Runnable searchListener;
     private @Nullable Peer electedCoordinator;
     private boolean isAwaitingAnswer;
     private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -32,10 +33,13 @@ final class MapSubscription {
     /** Identifies the one timer that is still valid; {@link Environment} cannot cancel timers. */
     private long timerId;
 
-    MapSubscription(Environment environment, List<String> coordinatorAddresses, RoutingTable routes) {
+    /** {@code searchListener} runs whenever the router asks all coordinators, because it knows no elected one. */
+    MapSubscription(
+            Environment environment, List<String> coordinatorAddresses, RoutingTable routes, Runnable searchListener) {
         this.environment = environment;
         this.coordinatorAddresses = coordinatorAddresses;
         this.routes = routes;
+        this.searchListener = searchListener;
     }
 
     /** Looks for the elected coordinator, and asks it for the updates after the last recorded one. */
@@ -45,23 +49,29 @@ final class MapSubscription {
         setTimer(MIN_BACKOFF_NANOS);
     }
 
-    /** Records an update of the router's own cluster. */
-    void recordUpdate(Peer sender, MapUpdate update) {
+    /** Records an update of the router's own cluster. Returns false if an earlier update of its stream is missing. */
+    boolean recordUpdate(Peer sender, MapUpdate update) {
         boolean isSameStream = update.streamId() == streamId;
         if (update.baseVersion() != 0 && (!isSameStream || update.baseVersion() > version)) {
             // An earlier update was lost. Repeating the subscription at the recorded version fetches it.
             if (electedCoordinator != null) {
                 startSearch();
             }
-            return;
+            return false;
         }
         version = isSameStream ? Math.max(version, update.version()) : update.version();
         streamId = update.streamId();
+        routes.setStreamId(streamId);
         if (isAwaitingAnswer || !sender.equals(electedCoordinator)) {
             electedCoordinator = sender;
             isAwaitingAnswer = false;
             setTimer(KEEP_ALIVE_INTERVAL_NANOS);
         }
+        return true;
+    }
+
+    boolean isSubscribed() {
+        return electedCoordinator != null;
     }
 
     void handleDisconnect(Peer peer) {
@@ -79,6 +89,7 @@ final class MapSubscription {
             return;
         }
         electedCoordinator = null;
+        searchListener.run();
         for (String address : coordinatorAddresses) {
             Peer coordinator = environment.getCoordinatorPeer(address);
             if (coordinator.isWritable()) {

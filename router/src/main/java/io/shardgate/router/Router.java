@@ -33,6 +33,7 @@ public final class Router implements StateMachine {
     private final RouterSettings settings;
     private final RoutingTable routes;
     private final MapSubscription subscription;
+    private final ClusterContact contact;
     private final CallDispatcher dispatcher;
     private boolean isIgnoringMapUpdates;
     private boolean hasLoggedForeignCluster;
@@ -41,7 +42,9 @@ public final class Router implements StateMachine {
         this.environment = environment;
         this.settings = settings;
         routes = new RoutingTable(environment);
-        subscription = new MapSubscription(environment, settings.coordinatorAddresses(), routes);
+        subscription =
+                new MapSubscription(environment, settings.coordinatorAddresses(), routes, this::scheduleContactCheck);
+        contact = new ClusterContact(environment, routes, subscription);
         dispatcher = new CallDispatcher(environment, settings, routes);
     }
 
@@ -55,7 +58,13 @@ public final class Router implements StateMachine {
         return routes.getShardCount() > 0;
     }
 
+    /** Returns whether the router has a shard map, and reaches a coordinator or a storage group of its cluster. */
+    public boolean canServe() {
+        return isReady() && !contact.isLost();
+    }
+
     /** Valid once {@link #isReady}; it never changes afterwards. */
+    @Override
     public long getClusterId() {
         return routes.getClusterId();
     }
@@ -111,11 +120,12 @@ public final class Router implements StateMachine {
             }
             case DataRefusal refusal -> {
                 node.recordUtilization(refusal.hints());
-                learnRoutes(refusal.shardRoute(), refusal.groupRoute());
+                learnRoutes(refusal.shardRoute(), refusal.groupRoute(), false);
                 dispatcher.handleRefusal(node, refusal, nowNanos);
                 followHints(node, refusal.hints(), nowNanos);
             }
-            case RouteReply reply when reply.clusterId() == routes.getClusterId() -> learnRoutes(null, reply.route());
+            case RouteReply reply
+            when reply.clusterId() == routes.getClusterId() -> learnRoutes(null, reply.route(), false);
             default -> {
                 return;
             }
@@ -129,6 +139,12 @@ public final class Router implements StateMachine {
         Node node = routes.findNode(peer);
         if (node != null) {
             dispatcher.handleDisconnect(node);
+        }
+    }
+
+    private void scheduleContactCheck() {
+        if (isReady() && !isIgnoringMapUpdates) {
+            contact.scheduleCheck();
         }
     }
 
@@ -146,21 +162,24 @@ public final class Router implements StateMachine {
             }
             return;
         }
+        boolean isPublished = subscription.recordUpdate(sender, update);
+        if (isPublished) {
+            contact.recordMapUpdate();
+        }
         update.removedGroupIds().forEach(routes::removeGroup);
         for (GroupRoute route : update.groups()) {
-            learnRoutes(null, route);
+            learnRoutes(null, route, isPublished);
         }
         for (ShardRoute route : update.shards()) {
-            learnRoutes(route, null);
+            learnRoutes(route, null, isPublished);
         }
-        subscription.recordUpdate(sender, update);
     }
 
-    private void learnRoutes(@Nullable ShardRoute shardRoute, @Nullable GroupRoute groupRoute) {
-        if (shardRoute != null && routes.updateShard(shardRoute)) {
+    private void learnRoutes(@Nullable ShardRoute shardRoute, @Nullable GroupRoute groupRoute, boolean isPublished) {
+        if (shardRoute != null && routes.updateShard(shardRoute, isPublished)) {
             dispatcher.scheduleHeldCallRetry();
         }
-        if (groupRoute != null && routes.updateGroup(groupRoute)) {
+        if (groupRoute != null && routes.updateGroup(groupRoute, isPublished)) {
             dispatcher.scheduleCallReview();
         }
     }

@@ -5,13 +5,18 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MapChecksums;
 import io.shardgate.core.topology.ShardRoute;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A router's cache of the shard map. Each update costs O(1), and a route is only ever replaced by a newer one. */
+/**
+ * A router's cache of the shard map. Each update costs O(1). A route is replaced by a newer one, and by any route from a
+ * coordinator that was elected after it was learned: a restore from a backup takes terms and generations back, and always
+ * starts a new stream. If that coordinator is merely behind, the first refusal corrects the route again.
+ */
 final class RoutingTable {
     private final Environment environment;
     private final Map<Integer, Group> groupsById = new HashMap<>();
@@ -19,6 +24,7 @@ final class RoutingTable {
     private final MapChecksums checksums = new MapChecksums();
     private Shard[] shards = new Shard[0];
     private long clusterId;
+    private long streamId;
 
     RoutingTable(Environment environment) {
         this.environment = environment;
@@ -60,31 +66,51 @@ final class RoutingTable {
         return nodesByPeer.get(peer);
     }
 
-    /** Returns whether {@code route} was newer than the known one. */
-    boolean updateShard(ShardRoute route) {
+    /** Returns the group after {@code previous} in a cyclic order, or a random one. Returns null without any group. */
+    @Nullable
+    Group findNextGroup(@Nullable Group previous) {
+        List<Group> groups = new ArrayList<>(groupsById.values());
+        if (groups.isEmpty()) {
+            return null;
+        }
+        int index = previous == null ? environment.getRandom().nextInt(groups.size()) : groups.indexOf(previous) + 1;
+        return groups.get(index % groups.size());
+    }
+
+    void setStreamId(long streamId) {
+        this.streamId = streamId;
+    }
+
+    /** Returns whether {@code route} replaced the known one. {@code isPublished} marks a route of the current stream. */
+    boolean updateShard(ShardRoute route, boolean isPublished) {
         if (route.shardId() < 0 || route.shardId() >= shards.length) {
             return false;
         }
         Shard shard = shards[route.shardId()];
-        if (route.generation() <= shard.generation) {
+        if (route.generation() <= shard.generation && !(isPublished && shard.streamId != streamId)) {
             return false;
         }
-        checksums.replaceShard(route.shardId(), shard.generation, route.generation());
+        checksums.replaceShard(new ShardRoute(route.shardId(), shard.generation, shard.groupId), route);
         shard.generation = route.generation();
         shard.groupId = route.groupId();
+        shard.streamId = streamId;
         return true;
     }
 
-    /** Returns whether {@code route} was newer than the known one. */
-    boolean updateGroup(GroupRoute route) {
+    /** Like {@link #updateShard}. Only the coordinator knows which of two groups with one ID is the live one. */
+    boolean updateGroup(GroupRoute route, boolean isPublished) {
         Group known = groupsById.get(route.groupId());
         if (known != null && !route.isNewerThan(known.route)) {
-            return false;
+            boolean isComparable = known.streamId == streamId && known.route.groupIdentity() == route.groupIdentity();
+            if (!isPublished || isComparable || route.equals(known.route)) {
+                return false;
+            }
         }
         checksums.replaceGroup(route.groupId(), known == null ? null : known.route, route);
         long nowNanos = environment.getNanoTime();
         Group group = known != null ? known : new Group(route, nowNanos);
         groupsById.put(route.groupId(), group);
+        group.streamId = streamId;
         group.setRoute(
                 route,
                 (member, role) -> nodesByPeer.computeIfAbsent(

@@ -9,6 +9,9 @@ final class Shard {
 
     int groupId = -1;
 
+    /** The coordinator's stream during which the route was learned. */
+    long streamId;
+
     /** The time that the shard last suggested for request IDs, minus the router's time. */
     long requestIdOffsetMillis;
 

@@ -88,8 +88,8 @@ class ShardMapTest {
 
     private static MapSubscribe createSubscription(long firstShardGeneration) {
         MapChecksums checksums = new MapChecksums();
-        checksums.replaceShard(0, 0, firstShardGeneration);
-        checksums.replaceShard(1, 0, 1);
+        checksums.replaceShard(null, new ShardRoute(0, firstShardGeneration, firstShardGeneration == 1 ? 0 : 1));
+        checksums.replaceShard(null, new ShardRoute(1, 1, 1));
         INITIAL_MAP.groups().forEach(route -> checksums.replaceGroup(route.groupId(), null, route));
         return new MapSubscribe(5, 10, checksums.listChecksums());
     }

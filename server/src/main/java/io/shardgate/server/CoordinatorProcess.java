@@ -7,6 +7,7 @@ import io.shardgate.coordinator.zookeeper.ZooKeeperSettings;
 import io.shardgate.disk.file.DataDirectory;
 import io.shardgate.transport.ConnectionRole;
 import io.shardgate.transport.NettyEnvironment;
+import io.shardgate.transport.Service;
 import io.shardgate.transport.http.HttpServer;
 import io.shardgate.transport.security.PemFiles;
 import io.shardgate.transport.security.Secret;
@@ -36,7 +37,7 @@ public final class CoordinatorProcess extends ServerProcess {
     void startComponents(HttpServer httpServer) {
         ProcessSettings process = settings.process();
         addResource(lockDataDirectory());
-        NettyEnvironment environment = createEnvironment("coordinator");
+        NettyEnvironment environment = createEnvironment("coordinator", Service.COORDINATOR);
         ZooKeeperMetadataStore store = addResource(
                 new ZooKeeperMetadataStore(createZooKeeperSettings(), environment, environment::reportFailure));
         // Closing the environment is idempotent. It must stop acting as coordinator before the store resigns.

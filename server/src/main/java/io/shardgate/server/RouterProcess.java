@@ -7,6 +7,7 @@ import io.shardgate.router.server.RespServer;
 import io.shardgate.router.server.RespServerSettings;
 import io.shardgate.router.server.RouterLoop;
 import io.shardgate.transport.NettyEnvironment;
+import io.shardgate.transport.Service;
 import io.shardgate.transport.http.HttpServer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,8 +42,8 @@ public final class RouterProcess extends ServerProcess {
         for (int index = 0; index < settings.eventLoopCount(); index++) {
             String name = "router-" + index;
             NettyEnvironment environment = settings.eventLoopCount() == 1
-                    ? createEnvironment(name)
-                    : createEnvironment(name, "event_loop", name);
+                    ? createEnvironment(name, Service.STORAGE)
+                    : createEnvironment(name, Service.STORAGE, "event_loop", name);
             Router router =
                     environment.startStateMachine(() -> new Router(environment, settings.createRouterSettings()));
             loops.add(new RouterLoop(environment, router));
@@ -50,7 +51,7 @@ public final class RouterProcess extends ServerProcess {
         respServer = addResource(
                 new RespServer(loops, settings.process().listenAddress(), RespServerSettings.createDefault()));
         httpServer.setReadinessCheck(() -> loops.stream()
-                .map(loop -> loop.environment().callAsync(loop.router()::isReady))
+                .map(loop -> loop.environment().callAsync(loop.router()::canServe))
                 .reduce(
                         CompletableFuture.completedFuture(true),
                         (left, right) -> left.thenCombine(right, Boolean::logicalAnd)));

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.transport.MessageSamples;
 import io.shardgate.transport.NettyEnvironment;
+import io.shardgate.transport.ProcessIdentity;
+import io.shardgate.transport.Service;
 import io.shardgate.transport.http.HttpServer;
 import io.shardgate.transport.metrics.MetricRegistry;
 import java.time.Duration;
@@ -26,6 +28,7 @@ public abstract class ServerProcess implements AutoCloseable {
     private static final long POLL_INTERVAL_MILLIS = 5;
 
     private final ProcessSettings settings;
+    private final ProcessIdentity identity;
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private MetricRegistry registry = new MetricRegistry();
@@ -34,6 +37,7 @@ public abstract class ServerProcess implements AutoCloseable {
 
     ServerProcess(ProcessSettings settings) {
         this.settings = settings;
+        this.identity = new ProcessIdentity(settings.nodeId());
     }
 
     /** Opens the files and ports, and starts the state machines. */
@@ -80,9 +84,15 @@ public abstract class ServerProcess implements AutoCloseable {
         return resource;
     }
 
-    final NettyEnvironment createEnvironment(String name, String... metricLabels) {
+    final NettyEnvironment createEnvironment(String name, Service service, String... metricLabels) {
         NettyEnvironment environment = addResource(new NettyEnvironment(
-                name, settings.createTransportSettings(), registry, this::handleFailure, metricLabels));
+                name,
+                identity,
+                service,
+                settings.createTransportSettings(),
+                registry,
+                this::handleFailure,
+                metricLabels));
         environment.setBatchInterval(settings.batchInterval());
         return environment;
     }

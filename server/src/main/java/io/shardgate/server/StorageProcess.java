@@ -7,6 +7,7 @@ import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.StorageNode;
 import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.transport.NettyEnvironment;
+import io.shardgate.transport.Service;
 import io.shardgate.transport.StallReporter;
 import io.shardgate.transport.http.HttpServer;
 import java.io.File;
@@ -74,12 +75,12 @@ public final class StorageProcess extends ServerProcess {
     void startComponents(HttpServer httpServer) {
         Thread.ofPlatform().daemon().name("warm-up-engine").start(EngineWarmUp::executeSamples);
         FileDisk disk = addResource(FileDisk.openDisk(diskSettings));
-        NettyEnvironment transferEnvironment = createEnvironment("transfer");
+        NettyEnvironment transferEnvironment = createEnvironment("transfer", Service.TRANSFER);
         transferEnvironment.startStateMachine(
                 () -> disk.createTransferService(transferEnvironment, transferEnvironment));
         transferEnvironment.startListener(settings.process().listenAddress().addPortOffset(TRANSFER_PORT_OFFSET));
         registerDiskGauges(transferEnvironment.getMetrics());
-        NettyEnvironment environment = createEnvironment("storage");
+        NettyEnvironment environment = createEnvironment("storage", Service.STORAGE);
         StorageNode node = environment.startStateMachine(
                 () -> new StorageNode(environment, disk, settings.createStorageSettings()));
         environment.startListener(settings.process().listenAddress());

@@ -114,6 +114,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         return roles.isReadable() && (moves != null || roles.getRole() instanceof Follower);
     }
 
+    long getClusterId() {
+        return data.member().getClusterId();
+    }
+
     boolean isPrimary() {
         return roles.getRole() instanceof Primary;
     }

@@ -36,6 +36,11 @@ public final class StorageNode implements StateMachine {
         requireNonNull(running).handleDisconnect(peer);
     }
 
+    @Override
+    public long getClusterId() {
+        return running == null ? 0 : running.getClusterId();
+    }
+
     /** Returns the heartbeat that a started node would send now, with its shard reports. */
     public Heartbeat getStatus() {
         return requireNonNull(running).createHeartbeat(true);

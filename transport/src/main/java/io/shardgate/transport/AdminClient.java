@@ -28,6 +28,8 @@ public final class AdminClient implements AutoCloseable {
     public AdminClient(SecuritySettings security) {
         environment = new NettyEnvironment(
                 "admin-client",
+                new ProcessIdentity("admin-client"),
+                Service.COORDINATOR,
                 new TransportSettings(security, IoBackend.NIO, TransportSettings.DEFAULT_SEND_BUFFER_LIMIT_BYTES),
                 new MetricRegistry(),
                 cause -> pendingCalls.values().forEach(call -> call.completeExceptionally(cause)));
@@ -71,7 +73,8 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private OutboundPeer getPeer(String address) {
-        return environment.getOutboundPeer(address, ConnectionRole.ADMINISTRATOR);
+        return environment.getOutboundPeer(
+                OutboundPeer.Target.createForCoordinator(address), ConnectionRole.ADMINISTRATOR);
     }
 
     @Override

@@ -1,51 +1,67 @@
 package io.shardgate.transport;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.channel.ChannelHandlerContext;
+import io.shardgate.transport.Greeting.ServerName;
 import io.shardgate.transport.security.Secret;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The connecting side of the handshake. With a secret, it sends no message to a server that has not proved it. */
 final class ClientHandshake extends Handshake {
     private final ConnectionRole role;
     private final @Nullable Secret secret;
+    private final ProcessIdentity identity;
+    private final OutboundPeer.Target target;
+    private final ServerName expectedServer;
 
-    ClientHandshake(ConnectionRole role, @Nullable Secret secret) {
+    ClientHandshake(
+            ConnectionRole role, @Nullable Secret secret, ProcessIdentity identity, OutboundPeer.Target target) {
         this.role = role;
         this.secret = secret;
+        this.identity = identity;
+        this.target = target;
+        this.expectedServer = identity.getExpectedServer(target);
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        sendGreeting(context, role.ordinal(), secret);
+        sendGreeting(context, role.ordinal(), secret, expectedServer);
         context.fireChannelActive();
     }
 
     @Override
-    void handleGreeting(ChannelHandlerContext context, int statusCode, boolean hasSecret) throws HandshakeException {
-        requireAccepted(statusCode);
+    void handleGreeting(ChannelHandlerContext context, Greeting greeting) throws HandshakeException {
+        requireCommonFormatLevel(greeting);
+        requireAccepted(greeting.code());
         if (secret == null) {
-            completeHandshake(context, role);
-        } else if (hasSecret) {
+            acceptServer(context, greeting);
+        } else if (greeting.hasSecret()) {
             sendProof(context, secret, CLIENT_SIDE);
         } else {
-            throw createRefusal(Status.SECRET_NOT_CONFIGURED.ordinal(), role);
+            throw createRefusal(Status.SECRET_NOT_CONFIGURED.ordinal(), role, expectedServer);
         }
     }
 
     @Override
-    void handleProof(ChannelHandlerContext context, int statusCode, byte[] mac) throws HandshakeException {
+    void handleProof(ChannelHandlerContext context, Greeting greeting, int statusCode, byte[] mac)
+            throws HandshakeException {
         requireAccepted(statusCode);
-        if (!isProofValid(mac, requireNonNull(secret), SERVER_SIDE)) {
-            throw createRefusal(Status.SECRET_MISMATCH.ordinal(), role);
+        if (!isProofValid(mac, Objects.requireNonNull(secret), SERVER_SIDE)) {
+            throw createRefusal(Status.SECRET_MISMATCH.ordinal(), role, expectedServer);
+        }
+        acceptServer(context, greeting);
+    }
+
+    private void acceptServer(ChannelHandlerContext context, Greeting greeting) {
+        if (target.service() == Service.COORDINATOR) {
+            identity.recordCoordinator(target.address(), greeting.server());
         }
         completeHandshake(context, role);
     }
 
     private void requireAccepted(int statusCode) throws HandshakeException {
         if (statusCode != Status.ACCEPTED.ordinal()) {
-            throw createRefusal(statusCode, role);
+            throw createRefusal(statusCode, role, expectedServer);
         }
     }
 }

@@ -80,6 +80,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private boolean isReadPaused;
     private boolean isClosed;
 
+    /** The calls of {@link #pollSilence} since the first send that no received byte has followed, or -1 without one. */
+    private int silentPollCount;
+
     /** {@code outboundPeer} is null for an accepted connection. */
     Connection(NettyEnvironment environment, @Nullable OutboundPeer outboundPeer) {
         this.environment = environment;
@@ -195,6 +198,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         return !isClosed && getUnsentBytes() < HIGH_WATER_MARK_BYTES;
     }
 
+    /** Returns true at every second call while a send, or the handshake, is unanswered. */
+    boolean pollSilence() {
+        if (silentPollCount < 0) {
+            return false;
+        }
+        silentPollCount = (silentPollCount + 1) % 2;
+        return silentPollCount == 0;
+    }
+
     private long getUnsentBytes() {
         return largeMessageBytes + (output == null ? 0 : output.readableBytes()) + getChannelBytes();
     }
@@ -226,6 +238,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         if (environment.isStopped()) {
             closeConnection(new ClosedChannelException());
         } else if (!isClosed) {
+            silentPollCount = Math.max(silentPollCount, 0);
             writeOutput();
             requireNonNull(channel).flush();
             if (!largeMessages.isEmpty() && !isWaitingForSocket) {
@@ -268,6 +281,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
             ((ByteBuf) bytes).release();
             return;
         }
+        silentPollCount = -1;
         decoder.appendBytes((ByteBuf) bytes);
         deliverMessages();
     }

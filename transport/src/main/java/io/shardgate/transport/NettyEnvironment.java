@@ -45,13 +45,15 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final String name;
+    private final ProcessIdentity identity;
+    private final Service service;
     private final TransportSettings settings;
     private final Consumer<Throwable> failureHandler;
     private final BatchingEventLoop eventLoop;
     private final WorkerPools workerPools;
     private final Metrics metrics;
     private final RandomGenerator random = createRandom();
-    private final Map<String, OutboundPeer> peers = new HashMap<>();
+    private final Map<OutboundPeer.Target, OutboundPeer> peers = new HashMap<>();
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private volatile @Nullable StateMachine stateMachine;
     private long nextWarningNanos = System.nanoTime();
@@ -60,16 +62,22 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
      * Creates the event loop.
      *
      * @param name names the threads, and is unique within {@code registry}
+     * @param identity shared by the environments of one process
+     * @param service the service of this environment's listeners, and of the storage nodes that it connects to
      * @param failureHandler receives the first fatal exception, on any thread; it must not block or call {@link #close}
      * @param metricLabels names and values that are added to every metric of the state machine
      */
     public NettyEnvironment(
             String name,
+            ProcessIdentity identity,
+            Service service,
             TransportSettings settings,
             MetricRegistry registry,
             Consumer<Throwable> failureHandler,
             String... metricLabels) {
         this.name = name;
+        this.identity = identity;
+        this.service = service;
         this.settings = settings;
         this.failureHandler = failureHandler;
         this.eventLoop = new BatchingEventLoop(name, settings.ioBackend(), this::runGuarded);
@@ -120,7 +128,9 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
                 eventLoop,
                 settings,
                 channel -> new Connection(this, null)
-                        .attachChannel(channel, new ServerHandshake(settings.security(), acceptedRoles)));
+                        .attachChannel(
+                                channel,
+                                new ServerHandshake(settings.security(), acceptedRoles, refreshIdentity(), service)));
         return new HostPort(address.host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
     }
 
@@ -224,21 +234,22 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
 
     @Override
     public Peer getPeer(String nodeId, String address) {
-        return getCoordinatorPeer(address);
+        return getOutboundPeer(new OutboundPeer.Target(service, nodeId, address), ConnectionRole.PROCESS);
     }
 
     @Override
     public Peer getCoordinatorPeer(String address) {
-        return getOutboundPeer(address, ConnectionRole.PROCESS);
+        return getOutboundPeer(OutboundPeer.Target.createForCoordinator(address), ConnectionRole.PROCESS);
     }
 
-    OutboundPeer getOutboundPeer(String address, ConnectionRole role) {
-        OutboundPeer peer = peers.get(address);
-        if (peer == null) {
-            peer = new OutboundPeer(this, address, role);
-            peers.put(address, peer);
-        }
-        return peer;
+    OutboundPeer getOutboundPeer(OutboundPeer.Target target, ConnectionRole role) {
+        return peers.computeIfAbsent(target, _ -> new OutboundPeer(this, target, role));
+    }
+
+    /** Returns the identity for a handshake, with the state machine's current cluster ID. */
+    ProcessIdentity refreshIdentity() {
+        identity.recordClusterId(requireNonNull(stateMachine).getClusterId());
+        return identity;
     }
 
     @Override

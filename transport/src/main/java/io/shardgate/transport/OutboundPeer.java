@@ -4,12 +4,13 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.util.NetUtil;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.transport.security.SecuritySettings;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,13 @@ import org.slf4j.LoggerFactory;
 
 /** An address that is dialed on demand. After a failure, sends are dropped and reported until a backoff has passed. */
 final class OutboundPeer implements Peer {
+    /** {@code nodeId} is empty for a coordinator. */
+    record Target(Service service, String nodeId, String address) {
+        static Target createForCoordinator(String address) {
+            return new Target(Service.COORDINATOR, "", address);
+        }
+    }
+
     private static final Logger LOGGER = LoggerFactory.getLogger(OutboundPeer.class);
     /** Covers two SYN segments, so one is sent every second throughout a partition. */
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
@@ -27,8 +35,10 @@ final class OutboundPeer implements Peer {
     /** Keeps a state machine that resends on every disconnect from spinning. */
     private static final long DROP_REPORT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private static final long NAME_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final NettyEnvironment environment;
-    private final String address;
+    private final Target target;
     private final ConnectionRole role;
     private @Nullable Connection connection;
     private @Nullable Throwable lastFailure;
@@ -37,9 +47,9 @@ final class OutboundPeer implements Peer {
     private long backoffNanos;
     private boolean isDropReportScheduled;
 
-    OutboundPeer(NettyEnvironment environment, String address, ConnectionRole role) {
+    OutboundPeer(NettyEnvironment environment, Target target, ConnectionRole role) {
         this.environment = environment;
-        this.address = address;
+        this.target = target;
         this.role = role;
     }
 
@@ -71,31 +81,31 @@ final class OutboundPeer implements Peer {
     }
 
     private void resolveAndConnect(Connection attempt) {
-        HostPort target;
+        HostPort hostPort;
         try {
-            target = HostPort.parseAddress(address);
+            hostPort = HostPort.parseAddress(target.address());
         } catch (IllegalArgumentException e) {
             attempt.closeConnection(e);
             return;
         }
-        if (NetUtil.isValidIpV4Address(target.host()) || NetUtil.isValidIpV6Address(target.host())) {
-            resolveAndContinue(attempt, target);
+        if (HostNames.isIpAddress(hostPort.host())) {
+            resolveAndContinue(attempt, hostPort);
         } else {
-            environment.getWorkerPools().getResolverPool().execute(() -> resolveAndContinue(attempt, target));
+            environment.getWorkerPools().getResolverPool().execute(() -> resolveAndContinue(attempt, hostPort));
         }
     }
 
-    private void resolveAndContinue(Connection attempt, HostPort target) {
+    private void resolveAndContinue(Connection attempt, HostPort hostPort) {
         try {
-            InetSocketAddress socketAddress = target.resolveAddress();
-            environment.execute(() -> connectSocket(attempt, target, socketAddress));
+            InetSocketAddress socketAddress = hostPort.resolveAddress();
+            environment.execute(() -> connectSocket(attempt, hostPort, socketAddress));
         } catch (UncheckedIOException e) {
             environment.execute(() -> attempt.closeConnection(e));
         }
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void connectSocket(Connection attempt, HostPort target, InetSocketAddress socketAddress) {
+    private void connectSocket(Connection attempt, HostPort hostPort, InetSocketAddress socketAddress) {
         if (attempt != connection) {
             return;
         }
@@ -108,9 +118,12 @@ final class OutboundPeer implements Peer {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        attempt.attachChannel(channel, new ClientHandshake(role, role.selectSecret(security)));
+                        attempt.attachChannel(
+                                channel,
+                                new ClientHandshake(
+                                        role, role.selectSecret(security), environment.refreshIdentity(), target));
                         if (security.tls() != null) {
-                            security.tls().addClientHandler(channel, target.host(), target.port());
+                            security.tls().addClientHandler(channel, hostPort.host(), hostPort.port());
                         }
                     }
                 })
@@ -120,13 +133,39 @@ final class OutboundPeer implements Peer {
                         attempt.closeConnection(result.cause());
                     }
                 });
+        if (!HostNames.isIpAddress(hostPort.host())) {
+            scheduleNameCheck(attempt, hostPort.host(), socketAddress.getAddress());
+        }
+    }
+
+    /**
+     * Closes {@code checked} once it is silent and {@code host} has another address. TCP does not detect a paused process,
+     * whose kernel keeps acknowledging while its successor runs elsewhere.
+     */
+    private void scheduleNameCheck(Connection checked, String host, InetAddress connectedAddress) {
+        environment.scheduleTask(NAME_CHECK_INTERVAL_NANOS, () -> {
+            if (!checked.equals(connection)) {
+                return;
+            } else if (!checked.pollSilence()) {
+                scheduleNameCheck(checked, host, connectedAddress);
+                return;
+            }
+            environment.getWorkerPools().getResolverPool().execute(() -> {
+                if (HostNames.hasOtherAddress(host, connectedAddress)) {
+                    environment.execute(() -> checked.closeConnection(new UnknownHostException(
+                            "host=" + host + " no longer resolves to " + connectedAddress.getHostAddress())));
+                } else {
+                    environment.execute(() -> scheduleNameCheck(checked, host, connectedAddress));
+                }
+            });
+        });
     }
 
     void handleEstablished() {
         backoffNanos = 0;
         if (loggedFailureType != null) {
             loggedFailureType = null;
-            LOGGER.info("Connected to address={}", address);
+            LOGGER.info("Connected to address={}", target.address());
         }
     }
 
@@ -136,7 +175,7 @@ final class OutboundPeer implements Peer {
         backoffNanos = Math.clamp(2 * backoffNanos, MINIMUM_BACKOFF_NANOS, MAXIMUM_BACKOFF_NANOS);
         if (role == ConnectionRole.PROCESS && reason.getClass() != loggedFailureType) {
             loggedFailureType = reason.getClass();
-            LOGGER.warn("Connection to address={} failed: {}", address, describeFailure(reason));
+            LOGGER.warn("Connection to address={} failed: {}", target.address(), describeFailure(reason));
         }
         environment.deliverDisconnect(this);
     }
@@ -161,6 +200,6 @@ final class OutboundPeer implements Peer {
 
     @Override
     public String toString() {
-        return address;
+        return target.address();
     }
 }

@@ -12,25 +12,36 @@ import org.jspecify.annotations.Nullable;
 final class ServerHandshake extends Handshake {
     private final SecuritySettings security;
     private final Set<ConnectionRole> acceptedRoles;
+    private final ProcessIdentity identity;
+    private final Service service;
     private ConnectionRole role = ConnectionRole.PROCESS;
     private @Nullable Secret secret;
 
-    ServerHandshake(SecuritySettings security, Set<ConnectionRole> acceptedRoles) {
+    ServerHandshake(
+            SecuritySettings security, Set<ConnectionRole> acceptedRoles, ProcessIdentity identity, Service service) {
+        this.identity = identity;
+        this.service = service;
         this.security = security;
         this.acceptedRoles = acceptedRoles;
     }
 
     @Override
-    void handleGreeting(ChannelHandlerContext context, int roleCode, boolean hasSecret) throws HandshakeException {
-        if (roleCode >= ConnectionRole.values().length) {
+    void handleGreeting(ChannelHandlerContext context, Greeting greeting) throws HandshakeException {
+        int roleCode = greeting.code();
+        if (roleCode < 0 || roleCode >= ConnectionRole.values().length) {
             throw new HandshakeException("the client sent unknown roleCode=" + roleCode);
         }
         role = ConnectionRole.values()[roleCode];
         secret = role.selectSecret(security);
-        Status status = evaluateGreeting(hasSecret);
-        sendGreeting(context, status.ordinal(), secret);
+        Status status =
+                hasCommonFormatLevel(greeting) ? evaluateGreeting(greeting.hasSecret()) : Status.UNSUPPORTED_VERSION;
+        if (status == Status.ACCEPTED && secret == null) {
+            status = compareServer(greeting);
+        }
+        sendGreeting(context, status.ordinal(), secret, identity.announceServer(service));
+        requireCommonFormatLevel(greeting);
         if (status != Status.ACCEPTED) {
-            throw createRefusal(status.ordinal(), role);
+            throw createRefusal(status.ordinal(), role, greeting.server());
         } else if (secret == null) {
             completeHandshake(context, role);
         }
@@ -47,11 +58,22 @@ final class ServerHandshake extends Handshake {
         return isPortOpen && !clientHasSecret ? Status.ACCEPTED : Status.SECRET_NOT_CONFIGURED;
     }
 
+    /** Only a coordinator's port accepts an administrator, who expects no particular one. */
+    private Status compareServer(Greeting greeting) {
+        return role == ConnectionRole.ADMINISTRATOR
+                ? Status.ACCEPTED
+                : identity.compareServer(service, greeting.server());
+    }
+
     @Override
-    void handleProof(ChannelHandlerContext context, int statusCode, byte[] mac) throws HandshakeException {
-        if (!isProofValid(mac, requireNonNull(secret), CLIENT_SIDE)) {
-            sendStatus(context, Status.SECRET_MISMATCH, new byte[MAC_BYTES]);
-            throw createRefusal(Status.SECRET_MISMATCH.ordinal(), role);
+    void handleProof(ChannelHandlerContext context, Greeting greeting, int statusCode, byte[] mac)
+            throws HandshakeException {
+        Status status = isProofValid(mac, requireNonNull(secret), CLIENT_SIDE)
+                ? compareServer(greeting)
+                : Status.SECRET_MISMATCH;
+        if (status != Status.ACCEPTED) {
+            sendStatus(context, status, new byte[MAC_BYTES]);
+            throw createRefusal(status.ordinal(), role, greeting.server());
         }
         sendProof(context, secret, SERVER_SIDE);
         completeHandshake(context, role);

@@ -124,7 +124,7 @@ class AuthenticationTest {
                 TestNode client = new TestNode(security)) {
             String address = server.startEchoServer();
             client.environment.execute(() -> client.environment
-                    .getOutboundPeer(address, ConnectionRole.ADMINISTRATOR)
+                    .getOutboundPeer(OutboundPeer.Target.createForCoordinator(address), ConnectionRole.ADMINISTRATOR)
                     .sendMessage(createRequest(1, 1)));
             takeElement(client.disconnects);
             assertThat(server.messages).isEmpty();
@@ -139,7 +139,7 @@ class AuthenticationTest {
             try (Socket socket = listener.accept()) {
                 assertThat(socket.getInputStream().transferTo(socket.getOutputStream()))
                         .as("greeting and proof")
-                        .isEqualTo(40 + 33);
+                        .isEqualTo(ConnectionTest.encodeGreeting(TestNode.NODE_ID, true).length + 33);
             }
             assertThat(client.awaitConnectionFailure()).hasMessageContaining("cluster secret differs");
         }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
@@ -37,6 +38,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConnectionTest {
     private static final int MEBIBYTE = 1 << 20;
 
+    /** {@code nodeId} is empty in the greeting of a server. */
+    static byte[] encodeGreeting(String nodeId, boolean hasSecret) {
+        return Handshake.encodeGreeting(new Greeting(
+                0,
+                hasSecret,
+                new byte[32],
+                FormatLevels.MIN_SUPPORTED,
+                FormatLevels.MAX_SUPPORTED,
+                new Greeting.ServerName(Service.STORAGE, nodeId, 0, List.of())));
+    }
+
     /** Opens a socket that has sent the greeting of a process without a secret. */
     static Socket openSocket(String address, int formatVersion) throws IOException {
         HostPort target = HostPort.parseAddress(address);
@@ -45,9 +57,8 @@ class ConnectionTest {
         socket.setSoTimeout(30_000);
         socket.connect(target.resolveAddress());
         socket.getOutputStream()
-                .write(ByteBuffer.allocate(40)
-                        .putInt(Handshake.MAGIC)
-                        .putShort((short) formatVersion)
+                .write(ByteBuffer.wrap(encodeGreeting(TestNode.NODE_ID, false))
+                        .putShort(4, (short) formatVersion)
                         .array());
         return socket;
     }
@@ -222,7 +233,7 @@ class ConnectionTest {
                 handledCount.incrementAndGet();
                 sender.sendMessage(reply);
             };
-            try (Socket socket = openSocket(address, Handshake.FORMAT_VERSION)) {
+            try (Socket socket = openSocket(address, Handshake.VERSION)) {
                 socket.getOutputStream()
                         .write(FrameDecoderTest.encodeFrames(IntStream.range(0, requestCount)
                                 .mapToObj(index -> createRequest(index, 1))
@@ -233,7 +244,7 @@ class ConnectionTest {
                         ? replyBytes / MessageFrames.FRAGMENT_BYTES * MessageFrames.HEADER_BYTES
                         : 0;
                 long wireBytes = (long) FrameDecoderTest.encodeFrames(List.of(reply)).length + extraHeaderBytes;
-                socket.getInputStream().skipNBytes(40 + requestCount * wireBytes);
+                socket.getInputStream().skipNBytes(encodeGreeting("", false).length + requestCount * wireBytes);
                 assertThat(handledCount).hasValue(requestCount);
             }
         }
@@ -269,7 +280,7 @@ class ConnectionTest {
             BlockingQueue<Peer> senders = new LinkedBlockingQueue<>();
             server.messageHandler = (sender, _) -> senders.add(sender);
             try (Socket socket = openSocket(
-                    server.environment.startListener(TestNode.ANY_PORT).toString(), Handshake.FORMAT_VERSION)) {
+                    server.environment.startListener(TestNode.ANY_PORT).toString(), Handshake.VERSION)) {
                 socket.getOutputStream().write(FrameDecoderTest.encodeFrames(List.of(createRequest(1, 1))));
                 Peer peer = takeElement(senders);
                 List<Boolean> writability = IntStream.range(0, 64)
@@ -291,9 +302,9 @@ class ConnectionTest {
         try (TestNode server = new TestNode();
                 TestNode client = new TestNode()) {
             String address = server.startEchoServer();
-            try (Socket socket = openSocket(address, Handshake.FORMAT_VERSION)) {
+            try (Socket socket = openSocket(address, Handshake.VERSION)) {
                 socket.getOutputStream().write(new byte[] {0, 0, 0, 4, 1, 2, 3, 4});
-                assertThat(socket.getInputStream().readAllBytes()).hasSize(40);
+                assertThat(socket.getInputStream().readAllBytes()).hasSameSizeAs(encodeGreeting("", false));
             }
             client.sendMessage(address, createRequest(1, 1));
             takeElement(client.messages);
@@ -304,9 +315,9 @@ class ConnectionTest {
     @Test
     void answersOtherFormatVersionWithItsOwnAndCloses() throws Exception {
         try (TestNode server = new TestNode();
-                Socket socket = openSocket(server.startEchoServer(), Handshake.FORMAT_VERSION + 1)) {
+                Socket socket = openSocket(server.startEchoServer(), Handshake.VERSION - 1)) {
             ByteBuffer greeting = ByteBuffer.wrap(socket.getInputStream().readAllBytes());
-            assertThat(greeting.getShort(4)).isEqualTo(Handshake.FORMAT_VERSION);
+            assertThat(greeting.getShort(4)).isEqualTo(Handshake.VERSION);
             assertThat(greeting.get(6)).as("status UNSUPPORTED_VERSION").isEqualTo((byte) 1);
         }
     }

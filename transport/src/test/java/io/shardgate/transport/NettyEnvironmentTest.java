@@ -160,7 +160,12 @@ class NettyEnvironmentTest {
     void throwsAndReportsFailureOfStart() {
         RuntimeException failure = new IllegalStateException("cannot open");
         try (NettyEnvironment failing = new NettyEnvironment(
-                "failing", TransportSettings.createDefault(SecuritySettings.NONE), new MetricRegistry(), events::add)) {
+                "failing",
+                new ProcessIdentity(TestNode.NODE_ID),
+                Service.STORAGE,
+                TransportSettings.createDefault(SecuritySettings.NONE),
+                new MetricRegistry(),
+                events::add)) {
             assertThatThrownBy(() -> failing.startStateMachine(() -> {
                         throw failure;
                     }))

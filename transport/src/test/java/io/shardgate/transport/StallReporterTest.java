@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.core.message.ControlMessage.StallReport;
+import io.shardgate.transport.security.SecuritySettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,8 @@ class StallReporterTest {
 
     @Test
     void reportsWhileTheObservedEventLoopIsBlockedAndNotAfterwards() throws Exception {
-        try (TestNode coordinator = new TestNode();
+        try (TestNode coordinator = new TestNode(
+                        TransportSettings.createDefault(SecuritySettings.NONE), "c0", Service.COORDINATOR);
                 TestNode reporter = new TestNode();
                 TestNode observed = new TestNode()) {
             String address =

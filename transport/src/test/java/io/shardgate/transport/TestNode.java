@@ -24,6 +24,7 @@ final class TestNode implements StateMachine, AutoCloseable {
     final BlockingQueue<Peer> disconnects = new LinkedBlockingQueue<>();
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     final NettyEnvironment environment;
+    volatile long clusterId;
     volatile BiConsumer<Peer, Message> messageHandler = (_, message) -> messages.add(message);
 
     TestNode() {
@@ -35,7 +36,12 @@ final class TestNode implements StateMachine, AutoCloseable {
     }
 
     TestNode(TransportSettings settings) {
-        environment = new NettyEnvironment("test", settings, new MetricRegistry(), failures::add);
+        this(settings, NODE_ID, Service.STORAGE);
+    }
+
+    TestNode(TransportSettings settings, String nodeId, Service service) {
+        environment = new NettyEnvironment(
+                "test", new ProcessIdentity(nodeId), service, settings, new MetricRegistry(), failures::add);
         environment.startStateMachine(() -> this);
     }
 
@@ -69,6 +75,11 @@ final class TestNode implements StateMachine, AutoCloseable {
     Throwable awaitConnectionFailure() throws InterruptedException {
         OutboundPeer peer = (OutboundPeer) takeElement(disconnects);
         return environment.callAsync(peer::getLastFailure).join();
+    }
+
+    @Override
+    public long getClusterId() {
+        return clusterId;
     }
 
     @Override

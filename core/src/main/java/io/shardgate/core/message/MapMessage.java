@@ -22,8 +22,9 @@ public sealed interface MapMessage extends Message {
 
     /**
      * The routes that changed after {@code baseVersion}, or, if that is 0, all routes of the buckets whose checksums
-     * differ from the subscription's. {@code streamId} changes with each coordinator election. A router keeps the newer of
-     * its own route and the listed one. Shard boundaries follow from {@code shardCount}, which is 0 before the cluster is
+     * differ from the subscription's. {@code streamId} changes with each coordinator election. Within one stream, a
+     * router keeps the newer of its own route and the listed one.
+     * Shard boundaries follow from {@code shardCount}, which is 0 before the cluster is
      * initialized.
      */
     @Tag(121)

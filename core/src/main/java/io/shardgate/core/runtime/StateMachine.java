@@ -12,4 +12,9 @@ public interface StateMachine {
 
     /** Reports that a connection closed or could not be opened. Messages sent on it may or may not have arrived. */
     void handleDisconnect(Peer peer);
+
+    /** Returns the cluster ID that connections to and from storage nodes must have, or 0 while it is unknown. */
+    default long getClusterId() {
+        return 0;
+    }
 }

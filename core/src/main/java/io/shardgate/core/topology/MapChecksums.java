@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checksums of the route versions in a shard map, one for each bucket of IDs. A coordinator compares them with a router's
+ * Checksums of the routes in a shard map, one for each bucket of IDs. A coordinator compares them with a router's
  * and sends only the buckets that differ. A collision leaves a route stale, which a storage node's refusal corrects.
  */
 public final class MapChecksums {
@@ -19,10 +19,9 @@ public final class MapChecksums {
         return Math.floorMod(id, BUCKET_COUNT);
     }
 
-    /** {@code oldGeneration} is 0 if the map had no route of the shard. */
-    public void replaceShard(int shardId, long oldGeneration, long newGeneration) {
-        checksums[getBucketIndex(shardId)] +=
-                computeHash(shardId, newGeneration, -1) - computeHash(shardId, oldGeneration, -1);
+    /** {@code oldRoute} is null, or has generation 0, if the map had no route of the shard. */
+    public void replaceShard(@Nullable ShardRoute oldRoute, ShardRoute newRoute) {
+        checksums[getBucketIndex(newRoute.shardId())] += computeHash(newRoute) - computeHash(oldRoute);
     }
 
     /** A null route means that the map has no route of the group. */
@@ -44,12 +43,25 @@ public final class MapChecksums {
     }
 
     private static int computeHash(@Nullable GroupRoute route) {
-        return route == null ? 0 : computeHash(route.groupId(), route.term(), route.roleVersion());
+        if (route == null) {
+            return 0;
+        }
+        // After a restore from a backup, a term is allocated a second time, possibly with other roles.
+        long contentHash = mixBits(route.groupIdentity()) + route.roleVersion();
+        for (Member member : route.listMembers()) {
+            contentHash = mixBits(mixBits(contentHash) + member.nodeId().hashCode())
+                    + member.address().hashCode();
+        }
+        return computeHash(route.groupId(), route.term(), contentHash);
+    }
+
+    private static int computeHash(@Nullable ShardRoute route) {
+        return route == null ? 0 : computeHash(route.shardId(), route.generation(), route.groupId());
     }
 
     /** The hash is not linear, so that changes of two routes do not cancel each other in a sum. */
-    private static int computeHash(int id, long majorVersion, int minorVersion) {
-        return majorVersion == 0 ? 0 : (int) mixBits(mixBits(mixBits(majorVersion) + id) + minorVersion);
+    private static int computeHash(int id, long version, long contentHash) {
+        return version == 0 ? 0 : (int) mixBits(mixBits(mixBits(version) + id) + contentHash);
     }
 
     private static long mixBits(long value) {

@@ -8,6 +8,8 @@ import io.shardgate.disk.DiskSettings;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.NettyEnvironment;
+import io.shardgate.transport.ProcessIdentity;
+import io.shardgate.transport.Service;
 import io.shardgate.transport.TransportSettings;
 import io.shardgate.transport.metrics.MetricRegistry;
 import io.shardgate.transport.security.SecuritySettings;
@@ -32,6 +34,8 @@ public final class TransferNode implements AutoCloseable {
         disk = FileDisk.openDisk(new DiskSettings(directory, 32 << 20, "storage-0-0", "unused:1"));
         environment = new NettyEnvironment(
                 "transfer",
+                new ProcessIdentity("storage-0-0"),
+                Service.TRANSFER,
                 TransportSettings.createDefault(SecuritySettings.NONE),
                 new MetricRegistry(),
                 failure::complete);

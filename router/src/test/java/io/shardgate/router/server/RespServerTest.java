@@ -8,6 +8,8 @@ import io.shardgate.router.Router;
 import io.shardgate.router.RouterSettings;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.NettyEnvironment;
+import io.shardgate.transport.ProcessIdentity;
+import io.shardgate.transport.Service;
 import io.shardgate.transport.TransportSettings;
 import io.shardgate.transport.metrics.MetricRegistry;
 import io.shardgate.transport.security.SecuritySettings;
@@ -203,6 +205,8 @@ class RespServerTest {
         for (int i = 0; i < 2; i++) {
             NettyEnvironment environment = new NettyEnvironment(
                     "router-" + i,
+                    new ProcessIdentity("router"),
+                    Service.STORAGE,
                     TransportSettings.createDefault(SecuritySettings.NONE),
                     new MetricRegistry(),
                     failures::add);

@@ -1,0 +1,84 @@
+package io.shardgate.transport;
+
+import io.shardgate.transport.Greeting.ServerName;
+import io.shardgate.transport.Handshake.Status;
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the event loops of one process claim and check in their handshakes. Thread-safe.
+ *
+ * <p>A restored copy of a cluster has the cluster ID, node IDs and secrets of the original, and stores the original's
+ * addresses. Only its running processes differ. Each coordinator process therefore announces a random incarnation, and a
+ * storage node accepts only a client that has connected to one of the same coordinator processes as itself. Coordinator
+ * addresses come from the command line, never from stored data. See journal/restored-copies.md.
+ */
+public final class ProcessIdentity {
+    /** The former incarnations keep a process connected that has been cut off while the coordinators restarted. */
+    private static final int MAX_INCARNATIONS_PER_ADDRESS = 16;
+
+    private final String nodeId;
+    private final long incarnation = new SecureRandom().nextLong();
+    private final Map<String, LinkedHashSet<Long>> coordinatorIncarnationsByAddress = new HashMap<>();
+    private long clusterId;
+
+    public ProcessIdentity(String nodeId) {
+        this.nodeId = nodeId;
+    }
+
+    /** Ignores 0, which the state machines of a process that do not know the cluster ID report. */
+    synchronized void recordClusterId(long reportedClusterId) {
+        if (reportedClusterId != 0) {
+            clusterId = reportedClusterId;
+        }
+    }
+
+    /** Records what the authenticated coordinator at {@code address} has announced. */
+    synchronized void recordCoordinator(String address, ServerName coordinator) {
+        LinkedHashSet<Long> incarnations =
+                coordinatorIncarnationsByAddress.computeIfAbsent(address, _ -> new LinkedHashSet<>());
+        coordinator.coordinatorIncarnations().forEach(incarnations::addLast);
+        while (incarnations.size() > MAX_INCARNATIONS_PER_ADDRESS) {
+            incarnations.removeFirst();
+        }
+    }
+
+    /** Returns the server that a connection to {@code target} must reach. */
+    synchronized ServerName getExpectedServer(OutboundPeer.Target target) {
+        return new ServerName(target.service(), target.nodeId(), clusterId, listCoordinatorIncarnations());
+    }
+
+    /** Returns what a client learns before it has authenticated, which excludes the node ID and the cluster ID. */
+    ServerName announceServer(Service service) {
+        return new ServerName(service, "", 0, service == Service.COORDINATOR ? List.of(incarnation) : List.of());
+    }
+
+    /** Returns whether the port of {@code service} is the {@code expected} server, or else the difference. */
+    synchronized Status compareServer(Service service, ServerName expected) {
+        if (expected.service() != service) {
+            return Status.OTHER_SERVICE;
+        } else if (service == Service.COORDINATOR) {
+            // A coordinator explains its refusal of another cluster's node, and an empty one learns the cluster ID.
+            return Status.ACCEPTED;
+        } else if (!expected.nodeId().equals(nodeId)) {
+            return Status.OTHER_NODE;
+        } else if (expected.clusterId() != 0 && clusterId != 0 && expected.clusterId() != clusterId) {
+            return Status.OTHER_CLUSTER;
+        }
+        List<Long> incarnations = listCoordinatorIncarnations();
+        boolean hasSameCoordinators = incarnations.equals(expected.coordinatorIncarnations())
+                || !Collections.disjoint(incarnations, expected.coordinatorIncarnations());
+        return hasSameCoordinators ? Status.ACCEPTED : Status.OTHER_COORDINATORS;
+    }
+
+    private List<Long> listCoordinatorIncarnations() {
+        return coordinatorIncarnationsByAddress.values().stream()
+                .flatMap(Collection::stream)
+                .toList();
+    }
+}
