@@ -1,15 +1,13 @@
 package io.shardgate.commands;
 
+import io.shardgate.commands.RequestAdmission.Lookup;
 import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.Slots;
-import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Executes commands on the rows of one shard. It is stateless and thread-safe, and its results depend only on its
@@ -17,22 +15,17 @@ import java.util.Objects;
  * reply, never an exception. Returned changes may share arrays with {@code arguments}.
  *
  * <p>Only {@code SCAN}, and {@code HGETALL}, {@code HKEYS}, {@code HVALS} and {@code HSCAN} of a large hash, call {@link
- * RowReader#scanRows}. {@code agreedTimeMillis} is a Unix time that one wrong clock cannot move.
+ * RowReader#scanRows}.
  */
 public final class CommandEngine {
-    /** Request records are freed in this many range deletions per retention period. */
-    private static final int BATCHES_PER_RETENTION = 10;
-
-    private final long retentionMillis;
-    private final long batchMillis;
+    private final RequestAdmission admission;
 
     public CommandEngine(long requestIdRetentionMillis) {
         if (requestIdRetentionMillis <= 0) {
             throw new IllegalArgumentException(
                     "requestIdRetentionMillis=" + requestIdRetentionMillis + " must be positive");
         }
-        retentionMillis = requestIdRetentionMillis;
-        batchMillis = Math.ceilDiv(requestIdRetentionMillis, BATCHES_PER_RETENTION);
+        admission = new RequestAdmission(requestIdRetentionMillis);
     }
 
     public ReadResult executeRead(RowReader reader, byte[][] arguments) {
@@ -48,19 +41,18 @@ public final class CommandEngine {
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */
-    public WriteResult executeWrite(RowReader reader, byte[] requestId, byte[][] arguments, long agreedTimeMillis) {
-        return executeWrite(reader, new WriteRequest(requestId, arguments), agreedTimeMillis);
+    public WriteResult executeWrite(RowReader reader, byte[] requestId, byte[][] arguments, long timeMillis) {
+        return executeWrite(reader, new WriteRequest(requestId, arguments), TimeBounds.createExact(timeMillis));
     }
 
     /** {@code reader} has every chunk of the staged values of {@code request}. */
-    public WriteResult executeWrite(RowReader reader, WriteRequest request, long agreedTimeMillis) {
+    public WriteResult executeWrite(RowReader reader, WriteRequest request, TimeBounds time) {
         RowBuffer rows = new RowBuffer(reader, true);
         try {
             DataCommand command = request.getCommand();
-            byte[] recordKey = admitRequestId(rows, request.requestId, command, agreedTimeMillis);
-            byte[] storedRecord = rows.getRow(recordKey);
-            if (storedRecord != null) {
-                return answerDuplicate(RequestRecord.decodeRow(storedRecord), request.getDigest());
+            Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
+            if (lookup.storedRow() != null) {
+                return answerDuplicate(RequestRecord.decodeRow(lookup.storedRow()), request);
             }
             Speculation speculation = request.speculation;
             if (speculation != null && !speculation.validateOutcome(rows, reader)) {
@@ -69,10 +61,10 @@ public final class CommandEngine {
             byte[] reply = speculation != null
                     ? speculation.getReply()
                     : RequestBatch.isBatch(command)
-                            ? executeBatch(rows, command, agreedTimeMillis)
+                            ? executeBatch(rows, command, time)
                             : new CommandExecution(rows, request.stagedValues).executeCommand(command);
             long sequence = rows.getSequence() + 1;
-            rows.putUncachedRow(recordKey, new RequestRecord(request.getDigest(), sequence, reply).encodeRow());
+            lookup.saveRecord(rows, new RequestRecord(request.getDigest(), sequence, reply));
             return speculation == null
                     ? createResult(rows, reply)
                     : new WriteResult(
@@ -86,13 +78,16 @@ public final class CommandEngine {
      * Runs a large write on rows that may be outdated by the time of {@link #executeWrite}, and stores in {@code request}
      * what shortens that call: the values to stage in chunks of {@code chunkBytes}, or else the outcome.
      */
-    public void prepareWrite(RowReader reader, WriteRequest request, int chunkBytes, long agreedTimeMillis) {
+    public void prepareWrite(RowReader reader, WriteRequest request, int chunkBytes, TimeBounds time) {
         RowBuffer rows = new RowBuffer(reader, true);
         DataCommand command;
         try {
             command = request.getCommand();
             if (RequestBatch.isBatch(command)
-                    || rows.getRow(admitRequestId(rows, request.requestId, command, agreedTimeMillis)) != null) {
+                    || admission
+                                    .admitRequestId(rows, request.requestId, command, time)
+                                    .storedRow()
+                            != null) {
                 return;
             }
         } catch (CommandException reportedByExecuteWrite) {
@@ -125,10 +120,13 @@ public final class CommandEngine {
         return rowKey[0] == RowKeys.PERMANENT_REQUEST_TABLE;
     }
 
-    /** Returns the entry that frees expired request records, or nothing if none is due. It needs one lookup. */
-    public List<RowChange> expireRequestIds(RowReader reader, long agreedTimeMillis) {
+    /**
+     * Returns the entry that frees expired request records, or nothing if none is due. It needs one lookup. The entry
+     * raises the watermark irreversibly, so real time must have passed {@code confirmedTimeMillis}.
+     */
+    public List<RowChange> expireRequestIds(RowReader reader, long confirmedTimeMillis) {
         RowBuffer rows = new RowBuffer(reader, true);
-        RetentionState.loadState(rows).discardBatches(rows, agreedTimeMillis - retentionMillis);
+        admission.discardExpiredRecords(rows, confirmedTimeMillis);
         return rows.collectChanges();
     }
 
@@ -142,9 +140,9 @@ public final class CommandEngine {
         return rows.collectChanges();
     }
 
-    private byte[] executeBatch(RowBuffer rows, DataCommand command, long agreedTimeMillis) {
+    private byte[] executeBatch(RowBuffer rows, DataCommand command, TimeBounds time) {
         RequestBatch batch = RequestBatch.admitBatch(
-                rows, command, (requestId, write) -> admitRequestId(rows, requestId, write, agreedTimeMillis));
+                command, (requestId, write) -> admission.admitRequestId(rows, requestId, write, time));
         if (batch != null) {
             int savepoint = rows.getSavepoint();
             byte[] reply = new CommandExecution(rows, List.of()).executeCommand(command);
@@ -157,32 +155,9 @@ public final class CommandEngine {
         return RespWriter.encodeError(InternalCommands.UNBATCH_ERROR);
     }
 
-    /** Returns the key of the request's record, or refuses the ID. Either may change the {@link RetentionState}. */
-    private byte[] admitRequestId(RowBuffer rows, byte[] requestId, DataCommand command, long agreedTimeMillis) {
-        Arguments.checkRequestId(requestId);
-        long scopeHash = SipHash.computeHash(Slots.getHashTag(Objects.requireNonNull(command.findFirstKey())));
-        UuidV7 uuid = UuidV7.parseText(requestId);
-        if (uuid == null) {
-            return RowKeys.createPermanentRequestKey(scopeHash, requestId);
-        }
-        RetentionState retention = RetentionState.loadState(rows);
-        long timeMillis = uuid.getTimeMillis();
-        long cutoffMillis = Math.max(retention.watermarkMillis(), agreedTimeMillis - retentionMillis);
-        if (timeMillis < cutoffMillis) {
-            if (timeMillis >= retention.watermarkMillis()) {
-                // A refusal by the clock alone would let a delayed duplicate run after the clock steps back.
-                // Advancing to cutoffMillis would keep a wrong clock's time after the clock has been corrected.
-                retention.advanceWatermark(rows, timeMillis + 1);
-            }
-            throw new CommandException("REQIDEXPIRED the request ID's time " + timeMillis
-                    + " is before the retention watermark " + cutoffMillis + " (Unix milliseconds); not executed now");
-        }
-        retention.addBatch(rows, (timeMillis / batchMillis + 1) * batchMillis);
-        return RowKeys.createExpiringRequestKey(uuid, scopeHash);
-    }
-
-    private static WriteResult answerDuplicate(RequestRecord original, long digest) {
-        if (original.digest() != digest) {
+    private static WriteResult answerDuplicate(RequestRecord original, WriteRequest request) {
+        if (original.digest() != request.getDigest()
+                && !RequestDigests.matchesFormat1Digest(request.getCommand(), original.digest())) {
             throw new CommandException("REQIDREUSED the request ID was already used for a different command");
         }
         return new WriteResult(original.reply(), List.of(), original.sequence(), true);

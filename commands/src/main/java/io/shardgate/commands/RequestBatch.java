@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import io.shardgate.commands.RequestAdmission.Lookup;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
@@ -12,7 +13,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of an {@link InternalCommands#createBatch}. Each gets the request record that it would get by itself. */
-record RequestBatch(List<byte[]> recordKeys, List<DataCommand> writes) {
+record RequestBatch(List<Lookup> lookups, List<DataCommand> writes) {
     /** The entry holds each reply twice. */
     static final int MAX_REPLY_BYTES = 1 << 20;
 
@@ -24,36 +25,36 @@ record RequestBatch(List<byte[]> recordKeys, List<DataCommand> writes) {
     /**
      * Returns null unless every request ID is valid, distinct and unused.
      *
-     * @param admission returns the record key of a request ID and its write, or throws CommandException
+     * @param admission looks up the request ID of a write, or throws CommandException
      */
-    static @Nullable RequestBatch admitBatch(
-            RowReader rows, DataCommand batch, BiFunction<byte[], DataCommand, byte[]> admission) {
+    static @Nullable RequestBatch admitBatch(DataCommand batch, BiFunction<byte[], DataCommand, Lookup> admission) {
         int writeCount = batch.steps().size() / 2;
         List<DataCommand> writes = batch.steps().subList(writeCount, 2 * writeCount);
-        List<byte[]> recordKeys = new ArrayList<>();
+        List<Lookup> lookups = new ArrayList<>();
         for (int index = 0; index < writeCount; index++) {
-            byte[] recordKey;
+            Lookup lookup;
             try {
-                recordKey = admission.apply(batch.steps().get(index).arguments()[2], writes.get(index));
+                lookup = admission.apply(batch.steps().get(index).arguments()[2], writes.get(index));
             } catch (CommandException reportedForTheSingleWrite) {
                 return null;
             }
-            if (rows.getRow(recordKey) != null || recordKeys.stream().anyMatch(key -> Arrays.equals(key, recordKey))) {
+            // An ID with two keys runs alone, because the comparison of one key would miss its repetition.
+            if (lookup.storedRow() != null
+                    || lookup.aliasKey() != null
+                    || lookups.stream().anyMatch(other -> Arrays.equals(other.recordKey(), lookup.recordKey()))) {
                 return null;
             }
-            recordKeys.add(recordKey);
+            lookups.add(lookup);
         }
-        return new RequestBatch(recordKeys, writes);
+        return new RequestBatch(lookups, writes);
     }
 
     /** {@code reply} is the array of the writes' replies. */
     void saveRecords(RowBuffer rows, byte[] reply) {
         List<byte[]> replies = RespValues.splitArray(reply);
         for (int index = 0; index < writes.size(); index++) {
-            long digest = RequestRecord.computeDigest(writes.get(index));
-            rows.putUncachedRow(
-                    recordKeys.get(index),
-                    new RequestRecord(digest, rows.getSequence() + 1, replies.get(index)).encodeRow());
+            long digest = RequestDigests.computeDigest(writes.get(index));
+            lookups.get(index).saveRecord(rows, new RequestRecord(digest, rows.getSequence() + 1, replies.get(index)));
         }
     }
 }

@@ -6,13 +6,14 @@ import java.util.Arrays;
 /**
  * The row that says which UUIDv7 request IDs of a shard have expired. All times are those in the IDs.
  *
- * @param watermarkMillis an older ID is refused, whatever the clocks say later
- * @param discardedMillis the records of older IDs have been discarded; at most the watermark
+ * @param knownCutoffMillis the time minus the retention when a batch was last added under certain clocks, or 0. It bounds
+ *     the time after a restart. Format 1 stored the end of the refused IDs here, which serves the same purpose.
+ * @param watermarkMillis the records of older IDs have been discarded, so those IDs are refused whatever the clocks show
  * @param batchEndsMillis ascending, exclusive ends of the time intervals that have records. They let an idle shard know
  *     without a scan that it has nothing to free.
  */
-record RetentionState(long watermarkMillis, long discardedMillis, long[] batchEndsMillis) {
-    /** Ordinary traffic has about 11 batches. Only IDs from the future reach this limit. */
+record RetentionState(long knownCutoffMillis, long watermarkMillis, long[] batchEndsMillis) {
+    /** Ordinary traffic has about 11 batches. Only IDs from wrong clocks, or a long time without confirmed clocks, reach this limit. */
     static final int MAX_BATCH_COUNT = 32;
 
     static RetentionState loadState(RowReader rows) {
@@ -26,12 +27,8 @@ record RetentionState(long watermarkMillis, long discardedMillis, long[] batchEn
         return state;
     }
 
-    void advanceWatermark(RowBuffer rows, long newWatermarkMillis) {
-        new RetentionState(newWatermarkMillis, discardedMillis, batchEndsMillis).saveState(rows);
-    }
-
     /** Notes that a record must be freed once the watermark may reach {@code batchEndMillis}. */
-    void addBatch(RowBuffer rows, long batchEndMillis) {
+    void addBatch(RowBuffer rows, long batchEndMillis, long newKnownCutoffMillis) {
         int count = batchEndsMillis.length;
         int index = Arrays.binarySearch(batchEndsMillis, batchEndMillis);
         if (index >= 0) {
@@ -46,7 +43,7 @@ record RetentionState(long watermarkMillis, long discardedMillis, long[] batchEn
             ends = Arrays.copyOf(ends, count);
         }
         if (!Arrays.equals(ends, batchEndsMillis)) {
-            new RetentionState(watermarkMillis, discardedMillis, ends).saveState(rows);
+            new RetentionState(newKnownCutoffMillis, watermarkMillis, ends).saveState(rows);
         }
     }
 
@@ -61,14 +58,14 @@ record RetentionState(long watermarkMillis, long discardedMillis, long[] batchEn
         }
         long endMillis = batchEndsMillis[dueCount - 1];
         rows.discardRange(
-                RowKeys.createExpiringRequestBound(discardedMillis), RowKeys.createExpiringRequestBound(endMillis));
+                RowKeys.createExpiringRequestBound(watermarkMillis), RowKeys.createExpiringRequestBound(endMillis));
         long[] remainingEnds = Arrays.copyOfRange(batchEndsMillis, dueCount, batchEndsMillis.length);
-        new RetentionState(Math.max(watermarkMillis, endMillis), endMillis, remainingEnds).saveState(rows);
+        new RetentionState(knownCutoffMillis, endMillis, remainingEnds).saveState(rows);
     }
 
     private void saveState(RowBuffer rows) {
         ByteBuffer output = ByteBuffer.allocate((2 + batchEndsMillis.length) * Long.BYTES);
-        output.asLongBuffer().put(watermarkMillis).put(discardedMillis).put(batchEndsMillis);
+        output.asLongBuffer().put(knownCutoffMillis).put(watermarkMillis).put(batchEndsMillis);
         rows.putRow(RowKeys.RETENTION_KEY, output.array());
     }
 }

@@ -135,7 +135,7 @@ final class RowKeys {
                 .array();
     }
 
-    static byte[] createExpiringRequestKey(UuidV7 requestId, long scopeHash) {
+    static byte[] createExpiringRequestKey(Uuid requestId, long scopeHash) {
         return allocateKey('A', 3 * Long.BYTES)
                 .putLong(requestId.highBits())
                 .putLong(requestId.lowBits())
@@ -145,10 +145,10 @@ final class RowKeys {
 
     /** Returns a key that is above the records of exactly the IDs older than {@code timeMillis}. */
     static byte[] createExpiringRequestBound(long timeMillis) {
-        return timeMillis > UuidV7.MAX_TIME_MILLIS
+        return timeMillis > Uuid.MAX_TIME_MILLIS
                 ? new byte[] {'A' + 1}
                 : allocateKey('A', Long.BYTES)
-                        .putLong(timeMillis << UuidV7.TIME_SHIFT)
+                        .putLong(timeMillis << Uuid.TIME_SHIFT)
                         .array();
     }
 

@@ -35,7 +35,7 @@ public final class WriteRequest {
     DataCommand getCommand() {
         if (command == null) {
             command = CommandEngine.parseCommand(arguments, true);
-            digest = RequestRecord.computeDigest(command);
+            digest = RequestDigests.computeDigest(command);
         }
         return command;
     }

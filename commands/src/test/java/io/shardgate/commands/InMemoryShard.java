@@ -104,6 +104,14 @@ final class InMemoryShard implements RowReader {
         return changes;
     }
 
+    /** Stores a record under exactly {@code requestId}, as format 1 did for every ID but a UUIDv7. */
+    void storePermanentRecord(String hashTag, String requestId, long digest, String reply) {
+        rows.put(
+                RowKeys.createPermanentRequestKey(
+                        SipHash.computeHash(hashTag.getBytes(ISO_8859_1)), requestId.getBytes(ISO_8859_1)),
+                new RequestRecord(digest, 1, (reply + "\r\n").getBytes(ISO_8859_1)).encodeRow());
+    }
+
     /** Counts the rows of the tables named in {@code tables}. */
     long countRows(String tables) {
         return rows.keySet().stream().filter(key -> tables.indexOf(key[0]) >= 0).count();

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.protocol.RequestIds;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,12 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class RequestIdTest {
+    private static final String RANDOM_UUID = "9b2e4c1a-53f0-4d6e-8a11-0c7d2f5e6b34";
+    private static final long DAY_MILLIS = 86_400_000;
+
+    /** The digest of {@code INCR k}. */
+    private static final long INCREMENT_DIGEST = 5472456844668591685L;
+
     private final InMemoryShard shard = new InMemoryShard();
 
     @Test
@@ -72,7 +79,7 @@ class RequestIdTest {
     void otherIdsArePermanent() {
         String[] requestIds = {
             "order-1",
-            "00000000-0000-4000-8000-000000000000",
+            "permanent:00000000-0000-4000-8000-000000000000",
             "00000000-0000-7000-0000-000000000000",
             "00000000000070008000000000000000"
         };
@@ -87,7 +94,7 @@ class RequestIdTest {
     }
 
     @Test
-    void newShardLogsWatermarkWithItsFirstRefusal() {
+    void refusedIdStaysRefusedAfterTheClockStepsBack() {
         String requestId = createUuid(START_MILLIS - RETENTION_MILLIS - 1, 1);
         assertThat(sendWrite(requestId, "INCR k")).startsWith("-REQIDEXPIRED ");
         assertThat(shard.sequence).isEqualTo(1);
@@ -130,8 +137,10 @@ class RequestIdTest {
     void idleShardStopsWritingEvenWithIdsFromTheFuture() {
         assertThat(shard.expireRequestIds()).isEmpty();
         for (int i = 0; i < 100; i++) {
-            sendWrite(createUuid(UuidV7.MAX_TIME_MILLIS - i * RETENTION_MILLIS, i), "INCR k");
+            shard.timeMillis = Uuid.MAX_TIME_MILLIS - i * RETENTION_MILLIS;
+            sendWrite(createUuid(shard.timeMillis, i), "INCR k");
         }
+        shard.timeMillis = START_MILLIS;
         shard.runLine("INCR k");
         assertThat(RetentionState.loadState(shard).batchEndsMillis()).hasSize(RetentionState.MAX_BATCH_COUNT);
         for (int second = 0; second < 600; second++) {
@@ -142,12 +151,90 @@ class RequestIdTest {
         assertThat(shard.countRows("A")).isEqualTo(100);
     }
 
+    @Test
+    void bareUuidOfAnotherVersionIsRefusedUnlessItIsRecorded() {
+        assertThat(sendWrite(RANDOM_UUID, "INCR k")).startsWith("-ERR ").contains("UUIDv7", "permanent:");
+        assertThat(shard.sequence).isZero();
+
+        assertThat(sendWrite("permanent:" + RANDOM_UUID, "INCR k")).isEqualTo(":1");
+        assertThat(sendWrite(RANDOM_UUID, "INCR k")).isEqualTo(":1");
+    }
+
+    @Test
+    void prefixIsNotPartOfTheId() {
+        assertThat(sendWrite("order-1", "INCR k")).isEqualTo(":1");
+        assertThat(sendWrite("permanent:order-1", "INCR k")).isEqualTo(":1");
+        assertThat(sendWrite("permanent:" + "x".repeat(128), "INCR k")).isEqualTo(":2");
+        assertThat(sendWrite("permanent:" + "x".repeat(129), "INCR k")).startsWith("-ERR request ID of 129 bytes");
+        assertThat(sendWrite("permanent:", "INCR k")).startsWith("-ERR request ID of 0 bytes");
+    }
+
+    @Test
+    void idsOfFormat1GetTheirReplies() {
+        shard.storePermanentRecord("k", RANDOM_UUID, INCREMENT_DIGEST, ":7");
+        shard.storePermanentRecord("k", "permanent:order-1", INCREMENT_DIGEST, ":8");
+
+        assertThat(sendWrite(RANDOM_UUID, "INCR k")).isEqualTo(":7");
+        assertThat(sendWrite("permanent:" + RANDOM_UUID, "INCR k")).isEqualTo(":7");
+        assertThat(sendWrite("permanent:order-1", "INCR k")).isEqualTo(":8");
+    }
+
+    @Test
+    void uuidV7ExecutesOnceWithAndWithoutThePrefix() {
+        String firstBareId = createUuid(START_MILLIS, 1);
+        String firstPrefixedId = createUuid(START_MILLIS, 2);
+        assertThat(sendWrite(firstBareId, "INCR k")).isEqualTo(":1");
+        assertThat(sendWrite("permanent:" + firstBareId, "INCR k")).isEqualTo(":1");
+        assertThat(sendWrite("permanent:" + firstPrefixedId, "INCR k")).isEqualTo(":2");
+        assertThat(sendWrite(firstPrefixedId, "INCR k")).isEqualTo(":2");
+
+        shard.timeMillis += DAY_MILLIS;
+        shard.expireRequestIds();
+
+        assertThat(sendWrite("permanent:" + firstBareId, "INCR k")).startsWith("-REQIDEXPIRED ");
+        assertThat(sendWrite("permanent:" + firstPrefixedId.toUpperCase(Locale.ROOT), "INCR k"))
+                .isEqualTo(":2");
+    }
+
+    @Test
+    void idFarAheadIsRefusedUnlessItIsRecorded() {
+        long limitMillis = START_MILLIS + RequestAdmission.MAX_AHEAD_MILLIS;
+        for (long timeMillis : new long[] {limitMillis + 1, Uuid.MAX_TIME_MILLIS}) {
+            assertThat(sendWrite(createUuid(timeMillis, 1), "INCR k"))
+                    .startsWith("-ERR the request ID is too far in the future")
+                    .endsWith("time=" + START_MILLIS);
+        }
+        assertThat(shard.sequence).isZero();
+
+        assertThat(sendWrite(createUuid(limitMillis, 1), "INCR k")).isEqualTo(":1");
+        shard.timeMillis -= DAY_MILLIS;
+        assertThat(sendWrite(createUuid(limitMillis, 1), "INCR k")).isEqualTo(":1");
+    }
+
+    @Test
+    void futureWatermarkOfFormat1BlocksNothingIfItsRecordsExist() {
+        storeFormat1Retention(START_MILLIS + 30 * DAY_MILLIS, START_MILLIS - RETENTION_MILLIS);
+        assertThat(sendWrite(createUuid(START_MILLIS, 1), "INCR k")).isEqualTo(":1");
+    }
+
+    @Test
+    void shardThatDiscardedFutureRecordsSuggestsATimeThatItAccepts() {
+        long watermarkMillis = START_MILLIS + 30 * DAY_MILLIS;
+        storeFormat1Retention(watermarkMillis, watermarkMillis);
+
+        assertThat(sendWrite(createUuid(START_MILLIS, 1), "INCR k"))
+                .startsWith("-REQIDEXPIRED ")
+                .endsWith("time=" + watermarkMillis);
+        assertThat(sendWrite(createUuid(watermarkMillis, 1), "INCR k")).isEqualTo(":1");
+    }
+
     @Property(tries = 200, seed = "1")
     void writeTakesEffectAtMostOnceWhileTheClockJumps(@ForAll long seed, @ForAll boolean isDiscardDelayed) {
         Random random = new Random(seed);
         InMemoryShard jumpingShard = new InMemoryShard(isDiscardDelayed, random);
         Map<Integer, String> firstReplies = new HashMap<>();
         Set<Integer> refusedIndexes = new HashSet<>();
+        Set<Integer> recordedIndexes = new HashSet<>();
         long latestMillis = START_MILLIS;
         for (int step = 0; step < 400; step++) {
             jumpingShard.timeMillis += random.nextLong(-20_000, 22_000);
@@ -160,6 +247,9 @@ class RequestIdTest {
             String reply = formatReply(jumpingShard
                     .runWrite(createUuid(idMillis, index).getBytes(ISO_8859_1), encodeArguments("INCR", "k"))
                     .reply());
+            if (!reply.contains("watermark")) {
+                recordedIndexes.add(index);
+            }
             if (reply.startsWith("-REQIDEXPIRED ")) {
                 assertThat(idMillis).isLessThan(latestMillis - RETENTION_MILLIS);
                 refusedIndexes.add(index);
@@ -171,7 +261,16 @@ class RequestIdTest {
         }
         jumpingShard.timeMillis = START_MILLIS + 1_000 * RETENTION_MILLIS;
         jumpingShard.expireRequestIds();
-        assertThat(jumpingShard.countRows("A")).isEqualTo(isDiscardDelayed ? firstReplies.size() : 0);
+        assertThat(jumpingShard.countRows("A")).isEqualTo(isDiscardDelayed ? recordedIndexes.size() : 0);
+    }
+
+    private void storeFormat1Retention(long watermarkMillis, long discardedMillis) {
+        shard.rows.put(
+                RowKeys.RETENTION_KEY,
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(watermarkMillis)
+                        .putLong(discardedMillis)
+                        .array());
     }
 
     private static String createUuid(long timeMillis, long seed) {

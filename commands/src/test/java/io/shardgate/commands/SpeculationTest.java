@@ -106,12 +106,13 @@ class SpeculationTest {
         byte[] requestId = encodeArguments("id-" + requestCount++)[0];
         byte[][] arguments = encodeArguments(command);
         WriteRequest request = new WriteRequest(requestId, arguments);
-        shard.engine.prepareWrite(shard, request, 1 << 20, shard.timeMillis);
+        shard.engine.prepareWrite(shard, request, 1 << 20, TimeBounds.createExact(shard.timeMillis));
         return new PreparedWrite(requestId, arguments, request);
     }
 
     private String executeWrite(PreparedWrite write) {
-        WriteResult result = shard.engine.executeWrite(shard, write.request(), shard.timeMillis);
+        WriteResult result =
+                shard.engine.executeWrite(shard, write.request(), TimeBounds.createExact(shard.timeMillis));
         shard.applyEntry(result.changes());
         return formatReply(result.reply());
     }

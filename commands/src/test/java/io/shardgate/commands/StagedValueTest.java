@@ -148,7 +148,7 @@ class StagedValueTest {
     private StagedWrite stageWrite(String... command) {
         byte[][] arguments = encodeArguments(command);
         WriteRequest request = new WriteRequest(encodeArguments("id-" + shard.sequence)[0], arguments);
-        shard.engine.prepareWrite(shard, request, CHUNK_BYTES, shard.timeMillis);
+        shard.engine.prepareWrite(shard, request, CHUNK_BYTES, TimeBounds.createExact(shard.timeMillis));
         List<StagedValue> values = request.getStagedValues();
         for (StagedValue value : values) {
             while (!value.isComplete()) {
@@ -159,7 +159,8 @@ class StagedValueTest {
     }
 
     private String executeWrite(StagedWrite write) {
-        WriteResult result = shard.engine.executeWrite(shard, write.request(), shard.timeMillis);
+        WriteResult result =
+                shard.engine.executeWrite(shard, write.request(), TimeBounds.createExact(shard.timeMillis));
         shard.applyEntry(result.changes());
         return formatReply(result.reply());
     }

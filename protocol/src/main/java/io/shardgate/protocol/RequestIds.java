@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The forms of request IDs. A UUIDv7 carries its own time, so that a shard can expire its record. */
 public final class RequestIds {
@@ -58,6 +59,15 @@ public final class RequestIds {
     /** Returns whether {@code errorText} refuses a UUIDv7 as too old or too far ahead. */
     public static boolean isTimeRefusal(String errorText) {
         return errorText.startsWith(EXPIRED_ERROR_PREFIX) || errorText.startsWith(FUTURE_ERROR_PREFIX);
+    }
+
+    /** Returns the error text of the RESP value {@code reply} if that is a time refusal, and otherwise null. */
+    public static @Nullable String findTimeRefusal(byte[] reply) {
+        if (reply[0] != '-') {
+            return null;
+        }
+        String errorText = new String(reply, 1, reply.length - 3, StandardCharsets.ISO_8859_1);
+        return isTimeRefusal(errorText) ? errorText : null;
     }
 
     /** Returns the end of a time refusal, which names a time that the shard accepts now. */

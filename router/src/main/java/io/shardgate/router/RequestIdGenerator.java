@@ -1,6 +1,6 @@
 package io.shardgate.router;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.runtime.Environment;
@@ -22,7 +22,7 @@ final class RequestIdGenerator {
 
     /** Returns whether {@code reply} refuses a request ID as too old or too far ahead. */
     static boolean isTimeRefusal(byte[] reply) {
-        return reply[0] == '-' && RequestIds.isTimeRefusal(decodeError(reply));
+        return RequestIds.findTimeRefusal(reply) != null;
     }
 
     long getTimeMillis(long nowNanos) {
@@ -39,16 +39,13 @@ final class RequestIdGenerator {
      * the former ID must have been refused.
      */
     boolean replaceRequestId(Call call, Shard shard, byte[] refusal, long nowNanos) {
-        OptionalLong suggestedMillis = RequestIds.findSuggestedTime(decodeError(refusal));
+        OptionalLong suggestedMillis =
+                RequestIds.findSuggestedTime(requireNonNull(RequestIds.findTimeRefusal(refusal)));
         if (suggestedMillis.isEmpty() || call.requestIdReplacementCount++ >= RequestIds.MAX_REPLACEMENT_COUNT) {
             return false;
         }
         shard.requestIdOffsetMillis = suggestedMillis.getAsLong() - clock.getTimeMillis(nowNanos);
         call.requestId = generateRequestId(shard, nowNanos);
         return true;
-    }
-
-    private static String decodeError(byte[] reply) {
-        return new String(reply, 1, reply.length - 3, ISO_8859_1);
     }
 }

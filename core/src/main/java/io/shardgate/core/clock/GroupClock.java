@@ -1,37 +1,74 @@
 package io.shardgate.core.clock;
 
-import io.shardgate.core.runtime.Environment;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** The time of a replica group, as its primary computes it during one term. */
+import io.shardgate.core.runtime.Environment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the {@link GroupTime} on the primary of one term. Not thread-safe. */
 public final class GroupClock {
+    /** A follower that has sent no reading for this long is unreachable. An idle one sends several each second. */
+    private static final long READING_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+    /** The result is reused for this long, so that a write does not pay for computing it. */
+    private static final long RESOLUTION_NANOS = MILLISECONDS.toNanos(10);
+
     private record Sample(ClockReading reading, long receivedNanos) {}
 
     private final Environment environment;
     private final ProcessClock localClock;
-    private final Map<String, Sample> samples = new LinkedHashMap<>();
+    private final Map<String, Sample> samplesByFollowerId = new LinkedHashMap<>();
+    private @Nullable GroupTime cachedTime;
+    private long cachedNanos;
 
     public GroupClock(Environment environment, ProcessClock localClock) {
         this.environment = environment;
         this.localClock = localClock;
     }
 
-    public void recordReading(String followerId, ClockReading reading) {
-        samples.put(followerId, new Sample(reading, environment.getNanoTime()));
+    /** Loads the code of {@link #getTime}, which would otherwise delay the first writes after a failover. */
+    public static void loadClasses() {
+        ClockReading reading = new ClockReading(0, 0, true);
+        GroupTime.combineReadings(List.of(reading, reading));
     }
 
-    /** Returns a time that the clocks of two members have reached, so that no single clock can advance it. */
-    public long getTimeMillis() {
-        long[] times = new long[samples.size() + 2];
-        int count = 0;
-        times[count++] = localClock.getReading().timeMillis();
-        for (Sample sample : samples.values()) {
-            times[count++] =
-                    sample.reading().timeMillis() + (environment.getNanoTime() - sample.receivedNanos()) / 1_000_000;
+    public void recordReading(String followerId, ClockReading reading) {
+        samplesByFollowerId.put(followerId, new Sample(reading, environment.getNanoTime()));
+    }
+
+    /** Returns the monotonic time since the primary's process started. */
+    public long getUptimeMillis() {
+        return localClock.getUptimeMillis();
+    }
+
+    /** The result can move back, for example when a member becomes unreachable. */
+    public GroupTime getTime() {
+        long nowNanos = environment.getNanoTime();
+        if (cachedTime == null || nowNanos - cachedNanos >= RESOLUTION_NANOS) {
+            cachedTime = GroupTime.combineReadings(listReadings(nowNanos));
+            cachedNanos = nowNanos;
         }
-        Arrays.sort(times);
-        return times[times.length - 2];
+        return cachedTime;
+    }
+
+    private List<ClockReading> listReadings(long nowNanos) {
+        List<ClockReading> readings = new ArrayList<>(List.of(localClock.getReading()));
+        for (Sample sample : samplesByFollowerId.values()) {
+            long ageNanos = nowNanos - sample.receivedNanos();
+            if (ageNanos <= READING_TIMEOUT_NANOS) {
+                ClockReading reading = sample.reading();
+                readings.add(new ClockReading(
+                        reading.timeMillis() + NANOSECONDS.toMillis(ageNanos),
+                        reading.stepMillis(),
+                        reading.isConfirmed()));
+            }
+        }
+        return readings;
     }
 }

@@ -3,6 +3,7 @@ package io.shardgate.core.clock;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.Metrics;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,7 @@ public final class ProcessClock {
 
     private final Environment environment;
     private final long confirmationMillis;
+    private final long startNanos;
 
     /** This clock minus monotonic time. */
     private long offsetMillis;
@@ -42,7 +44,8 @@ public final class ProcessClock {
     public ProcessClock(Environment environment, long confirmationMillis) {
         this.environment = environment;
         this.confirmationMillis = confirmationMillis;
-        lastPollMillis = NANOSECONDS.toMillis(environment.getNanoTime());
+        startNanos = environment.getNanoTime();
+        lastPollMillis = NANOSECONDS.toMillis(startNanos);
         lastStepMillis = lastPollMillis;
         wallOffsetMillis = environment.getWallClockMillis() - lastPollMillis;
         offsetMillis = wallOffsetMillis;
@@ -57,24 +60,25 @@ public final class ProcessClock {
         return monotonicMillis + offsetMillis;
     }
 
+    public long getUptimeMillis() {
+        return NANOSECONDS.toMillis(environment.getNanoTime() - startNanos);
+    }
+
     public ClockReading getReading() {
         long timeMillis = getTimeMillis(environment.getNanoTime());
         return new ClockReading(timeMillis, wallOffsetMillis - offsetMillis, isConfirmed);
     }
 
     public void registerMetrics() {
-        environment
-                .getMetrics()
-                .registerGauge(
-                        "shardgate_clock_step_seconds",
-                        "The wall clock minus the process clock",
-                        () -> getReading().stepMillis() / 1e3);
-        environment
-                .getMetrics()
-                .registerGauge(
-                        "shardgate_clock_confirmed",
-                        "1 once the wall clock has run for ten minutes without a step",
-                        () -> getReading().isConfirmed() ? 1 : 0);
+        Metrics metrics = environment.getMetrics();
+        metrics.registerGauge(
+                "shardgate_clock_step_seconds",
+                "The wall clock minus the process clock",
+                () -> getReading().stepMillis() / 1e3);
+        metrics.registerGauge(
+                "shardgate_clock_confirmed",
+                "1 once the wall clock has run for ten minutes without a step",
+                () -> getReading().isConfirmed() ? 1 : 0);
     }
 
     private void pollWallClock() {

@@ -7,6 +7,7 @@ import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskObserver;
 import io.shardgate.simulator.runtime.Envelope;
@@ -103,7 +104,8 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     }
 
     private static boolean isRequestIdRefusal(byte[] reply) {
-        return reply[0] == '-' && new String(reply, ISO_8859_1).startsWith("-REQID");
+        return reply[0] == '-'
+                && (new String(reply, ISO_8859_1).startsWith("-REQID") || RequestIds.findTimeRefusal(reply) != null);
     }
 
     private static void checkRead(StorageHost host, Call call, DataReply reply) {

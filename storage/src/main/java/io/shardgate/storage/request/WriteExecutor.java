@@ -6,6 +6,7 @@ import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowReader;
 import io.shardgate.commands.StagedValue;
+import io.shardgate.commands.TimeBounds;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
@@ -37,6 +38,7 @@ final class WriteExecutor {
     private final LargeWrites largeWrites;
     private final PendingReplies pendingReplies;
     private final ValueStaging staging;
+    private final RequestIdClock clock;
 
     WriteExecutor(
             MemberData data,
@@ -57,6 +59,7 @@ final class WriteExecutor {
         this.engine = engine;
         this.responder = responder;
         this.metrics = metrics;
+        this.clock = new RequestIdClock(primary.getGroupClock());
     }
 
     /**
@@ -75,31 +78,31 @@ final class WriteExecutor {
             return;
         }
         boolean isLarge = largeWrites.isLarge(call, rows);
-        long timeMillis = primary.getGroupClock().getTimeMillis();
+        TimeBounds time = clock.computeBounds(call);
         StagedValue unstagedValue = staging.findIncompleteValue(call);
         if (isLarge && rows == null && unstagedValue == null) {
             // Fetching first keeps the disk out of the time for which the shard's other writes wait.
-            fetchAndRetry(call, replica, null, null, timeMillis, retry);
+            fetchAndRetry(call, replica, null, null, time, retry);
         } else if (largeWrites.queueIfShardIsBusy(call, rows)) {
             return;
         } else if (unstagedValue != null) {
             try {
                 logChanges(shard, unstagedValue.stageNextChunk(replica.createAppendedReader(rows)));
             } catch (RowsNotCached miss) {
-                fetchAndRetry(call, replica, rows, miss, timeMillis, retry);
+                fetchAndRetry(call, replica, rows, miss, time, retry);
                 return;
             }
             metrics.chunkCounter().accept(1);
             staging.scheduleNextStep(call, retry);
         } else if (isLarge) {
             metrics.workerWriteCounter().accept(1);
-            largeWrites.startWrite(call, requireNonNull(rows), reader -> runEngine(reader, call, timeMillis), retry);
+            largeWrites.startWrite(call, requireNonNull(rows), reader -> runEngine(reader, call, time), retry);
         } else {
             WriteResult result;
             try {
-                result = runEngine(replica.createAppendedReader(rows), call, timeMillis);
+                result = runEngine(replica.createAppendedReader(rows), call, time);
             } catch (RowsNotCached miss) {
-                fetchAndRetry(call, replica, rows, miss, timeMillis, retry);
+                fetchAndRetry(call, replica, rows, miss, time, retry);
                 return;
             }
             if (!result.changes().isEmpty()) {
@@ -111,11 +114,11 @@ final class WriteExecutor {
 
     /** Fetches the rows of {@code call} and discards them. Nothing is logged. */
     void fetchWithoutExecuting(Call call, ShardReplica replica) {
-        fetchAndRetry(call, replica, null, null, primary.getGroupClock().getTimeMillis(), (_, _) -> {});
+        fetchAndRetry(call, replica, null, null, clock.computeBounds(call), (_, _) -> {});
     }
 
-    private WriteResult runEngine(RowReader reader, Call call, long timeMillis) {
-        return engine.executeWrite(reader, call.getWriteRequest(), timeMillis);
+    private WriteResult runEngine(RowReader reader, Call call, TimeBounds time) {
+        return engine.executeWrite(reader, call.getWriteRequest(), time);
     }
 
     private void fetchAndRetry(
@@ -123,11 +126,11 @@ final class WriteExecutor {
             ShardReplica replica,
             @Nullable PrefetchedRows rows,
             @Nullable RowsNotCached miss,
-            long timeMillis,
+            TimeBounds time,
             BiConsumer<Call, PrefetchedRows> retry) {
         Consumer<RowReader> trialRun = largeWrites.isLarge(call, null)
-                ? reader -> engine.prepareWrite(reader, call.getWriteRequest(), staging.getChunkBytes(), timeMillis)
-                : reader -> runEngine(reader, call, timeMillis);
+                ? reader -> engine.prepareWrite(reader, call.getWriteRequest(), staging.getChunkBytes(), time)
+                : reader -> runEngine(reader, call, time);
         Consumer<PrefetchedRows> callback = fetched -> retry.accept(call, fetched);
         if (rows == null) {
             submitPrefetch(
@@ -150,6 +153,7 @@ final class WriteExecutor {
             shard.countWrite();
             metrics.writeCounter().accept(1);
         }
+        metrics.countTimeRefusal(result.reply());
         // A reply without an entry of its own may depend on any uncommitted one.
         pendingReplies.addReply(data.log().getLastIndex(), call, result);
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
@@ -158,8 +162,8 @@ final class WriteExecutor {
     /** Frees the shard's expired request records and unused staged values, as long as {@code isWritable} holds. */
     void freeUnusedRows(ShardState shard, BooleanSupplier isWritable) {
         logCleanup(shard, null, isWritable, () -> {
-            long timeMillis = primary.getGroupClock().getTimeMillis();
-            return reader -> engine.expireRequestIds(reader, timeMillis);
+            long discardMillis = clock.getDiscardTimeMillis();
+            return reader -> engine.expireRequestIds(reader, discardMillis);
         });
         logCleanup(shard, null, isWritable, () -> {
             List<Long> usedSequences = staging.listUsedSequences(shard.getShardId());

@@ -3,6 +3,7 @@ package io.shardgate.storage.request;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.RowChange;
 import io.shardgate.core.runtime.Metrics;
+import io.shardgate.protocol.RequestIds;
 import java.util.function.LongConsumer;
 
 /** The write metrics, which outlive one term of a primary. */
@@ -14,7 +15,9 @@ record WriteMetrics(
         LongConsumer chunkCounter,
         LongConsumer byteCounter,
         LongConsumer expiringRecordByteCounter,
-        LongConsumer permanentRecordByteCounter) {
+        LongConsumer permanentRecordByteCounter,
+        LongConsumer expiredIdCounter,
+        LongConsumer futureIdCounter) {
     WriteMetrics(Metrics metrics) {
         this(
                 metrics.createCounter("shardgate_writes_total", "Client writes that this node logged as primary"),
@@ -24,12 +27,30 @@ record WriteMetrics(
                 metrics.createCounter("shardgate_staged_chunks_total", "Chunks of long values logged as primary"),
                 metrics.createCounter("shardgate_logged_bytes_total", "Bytes of the writes logged as primary"),
                 createRecordByteCounter(metrics, "expiring"),
-                createRecordByteCounter(metrics, "permanent"));
+                createRecordByteCounter(metrics, "permanent"),
+                createRefusedIdCounter(metrics, "expired"),
+                createRefusedIdCounter(metrics, "future"));
     }
 
     void countRequestRecord(RowChange record) {
         (CommandEngine.isPermanentRequestKey(record.key()) ? permanentRecordByteCounter : expiringRecordByteCounter)
                 .accept(record.key().length + record.value().length);
+    }
+
+    /** Counts {@code reply} if it refuses the time in a request ID. */
+    void countTimeRefusal(byte[] reply) {
+        String errorText = RequestIds.findTimeRefusal(reply);
+        if (errorText != null) {
+            (errorText.startsWith(RequestIds.EXPIRED_ERROR_PREFIX) ? expiredIdCounter : futureIdCounter).accept(1);
+        }
+    }
+
+    private static LongConsumer createRefusedIdCounter(Metrics metrics, String reason) {
+        return metrics.createCounter(
+                "shardgate_refused_request_ids_total",
+                "Writes refused for the time in their request ID",
+                "reason",
+                reason);
     }
 
     private static LongConsumer createRecordByteCounter(Metrics metrics, String retention) {

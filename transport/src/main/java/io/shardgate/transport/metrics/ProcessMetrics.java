@@ -26,6 +26,9 @@ final class ProcessMetrics implements MeterBinder {
         Gauge.builder("process.resident.memory.bytes", ProcessMetrics::readResidentBytes)
                 .description("Resident set size")
                 .register(registry);
+        Gauge.builder("shardgate.wall.clock.seconds", () -> System.currentTimeMillis() / 1e3)
+                .description("The wall clock, as Unix time")
+                .register(registry);
         Gauge.builder("netty.direct.memory.bytes", () -> Math.max(0, PlatformDependent.usedDirectMemory()))
                 .description("Direct memory of the network buffers")
                 .register(registry);

@@ -1,17 +1,19 @@
 package io.shardgate.commands;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** A request ID that carries its own time (RFC 9562). */
-record UuidV7(long highBits, long lowBits) {
+/** A request ID in the form of a UUID (RFC 9562). */
+record Uuid(long highBits, long lowBits) {
     static final int TIME_SHIFT = 16;
     static final long MAX_TIME_MILLIS = -1L >>> TIME_SHIFT;
 
     private static final int TEXT_LENGTH = 36;
 
-    /** Parses hyphenated text in any case. Returns null for anything else, other versions and variants included. */
-    static @Nullable UuidV7 parseText(byte[] text) {
+    /** Parses hyphenated text in any case. Returns null for anything else. */
+    static @Nullable Uuid parseText(byte[] text) {
         if (text.length != TEXT_LENGTH) {
             return null;
         }
@@ -27,8 +29,21 @@ record UuidV7(long highBits, long lowBits) {
                 lowBits = lowBits << 4 | HexFormat.fromHexDigit(text[i]);
             }
         }
-        boolean isVersion7 = (highBits >>> 12 & 0xF) == 7 && lowBits >>> 62 == 0b10;
-        return isVersion7 ? new UuidV7(highBits, lowBits) : null;
+        return new Uuid(highBits, lowBits);
+    }
+
+    int getVersion() {
+        return (int) (highBits >>> 12) & 0xF;
+    }
+
+    /** Returns whether this is a UUIDv7, which requires the variant of the RFC too. */
+    boolean hasTime() {
+        return getVersion() == 7 && lowBits >>> 62 == 0b10;
+    }
+
+    /** Returns the hyphenated text in lower case. */
+    byte[] encodeText() {
+        return new UUID(highBits, lowBits).toString().getBytes(StandardCharsets.US_ASCII);
     }
 
     long getTimeMillis() {

@@ -1,0 +1,53 @@
+package io.shardgate.core.clock;
+
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * What the clocks of a group's reachable members show at one instant, in Unix milliseconds.
+ *
+ * @param timeMillis the group time: the median of the process clocks, or the earlier of two
+ * @param deadlineBaseMillis the start of a new relative deadline: the later of {@code timeMillis} and what it becomes if
+ *     the pending steps last
+ * @param earliestMillis the earliest process clock or wall clock, or 0 if only one member is reachable
+ * @param latestMillis the latest process clock or wall clock
+ * @param confirmedMillis a time that two confirmed clocks have passed, or 0. Neither one wrong clock nor a short error of
+ *     all clocks advances it, so irreversible decisions use it.
+ * @param isAgreed whether two confirmed clocks without a pending step show {@code timeMillis}
+ */
+public record GroupTime(
+        long timeMillis,
+        long deadlineBaseMillis,
+        long earliestMillis,
+        long latestMillis,
+        long confirmedMillis,
+        boolean isAgreed) {
+    private static final long MAX_AGREED_SKEW_MILLIS = 60_000;
+
+    /** {@code readings} has at least one element, and all are of the same instant. */
+    static GroupTime combineReadings(List<ClockReading> readings) {
+        int medianIndex = (readings.size() - 1) / 2;
+        long timeMillis = sortTimes(readings, ClockReading::timeMillis)[medianIndex];
+        long[] laterTimes = sortTimes(readings, ClockReading::getLaterMillis);
+        List<ClockReading> confirmed =
+                readings.stream().filter(ClockReading::isConfirmed).toList();
+        long agreeingCount = confirmed.stream()
+                .filter(reading -> reading.getEarlierMillis() >= timeMillis - MAX_AGREED_SKEW_MILLIS
+                        && reading.getLaterMillis() <= timeMillis + MAX_AGREED_SKEW_MILLIS)
+                .count();
+        return new GroupTime(
+                timeMillis,
+                laterTimes[medianIndex],
+                readings.size() < 2 ? 0 : sortTimes(readings, ClockReading::getEarlierMillis)[0],
+                laterTimes[laterTimes.length - 1],
+                confirmed.size() < 2
+                        ? 0
+                        : sortTimes(confirmed, ClockReading::getEarlierMillis)[confirmed.size() - 2]
+                                - ProcessClock.MAX_SLEWED_MILLIS,
+                agreeingCount >= 2);
+    }
+
+    private static long[] sortTimes(List<ClockReading> readings, ToLongFunction<ClockReading> timeGetter) {
+        return readings.stream().mapToLong(timeGetter).sorted().toArray();
+    }
+}

@@ -1,0 +1,155 @@
+package io.shardgate.simulator;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Host;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Request IDs under wrong wall clocks, with the default retention and confirmation period. */
+class WrongClockTest {
+    private static final long MINUTE_MILLIS = 60_000;
+    private static final long DAY_MILLIS = 24 * 60 * MINUTE_MILLIS;
+
+    private final Scenario scenario = new Scenario(1, 1);
+    private final List<StorageHost> members = scenario.cluster.getGroupHosts(0);
+    private final String key = scenario.player.getProfileKey() + ":counter";
+    private int expectedCount;
+
+    @ParameterizedTest
+    @CsvSource({"31,0", "-31,0", "31,1", "-31,1", "31,2", "-31,2", "31,3", "-31,3"})
+    void membersThatAreWrongForTenMinutesBlockNoWrite(int offsetDays, int restartCount) {
+        setClocks(members, offsetDays * DAY_MILLIS);
+        long correctionMillis = getTrueTimeMillis() + 10 * MINUTE_MILLIS;
+        restartHosts(members.subList(0, restartCount));
+        String firstId = createRequestId(0);
+        assertIncrements(firstId);
+
+        checkWritesUntil(correctionMillis);
+        setClocks(members, 0);
+        checkWritesUntil(correctionMillis + 12 * MINUTE_MILLIS);
+
+        assertThat(sendIncrement(firstId)).isEqualTo("1");
+        assertThat(sendIncrement(createRequestId(DAY_MILLIS))).contains("too far in the future");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {31, -31})
+    void startOfAllMembersAndTheRouterWithOneWrongTimeBlocksNoWrite(int offsetDays) {
+        assertIncrements(createRequestId(0));
+        List<Host> hosts = new ArrayList<>(members);
+        hosts.add(scenario.router);
+        setClocks(hosts, offsetDays * DAY_MILLIS);
+        long correctionMillis = getTrueTimeMillis() + 10 * MINUTE_MILLIS;
+        restartHosts(hosts);
+
+        checkWritesUntil(correctionMillis);
+        setClocks(hosts, 0);
+        checkWritesUntil(correctionMillis + 12 * MINUTE_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {31, -31})
+    void routerThatStartsWithWrongClockExecutesEachPlainWriteOnce(int offsetDays) {
+        assertIncrements(createRequestId(-59 * MINUTE_MILLIS));
+        scenario.runForMillis(11 * MINUTE_MILLIS);
+        scenario.router.setClockOffsetMillis(offsetDays * DAY_MILLIS);
+        restartHosts(List.of(scenario.router));
+
+        checkWritesUntil(getTrueTimeMillis() + MINUTE_MILLIS);
+        assertThat(sendIncrement(createRequestId(31 * DAY_MILLIS))).contains("too far in the future");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void stoppingOneOfTwoFollowersWithLastingWrongClocksRestoresWrites(int offsetDays) {
+        StorageHost stoppedFollower = scenario.getAsyncFollower(0);
+        setClocks(List.of(stoppedFollower, scenario.getSyncFollower(0)), offsetDays * DAY_MILLIS);
+        scenario.runForMillis(11 * MINUTE_MILLIS);
+
+        stoppedFollower.killProcess();
+        scenario.runForMillis(5_000);
+
+        checkWritesUntil(getTrueTimeMillis() + MINUTE_MILLIS);
+    }
+
+    @Test
+    void membersThatStayAheadFreeNoCurrentRecord() {
+        String firstId = createRequestId(0);
+        assertIncrements(firstId);
+        setClocks(members, DAY_MILLIS);
+
+        checkWritesUntil(getTrueTimeMillis() + 12 * MINUTE_MILLIS);
+
+        assertThat(sendIncrement(firstId)).isEqualTo("1");
+    }
+
+    @Test
+    void futureRequestIdAndShortClockJumpBlockNoWrite() {
+        String reply = sendIncrement(createRequestId(30 * DAY_MILLIS));
+        setClocks(members, 31 * DAY_MILLIS);
+        scenario.runForMillis(2_000);
+        setClocks(members, 0);
+
+        checkWritesUntil(getTrueTimeMillis() + 15 * MINUTE_MILLIS);
+        assertThat(reply).startsWith("ERR the request ID is too far in the future");
+    }
+
+    @Test
+    void recordsAreFreedAlthoughOneMemberStaysBehind() {
+        members.getFirst().setClockOffsetMillis(-DAY_MILLIS);
+        String oldId = createRequestId(-59 * MINUTE_MILLIS);
+        assertIncrements(oldId);
+
+        scenario.runForMillis(11 * MINUTE_MILLIS);
+
+        assertThat(sendIncrement(oldId)).startsWith("REQIDEXPIRED ").contains("watermark");
+    }
+
+    /** Sends a write with a correct ID and a plain write every 30 seconds. */
+    private void checkWritesUntil(long endMillis) {
+        while (getTrueTimeMillis() < endMillis) {
+            assertIncrements(createRequestId(0));
+            assertThat(scenario.runCommand("INCR", key).getText()).isEqualTo(String.valueOf(++expectedCount));
+            scenario.runForMillis(Math.clamp(endMillis - getTrueTimeMillis(), 0, 30_000));
+        }
+    }
+
+    private void assertIncrements(String requestId) {
+        assertThat(sendIncrement(requestId)).isEqualTo(String.valueOf(++expectedCount));
+    }
+
+    private String sendIncrement(String requestId) {
+        Reply reply = scenario.runCommand("SESSION", "NEW", "REQID", requestId, "INCR", key);
+        return (reply.isError() ? reply : reply.getElement(1)).getText();
+    }
+
+    private String createRequestId(long offsetMillis) {
+        return new String(
+                RequestIds.generateUuidV7(getTrueTimeMillis() + offsetMillis, scenario.context.random()), US_ASCII);
+    }
+
+    private long getTrueTimeMillis() {
+        return Host.START_WALL_CLOCK_MILLIS + scenario.context.scheduler().getNowNanos() / Durations.MILLISECOND;
+    }
+
+    private void restartHosts(List<? extends Host> hosts) {
+        hosts.forEach(Host::killProcess);
+        hosts.forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+        scenario.cluster.waitUntilHealthy();
+    }
+
+    private static void setClocks(List<? extends Host> hosts, long offsetMillis) {
+        hosts.forEach(host -> host.setClockOffsetMillis(offsetMillis));
+    }
+}

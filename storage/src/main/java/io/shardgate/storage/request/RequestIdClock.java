@@ -1,0 +1,49 @@
+package io.shardgate.storage.request;
+
+import io.shardgate.commands.TimeBounds;
+import io.shardgate.core.clock.GroupClock;
+import io.shardgate.core.clock.GroupTime;
+
+/**
+ * Combines the clocks of the members and the routers into the times that request IDs need. Accepting an ID and keeping a
+ * record are always safe, so every doubt about the time is resolved in that direction.
+ */
+final class RequestIdClock {
+    private final GroupClock groupClock;
+
+    /** The time of the router that sent the last write, or 0 before the first write. */
+    private long lastRouterMillis;
+
+    private long lastWriteUptimeMillis;
+
+    RequestIdClock(GroupClock groupClock) {
+        this.groupClock = groupClock;
+    }
+
+    /** Records the time of the router of {@code call}, and returns the bounds by which its request ID is judged. */
+    TimeBounds computeBounds(Call call) {
+        GroupTime group = groupClock.getTime();
+        long uptimeMillis = groupClock.getUptimeMillis();
+        long routerMillis = call.request.routerTimeMillis();
+        if (routerMillis == 0) {
+            routerMillis = group.timeMillis();
+        } else {
+            lastRouterMillis = routerMillis;
+            lastWriteUptimeMillis = uptimeMillis;
+        }
+        return new TimeBounds(
+                group.timeMillis(),
+                Math.min(group.earliestMillis(), routerMillis),
+                group.isAgreed() ? group.timeMillis() : Math.max(group.latestMillis(), routerMillis),
+                group.isAgreed(),
+                uptimeMillis);
+    }
+
+    /** Returns the time by which records are freed. A router holds it back even if two members stay ahead for long. */
+    long getDiscardTimeMillis() {
+        long confirmedMillis = groupClock.getTime().confirmedMillis();
+        return lastRouterMillis == 0
+                ? confirmedMillis
+                : Math.min(confirmedMillis, lastRouterMillis + groupClock.getUptimeMillis() - lastWriteUptimeMillis);
+    }
+}
