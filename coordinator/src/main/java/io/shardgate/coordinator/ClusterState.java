@@ -1,6 +1,7 @@
 package io.shardgate.coordinator;
 
 import io.shardgate.core.message.ControlMessage.ForcedRecovery;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.ShardRoute;
@@ -75,16 +76,41 @@ final class ClusterState {
         return groupsByNodeId.get(nodeId);
     }
 
+    /** Returns the group that wrote the data directory of {@code heartbeat}, whether or not the node is still a member. */
+    @Nullable
+    Group findGroupOfDisk(Heartbeat heartbeat) {
+        Group group = heartbeat.clusterId() == getClusterId() ? groups.get(heartbeat.groupId()) : null;
+        Membership reported = heartbeat.membership();
+        return group != null && reported != null && reported.isSameGroup(group.getMembership()) ? group : null;
+    }
+
+    /** Returns the groups that have the number {@code groupId} or a node ID of {@code membership}. */
+    List<Group> listOverlappingGroups(int groupId, Membership membership) {
+        return Stream.concat(
+                        Stream.ofNullable(groups.get(groupId)),
+                        membership.members().stream()
+                                .flatMap(member -> Stream.ofNullable(findGroupOf(member.nodeId()))))
+                .distinct()
+                .toList();
+    }
+
     @Nullable
     Shard findShard(int shardId) {
         return shardId >= 0 && shardId < shards.size() ? shards.get(shardId) : null;
     }
 
+    /** After a loss of metadata, each shard without a known owner may be in a stopped group, so it reserves one number. */
     int getNextGroupId() {
-        return Stream.concat(groups.keySet().stream(), cluster.removedGroupIds().stream())
-                        .max(Comparator.naturalOrder())
-                        .orElse(-1)
-                + 1;
+        int highestGroupId = Stream.of(
+                        groups.keySet().stream(),
+                        cluster.removedGroupIds().stream(),
+                        shards.stream().map(shard -> shard.route.groupId()))
+                .flatMap(groupIds -> groupIds)
+                .max(Comparator.naturalOrder())
+                .orElse(-1);
+        long unownedShardCount =
+                shards.stream().filter(shard -> shard.route.generation() == 0).count();
+        return highestGroupId + 1 + (cluster.hasPlacedShards() ? (int) unownedShardCount : 0);
     }
 
     Group addGroup(GroupRecord initial) {
@@ -99,10 +125,15 @@ final class ClusterState {
 
     void removeGroup(Group group) {
         saveCluster(cluster.withRemovedGroup(group.id));
+        dropGroup(group);
+        publisher.publishRemoval(group.id);
+    }
+
+    /** Forgets {@code group}, and leaves its number free. */
+    void dropGroup(Group group) {
         groups.remove(group.id);
         unindexMembers(group);
         context.writer.deleteEntry(group.getRecord());
-        publisher.publishRemoval(group.id);
     }
 
     void setMembership(Group group, Membership membership) {

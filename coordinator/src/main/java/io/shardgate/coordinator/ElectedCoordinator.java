@@ -35,7 +35,7 @@ final class ElectedCoordinator {
         state = new ClusterState(context, publisher, stored);
         registry = new NodeRegistry(context, state);
         supervisors = new GroupSupervisors(context, state);
-        admission = new NodeAdmission(context, state, registry, supervisors);
+        admission = new NodeAdmission(state, registry, supervisors);
         tracker = new MoveTracker(context, state, stored.moves());
         balancer = new Balancer(context, state, tracker);
         statusBuilder = new StatusBuilder(context, state, tracker, balancer, publisher);
@@ -105,7 +105,7 @@ final class ElectedCoordinator {
 
     private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
         context.metrics.heartbeats.accept(1);
-        Node node = registry.registerNode(sender, heartbeat);
+        Node node = admission.dismissIfSuperseded(sender, heartbeat) ? null : registry.registerNode(sender, heartbeat);
         if (node == null) {
             return;
         }

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One attempt to appoint the primary of one term. It makes at most one appointment, and repeats lost messages. */
+/**
+ * One attempt to appoint the primary of one term. It makes at most one appointment, repeats lost messages, and fences
+ * again when the member list changes, so that the appointee has stored the list under which it was chosen.
+ */
 final class FenceAttempt {
     private static final Logger LOGGER = LoggerFactory.getLogger(FenceAttempt.class);
     private static final long RESEND_INTERVAL_MILLIS = 80;
@@ -26,24 +29,30 @@ final class FenceAttempt {
      */
     record Preference(String preferredNodeId, String avoidedNodeId, long waitMillis) {}
 
-    final Fence fence;
+    Fence fence;
     private final CoordinatorContext context;
     private final ClusterState state;
     private final Group group;
     private final Preference preference;
+    private final Runnable continuation;
     private final Map<String, FenceReply> replies = new HashMap<>();
     private final Map<String, Long> sentAtMillisByNodeId = new HashMap<>();
     private long waitDeadlineMillis = Long.MAX_VALUE;
-    private boolean isTermDurable;
+    /** The attempt sends nothing while the term, the list or the appointed term is not durable. */
+    private boolean isAwaitingMetadata;
+
     private @Nullable Appoint appointment;
     private String appointeeId = "";
     private long appointedAtMillis;
 
-    FenceAttempt(CoordinatorContext context, ClusterState state, Group group, Preference preference) {
+    /** {@code continuation} runs whenever the attempt may be able to advance after a metadata write. */
+    FenceAttempt(
+            CoordinatorContext context, ClusterState state, Group group, Preference preference, Runnable continuation) {
         this.context = context;
         this.state = state;
         this.group = group;
         this.preference = preference;
+        this.continuation = continuation;
         this.fence = new Fence(
                 state.getClusterId(),
                 group.id,
@@ -52,12 +61,19 @@ final class FenceAttempt {
                 group.getMembership());
     }
 
-    void handleTermDurable() {
-        isTermDurable = true;
+    /** Continues the attempt once the group's record is durable. */
+    void awaitMetadata() {
+        isAwaitingMetadata = true;
+        context.writer.runWhenDurable(() -> {
+            isAwaitingMetadata = false;
+            continuation.run();
+        });
     }
 
     void handleReply(FenceReply reply) {
-        if (reply.attemptId() == fence.attemptId() && reply.term() == fence.term()) {
+        if (reply.attemptId() == fence.attemptId()
+                && reply.term() == fence.term()
+                && reply.listVersion() == fence.membership().version()) {
             replies.put(reply.nodeId(), reply);
         }
     }
@@ -75,11 +91,15 @@ final class FenceAttempt {
     }
 
     void advanceAttempt() {
-        if (!isTermDurable) {
-            return;
+        if (!isAwaitingMetadata && appointment == null) {
+            if (fence.membership().equals(group.getMembership())) {
+                appointIfDecided();
+            } else {
+                repeatFence();
+            }
         }
-        if (appointment == null) {
-            appointIfDecided();
+        if (isAwaitingMetadata) {
+            return;
         }
         for (Node node : group.listNodes(Node::isActive)) {
             if (appointment != null && node.getId().equals(appointeeId)) {
@@ -88,6 +108,13 @@ final class FenceAttempt {
                 sendUnlessRecent(node, fence);
             }
         }
+    }
+
+    private void repeatFence() {
+        fence = new Fence(fence.clusterId(), group.id, fence.term(), fence.attemptId(), group.getMembership());
+        replies.clear();
+        sentAtMillisByNodeId.clear();
+        awaitMetadata();
     }
 
     private void appointIfDecided() {
@@ -138,6 +165,8 @@ final class FenceAttempt {
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);
+        group.updateRecord(stored -> stored.withAppointedTerm(fence.term()));
+        awaitMetadata();
         LOGGER.info(
                 "groupId={} term={}: appointed {} at lastTerm={} lastIndex={}, syncFollower={}",
                 group.id,
@@ -150,7 +179,7 @@ final class FenceAttempt {
 
     private @Nullable FenceReply findReply(Node node) {
         FenceReply reply = replies.get(node.getId());
-        return reply != null && reply.incarnation() == node.heartbeat.incarnation() ? reply : null;
+        return reply != null && fence.membership().hasIncarnation(reply.nodeId(), reply.incarnation()) ? reply : null;
     }
 
     private boolean isPreferred(FenceReply reply) {

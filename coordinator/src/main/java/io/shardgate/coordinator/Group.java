@@ -91,15 +91,6 @@ final class Group {
         return getMembership().members().stream().map(Member::nodeId).toList();
     }
 
-    /** Returns the next version of the membership, with {@code newMember} in place of {@code oldNodeId}. */
-    Membership createMembershipWith(String oldNodeId, Member newMember) {
-        List<Member> members = getMembership().members().stream()
-                .map(member -> member.nodeId().equals(oldNodeId) ? newMember : member)
-                .toList();
-        return new Membership(
-                getMembership().version() + 1, members, getMembership().groupIdentity());
-    }
-
     /** Returns the members that have sent a heartbeat and satisfy {@code filter}. */
     List<Node> listNodes(Predicate<Node> filter) {
         List<Node> matches = new ArrayList<>(3);
@@ -135,6 +126,20 @@ final class Group {
         return isServing() && listNodes(this::isCurrentMember).size() == 3;
     }
 
+    /** Returns whether the group serves, and at least two of its members are verified. */
+    boolean isLive() {
+        return isServing() && listNodes(this::isCurrentMember).size() >= 2;
+    }
+
+    /** Returns whether the last incarnation that joined on the node's disk is the listed one. */
+    boolean hasReported(Node node) {
+        Membership reported = node.heartbeat.membership();
+        return node.refusalReason.isEmpty()
+                && reported != null
+                && reported.hasIncarnation(
+                        node.getId(), getMembership().getMember(node.getId()).incarnation());
+    }
+
     /** Returns whether both members other than {@code nodeId} are verified under a serving primary. */
     boolean canSpare(String nodeId) {
         return isServing()
@@ -162,14 +167,24 @@ final class Group {
         if (!isServing()) {
             problems.add("no primary is serving");
         }
+        if (isRebuilding()) {
+            problems.add(
+                    "the coordinators are rebuilding the group, which needs all three members on their own disks, or else a forced recovery; a group without shards also waits until every shard has an owner");
+        }
         for (String nodeId : listMemberIds()) {
             Node node = nodes.get(nodeId);
             if (node == null || !node.isRunning()) {
                 problems.add(nodeId + " sends no heartbeats");
             } else if (!node.refusalReason.isEmpty()) {
                 problems.add(node.refusalReason);
+            } else if (isRebuilding()) {
+                if (!hasReported(node)) {
+                    problems.add(nodeId + " does not have the disk of the listed process");
+                }
             } else if (!node.isVerified()) {
                 problems.add(nodeId + (node.heartbeat.isBlank() ? " is blank" : " is not verified"));
+            } else if (isExcluded(node)) {
+                problems.add(nodeId + " is excluded from commits until it has caught up");
             } else if (!isCurrentMember(node)) {
                 problems.add(nodeId + " has term=" + node.heartbeat.term() + ", expected " + getAllocatedTerm());
             }
@@ -178,6 +193,12 @@ final class Group {
     }
 
     private boolean isCurrentMember(Node node) {
-        return node.isVerified() && node.heartbeat.term() == getAllocatedTerm();
+        return !isRebuilding() && node.isVerified() && node.heartbeat.term() == getAllocatedTerm() && !isExcluded(node);
+    }
+
+    private boolean isExcluded(Node node) {
+        Node primary = findServingPrimary();
+        return primary != null
+                && primary.heartbeat.excludedPosition() == getMembership().findPosition(node.getId());
     }
 }

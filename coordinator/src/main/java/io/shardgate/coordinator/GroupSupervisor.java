@@ -1,12 +1,15 @@
 package io.shardgate.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.coordinator.FailureDetector.Failure;
 import io.shardgate.coordinator.FenceAttempt.Preference;
 import io.shardgate.core.message.ControlMessage.FenceRefusal;
 import io.shardgate.core.message.ControlMessage.FenceReply;
-import io.shardgate.core.message.ControlMessage.MembershipUpdate;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
+import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
@@ -36,6 +39,8 @@ final class GroupSupervisor {
     private final ClusterState state;
     private final Group group;
     private final FailureDetector detector;
+    private final MemberListManager memberList;
+    private final GroupRebuilder rebuilder;
     private @Nullable FenceAttempt attempt;
     private @Nullable Switchover switchover;
     private long allocatedAtMillis = CoordinatorContext.NEVER;
@@ -47,35 +52,47 @@ final class GroupSupervisor {
         this.state = state;
         this.group = group;
         this.detector = new FailureDetector(context, group);
+        this.memberList = new MemberListManager(context, state, group);
+        this.rebuilder = new GroupRebuilder(state, group);
     }
 
-    /** Adopts a member's term and membership where they are ahead of the metadata. */
-    void learnFromMember(String nodeId, long term, Membership membership) {
-        long knownVersion = group.getMembership().version();
-        boolean winsTie = membership.version() == knownVersion
-                && term > group.getAllocatedTerm()
-                && group.getMembership().hasMember(nodeId)
-                && !membership.equals(group.getMembership());
-        if (membership.version() > knownVersion || winsTie) {
-            LOGGER.warn("groupId={}: restored {} from {}", group.id, membership, nodeId);
-            state.setMembership(group, membership);
-            attempt = null;
+    boolean isSupervising(Group other) {
+        return group.equals(other);
+    }
+
+    /** Adopts the term and the member list of one of the group's data directories where they are ahead of the metadata. */
+    void learnFromDisk(Heartbeat heartbeat) {
+        Membership reported = requireNonNull(heartbeat.membership());
+        if (group.isRebuilding()) {
+            rebuilder.learnList(reported, heartbeat.minListVersion());
+        } else {
+            memberList.mergeList(reported, heartbeat.minListVersion());
         }
+        learnTerm(heartbeat.nodeId(), heartbeat.term());
+    }
+
+    private void learnTerm(String nodeId, long term) {
         if (term > group.getAllocatedTerm() && group.getMembership().hasMember(nodeId)) {
             group.updateRecord(stored -> stored.withAllocatedTerm(term));
             attempt = null;
         }
     }
 
+    /** Sends the member list to a process that it does not name. The process then exits. */
+    void dismissProcess(Peer process) {
+        memberList.sendList(process::sendMessage);
+    }
+
     void handleHeartbeat(Node node) {
         GroupRoute route = node.heartbeat.route();
-        if (route != null && route.groupId() == group.id) {
+        if (route != null && route.groupId() == group.id && (!group.isRebuilding() || rebuilder.ownsGroupId())) {
             state.learnGroupRoute(group, route);
         }
-        if (node.heartbeat.hasJoined() && hasOutdatedMembership(node) && hasCurrentMemberIds(node)) {
-            MembershipUpdate update = new MembershipUpdate(state.getClusterId(), group.id, group.getMembership());
-            context.writer.runWhenDurable(() -> node.sendMessage(update));
+        if (group.isRebuilding()) {
+            rebuilder.handleHeartbeat(node);
+            return;
         }
+        memberList.handleHeartbeat(node);
         if (group.isServing()) {
             backoffMillis = 0;
             if (group.isRecovering() || (!group.isCreated() && group.isHealthy())) {
@@ -95,7 +112,7 @@ final class GroupSupervisor {
     void handleFenceRefusal(FenceRefusal refusal) {
         if (attempt != null && attempt.fence.attemptId() == refusal.attemptId()) {
             attempt = null;
-            learnFromMember(refusal.nodeId(), refusal.term(), refusal.membership());
+            learnTerm(refusal.nodeId(), refusal.term());
             evaluateGroup();
         }
     }
@@ -123,20 +140,17 @@ final class GroupSupervisor {
      */
     void replaceMember(String oldNodeId, Member newMember) {
         LOGGER.info("groupId={}: replacing {} with {}", group.id, oldNodeId, newMember);
-        state.setMembership(group, group.createMembershipWith(oldNodeId, newMember));
+        memberList.replaceNode(oldNodeId, newMember);
         if (group.getAllocatedTerm() > 0) {
             allocateTerm("membership change", createPlannedPreference());
         }
     }
 
-    /** Records the new address of a member that has kept its disk. The term continues. */
-    void changeAddress(Member member) {
-        LOGGER.info("groupId={}: {} has a new address", group.id, member);
-        state.setMembership(group, group.createMembershipWith(member.nodeId(), member));
-    }
-
     /** Supersedes the current term, so that the recovery ends only when a primary that was told of it serves. */
     void startRecovery(long requestId) {
+        if (group.isRebuilding()) {
+            rebuilder.finishRebuild("forced recovery");
+        }
         group.updateRecord(stored -> stored.withRecovering(true).withLastRequestId(requestId));
         allocateTerm("forced recovery", createPlannedPreference());
     }
@@ -196,23 +210,19 @@ final class GroupSupervisor {
                 allocateTerm(primaryId + " " + failure.description, new Preference("", primaryId, waitMillis));
             }
         } else if (primary != null) {
-            if (hasOutdatedMembership(primary) && !hasCurrentMemberIds(primary) && canAllocateTerm()) {
+            if (!hasCurrentMemberIds(primary) && canAllocateTerm()) {
                 allocateTerm("the primary has an outdated membership", createPlannedPreference());
+            } else if (primary.heartbeat.needsNewTerm() && canAllocateTerm()) {
+                allocateTerm("the primary needs its excluded follower", createPlannedPreference());
             } else if (primary.heartbeat.isShuttingDown() && !isSwitching()) {
                 listSuccessorIds().stream().findFirst().ifPresent(nodeId -> startSwitchover(0, nodeId));
             }
         }
     }
 
-    private boolean hasOutdatedMembership(Node node) {
-        Membership membership = node.heartbeat.membership();
-        return membership != null
-                && membership.version() < group.getMembership().version();
-    }
-
     private boolean hasCurrentMemberIds(Node node) {
         Membership membership = node.heartbeat.membership();
-        return membership != null && group.listMemberIds().stream().allMatch(membership::hasMember);
+        return membership != null && membership.hasSameNodeIds(group.getMembership());
     }
 
     /** No term is allocated that could not be appointed: that would end a working term, or count up without end. */
@@ -237,11 +247,7 @@ final class GroupSupervisor {
         allocatedAtMillis = context.getMillis();
         backoffMillis = Math.clamp(2 * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
         detector.resetDetection();
-        FenceAttempt newAttempt = new FenceAttempt(context, state, group, preference);
-        attempt = newAttempt;
-        context.writer.runWhenDurable(() -> {
-            newAttempt.handleTermDurable();
-            evaluateGroup();
-        });
+        attempt = new FenceAttempt(context, state, group, preference, this::evaluateGroup);
+        attempt.awaitMetadata();
     }
 }

@@ -15,6 +15,11 @@ final class GroupSupervisors {
     }
 
     GroupSupervisor getSupervisor(Group group) {
-        return supervisorsByGroupId.computeIfAbsent(group.id, groupId -> new GroupSupervisor(context, state, group));
+        // A group that is being rebuilt can lose its number to another one.
+        return supervisorsByGroupId.compute(
+                group.id,
+                (_, known) -> known != null && known.isSupervising(group)
+                        ? known
+                        : new GroupSupervisor(context, state, group));
     }
 }

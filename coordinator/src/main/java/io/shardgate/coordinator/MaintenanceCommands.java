@@ -62,7 +62,7 @@ final class MaintenanceCommands {
 
     AdminResult recoverGroup(long requestId, RecoverGroup command) throws CommandException {
         Group group = CommandException.requireGroup(state, command.groupId());
-        if (group.isServing()) {
+        if (group.isServing() && !group.isRebuilding()) {
             if (group.getLastRequestId() == requestId) {
                 return describePrimary(group);
             }

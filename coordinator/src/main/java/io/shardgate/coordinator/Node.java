@@ -6,6 +6,7 @@ import io.shardgate.core.message.ControlMessage.InjectLag;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The storage process that holds a node ID, as its latest heartbeat describes it. */
@@ -29,6 +30,10 @@ final class Node {
     String refusalReason = "";
 
     boolean isGrantPending;
+
+    /** The shards in the data directory; absent until a heartbeat has listed them. */
+    @Nullable
+    List<Integer> storedShardIds;
     /** The last incarnation that claimed this node ID while this process held it. */
     long duplicateIncarnation;
 
@@ -64,8 +69,13 @@ final class Node {
         return isRunning() && refusalReason.isEmpty() && heartbeat.hasJoined();
     }
 
+    /** Returns whether the process is verified, and has stored a member list that names its disk. */
     boolean isVerified() {
-        return isActive() && heartbeat.isVerified();
+        return isActive() && heartbeat.isVerified() && !heartbeat.isBlank();
+    }
+
+    boolean hasStoredShards() {
+        return storedShardIds != null && !storedShardIds.isEmpty();
     }
 
     boolean isPrimaryOf(long term) {

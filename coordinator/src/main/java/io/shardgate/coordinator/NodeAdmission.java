@@ -1,8 +1,9 @@
 package io.shardgate.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.message.ControlMessage.Heartbeat;
-import io.shardgate.core.message.ControlMessage.JoinGrant;
-import io.shardgate.core.topology.Member;
+import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.protocol.Slots;
 import java.util.List;
@@ -15,16 +16,39 @@ import org.slf4j.LoggerFactory;
 final class NodeAdmission {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeAdmission.class);
 
-    private final CoordinatorContext context;
     private final ClusterState state;
     private final NodeRegistry registry;
     private final GroupSupervisors supervisors;
+    private final GroupDiscovery discovery;
 
-    NodeAdmission(CoordinatorContext context, ClusterState state, NodeRegistry registry, GroupSupervisors supervisors) {
-        this.context = context;
+    NodeAdmission(ClusterState state, NodeRegistry registry, GroupSupervisors supervisors) {
+
         this.state = state;
         this.registry = registry;
         this.supervisors = supervisors;
+        this.discovery = new GroupDiscovery(state);
+    }
+
+    /**
+     * Repairs the metadata from {@code heartbeat}, and returns whether a later process has joined in its sender's position.
+     * That sender is told to exit, and must not be registered.
+     */
+    boolean dismissIfSuperseded(Peer sender, Heartbeat heartbeat) {
+        Group group = state.findGroupOfDisk(heartbeat);
+        if (group == null) {
+            return false;
+        }
+        GroupSupervisor supervisor = supervisors.getSupervisor(group);
+        supervisor.learnFromDisk(heartbeat);
+        Membership membership = group.getMembership();
+        boolean isSuperseded = heartbeat.hasJoined()
+                && !group.isRebuilding()
+                && membership.hasMember(heartbeat.nodeId())
+                && !membership.hasIncarnation(heartbeat.nodeId(), heartbeat.incarnation());
+        if (isSuperseded) {
+            supervisor.dismissProcess(sender);
+        }
+        return isSuperseded;
     }
 
     /** Returns the node's group, or null if the node is refused, is in no group, or the cluster is not initialized. */
@@ -34,22 +58,13 @@ final class NodeAdmission {
         if (heartbeat.clusterId() != 0 && heartbeat.clusterId() != state.getClusterId()) {
             repairClusterId(heartbeat);
         }
-        if (heartbeat.clusterId() != 0 && heartbeat.clusterId() == state.getClusterId()) {
-            repairGroup(heartbeat);
+        if (state.findGroupOfDisk(heartbeat) == null) {
+            discovery.discoverGroup(heartbeat);
         }
         Group group = state.findGroupOf(node.getId());
-        String reason = findRefusalReason(heartbeat, group);
-        if (reason.isEmpty() && group != null) {
-            reason = acceptAddress(heartbeat, group);
-        }
+        String reason = findRefusalReason(node, group);
         registry.setRefusal(node, reason);
-        if (!reason.isEmpty() || group == null || !state.isInitialized()) {
-            return null;
-        }
-        if (!heartbeat.hasJoined()) {
-            grantJoin(node, group);
-        }
-        return group;
+        return reason.isEmpty() && state.isInitialized() ? group : null;
     }
 
     /**
@@ -76,77 +91,52 @@ final class NodeAdmission {
         }
     }
 
-    private void repairGroup(Heartbeat heartbeat) {
-        Membership membership = heartbeat.membership();
-        if (membership == null || heartbeat.groupId() < 0) {
-            return;
-        }
-        Group group = state.groups.get(heartbeat.groupId());
-        if (group == null) {
-            if (state.isRemoved(heartbeat.groupId())) {
-                return;
-            }
-            LOGGER.warn("restored groupId={} from the heartbeat of {}", heartbeat.groupId(), heartbeat.nodeId());
-            if (!state.getRecord().hasPlacedShards()) {
-                state.saveCluster(state.getRecord().withPlacement(List.of()));
-            }
-            group = state.addGroup(
-                    GroupRecord.createInitial(heartbeat.groupId(), membership).withCreated(!heartbeat.isBlank()));
-        }
-        supervisors.getSupervisor(group).learnFromMember(heartbeat.nodeId(), heartbeat.term(), membership);
-    }
-
-    private String findRefusalReason(Heartbeat heartbeat, @Nullable Group group) {
-        if (heartbeat.clusterId() == 0) {
-            return "";
-        } else if (heartbeat.clusterId() != state.getClusterId()) {
-            return heartbeat.nodeId() + " has a data directory of clusterId=" + heartbeat.clusterId()
+    private String findRefusalReason(Node node, @Nullable Group group) {
+        Heartbeat heartbeat = node.heartbeat;
+        if (heartbeat.clusterId() != 0 && heartbeat.clusterId() != state.getClusterId()) {
+            return node.getId() + " has a data directory of clusterId=" + heartbeat.clusterId()
                     + ", but the coordinator has clusterId=" + state.getClusterId();
-        } else if (group == null || group.id != heartbeat.groupId()) {
-            return heartbeat.nodeId() + " has a data directory of groupId=" + heartbeat.groupId()
-                    + ", but is not a member of that group; empty the directory to use the node again";
         }
-        return "";
+        String problem = heartbeat.clusterId() == 0 ? "" : findDirectoryProblem(heartbeat, group);
+        if (!problem.isEmpty()) {
+            return node.getId() + " has a data directory of groupId=" + heartbeat.groupId() + ", " + problem + "; "
+                    + DirectoryAdvice.createAdvice(state, node);
+        }
+        return group != null && wouldDisplaceNeededProcess(heartbeat, group)
+                ? node.getId() + " is blank at the new address=" + heartbeat.address()
+                        + ", and waits until the other two members have joined"
+                : "";
     }
 
-    /**
-     * Records a changed address, and returns why it cannot be recorded yet. A blank node at a new address is a
-     * replacement, because the former process may still run: it needs the other two members.
-     */
-    private String acceptAddress(Heartbeat heartbeat, Group group) {
-        Member member = new Member(heartbeat.nodeId(), heartbeat.address());
-        if (group.getMembership().members().contains(member)) {
-            return "";
-        } else if (heartbeat.hasJoined()) {
-            // It still counts itself as verified, but lacks what its successor has acknowledged.
-            return member.nodeId() + " at address=" + member.address()
-                    + " was superseded by a process at another address; restart it to use it again";
-        } else if (!heartbeat.isBlank()) {
-            supervisors.getSupervisor(group).changeAddress(member);
-            return "";
-        } else if (group.isCreated() && !group.isRecovering() && !group.canSpare(member.nodeId())) {
-            return member.nodeId() + " is blank at the new address=" + member.address()
-                    + ", and waits until the other two members are verified";
+    private String findDirectoryProblem(Heartbeat heartbeat, @Nullable Group group) {
+        Group diskGroup = state.findGroupOfDisk(heartbeat);
+        if (diskGroup == null) {
+            return state.isRemoved(heartbeat.groupId())
+                    ? "but is not a member of that group, which was removed"
+                    : "but another group has that number or one of its node IDs";
+        } else if (!diskGroup.equals(group)) {
+            return "but is not a member of that group";
         }
-        supervisors.getSupervisor(group).replaceMember(member.nodeId(), member);
-        return "";
+        boolean wasListed = requireNonNull(heartbeat.membership()).hasDisk(heartbeat.nodeId(), heartbeat.diskId());
+        long listedDiskId =
+                diskGroup.getMembership().getMember(heartbeat.nodeId()).diskId();
+        return wasListed && listedDiskId != heartbeat.diskId() && !diskGroup.isRecovering()
+                ? "but its diskId=" + heartbeat.diskId() + " was replaced by diskId=" + listedDiskId
+                : "";
     }
 
-    /** The write confirms that no other coordinator had allocated a term when the heartbeat arrived. */
-    private void grantJoin(Node node, Group group) {
-        if (node.isGrantPending) {
-            return;
-        }
-        node.isGrantPending = true;
-        JoinGrant grant = new JoinGrant(
-                node.heartbeat.incarnation(),
-                state.getClusterId(),
-                group.id,
-                group.getAllocatedTerm(),
-                group.getMembership());
-        context.writer.runWhenDurable(() -> {
-            node.isGrantPending = false;
-            node.sendMessage(grant);
-        });
+    /** The former process may still run at its own address, and a group that lacks another member needs it. */
+    private static boolean wouldDisplaceNeededProcess(Heartbeat heartbeat, Group group) {
+        return heartbeat.isBlank()
+                && !heartbeat
+                        .address()
+                        .equals(group.getMembership()
+                                .getMember(heartbeat.nodeId())
+                                .address())
+                && group.isCreated()
+                && !group.isRecovering()
+                && group.listNodes(node -> node.isActive() && !node.getId().equals(heartbeat.nodeId()))
+                                .size()
+                        < 2;
     }
 }

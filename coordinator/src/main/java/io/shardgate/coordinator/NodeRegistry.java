@@ -54,6 +54,9 @@ final class NodeRegistry {
             node.acknowledgedAtMillis = CoordinatorContext.NEVER;
         }
         node.heartbeat = heartbeat;
+        if (heartbeat.storedShardIds() != null) {
+            node.storedShardIds = heartbeat.storedShardIds();
+        }
         node.heardAtMillis = context.getMillis();
         return node;
     }
@@ -105,14 +108,27 @@ final class NodeRegistry {
     }
 
     private boolean isHeldAgainst(Node holder, Heartbeat claim) {
-        if (holder.heartbeat.address().equals(claim.address())) {
+        if (hasPrecedence(claim, holder)) {
+            return false;
+        } else if (holder.heartbeat.address().equals(claim.address())) {
             return holder.isRunning();
         }
+        return holder.peer != null && holder.getSilenceMillis() < TAKEOVER_TIMEOUT_MILLIS;
+    }
+
+    /** Neither an unlisted process nor a refused one may keep the member's own process out. */
+    private boolean hasPrecedence(Heartbeat claim, Node holder) {
         Group group = state.findGroupOf(claim.nodeId());
-        boolean isDisplaceable = !holder.refusalReason.isEmpty()
-                && group != null
-                && group.getMembership().members().contains(new Member(claim.nodeId(), claim.address()));
-        return holder.peer != null && holder.getSilenceMillis() < TAKEOVER_TIMEOUT_MILLIS && !isDisplaceable;
+        if (group == null) {
+            return false;
+        }
+        Member listed = group.getMembership().getMember(claim.nodeId());
+        boolean hasUsableDisk =
+                claim.diskId() == listed.diskId() || (claim.clusterId() == 0 && holder.heartbeat.clusterId() != 0);
+        boolean hasListedAddress = claim.address().equals(listed.address())
+                && !holder.heartbeat.address().equals(listed.address());
+        return claim.incarnation() == listed.incarnation()
+                || (!holder.refusalReason.isEmpty() && (hasUsableDisk || hasListedAddress));
     }
 
     /** A restarted process can arrive before its predecessor times out, so only a lasting conflict is reported. */

@@ -99,12 +99,19 @@ final class TopologyCommands {
         if (group == null) {
             return awaitReplacement(command);
         }
-        Member newMember = findUnusedNode(newNodeId);
+        if (group.isRebuilding()) {
+            return new Pending("groupId=" + group.id + " cannot change its members yet: " + group.describeProblem());
+        }
+        Member formerMember = findReturningNode(group, oldNodeId, newNodeId);
+        Member newMember = formerMember != null ? formerMember : findUnusedNode(newNodeId);
         if (newMember == null) {
             return awaitHeartbeat(newNodeId);
         }
-        requireSeparateHosts(group.createMembershipWith(oldNodeId, newMember).members(), command.allowsSharedHost());
-        if (group.getAllocatedTerm() > 0 && !group.canSpare(oldNodeId)) {
+        List<Member> members = group.getMembership().members().stream()
+                .map(member -> member.nodeId().equals(oldNodeId) ? newMember : member)
+                .toList();
+        requireSeparateHosts(members, command.allowsSharedHost());
+        if (formerMember == null && group.getAllocatedTerm() > 0 && !group.canSpare(oldNodeId)) {
             return new Pending(
                     "the other two members of groupId=" + group.id + " must be verified: " + group.describeProblem());
         }
@@ -152,6 +159,26 @@ final class TopologyCommands {
         return Stream.ofNullable(group.shardReports).flatMap(List::stream);
     }
 
+    /**
+     * Returns {@code newNodeId} if it is a former member that may return with its data: to the position that still lists
+     * its disk, or to a group without a primary, for a forced recovery, in place of a member that is blank or down.
+     */
+    private @Nullable Member findReturningNode(Group group, String oldNodeId, String newNodeId) {
+        Node node = state.nodes.get(newNodeId);
+        if (node == null
+                || !node.isRunning()
+                || state.findGroupOf(newNodeId) != null
+                || !group.equals(state.findGroupOfDisk(node.heartbeat))) {
+            return null;
+        }
+        Node oldNode = state.nodes.get(oldNodeId);
+        boolean isOldDiskAbsent = oldNode == null || !oldNode.isRunning() || oldNode.heartbeat.isBlank();
+        boolean isDiskListed = group.getMembership().hasDisk(oldNodeId, node.heartbeat.diskId());
+        return isDiskListed || (isOldDiskAbsent && !group.isServing())
+                ? new Member(newNodeId, node.heartbeat.address())
+                : null;
+    }
+
     /** Returns null while the node sends no heartbeats. */
     private @Nullable Member findUnusedNode(String nodeId) throws CommandException {
         Group group = state.findGroupOf(nodeId);
@@ -161,8 +188,9 @@ final class TopologyCommands {
         } else if (node == null || !node.isRunning()) {
             return null;
         } else if (node.heartbeat.clusterId() != 0) {
-            throw new CommandException("nodeId=" + nodeId + " needs an empty data directory, but has one of clusterId="
-                    + node.heartbeat.clusterId() + " and groupId=" + node.heartbeat.groupId());
+            throw new CommandException("nodeId=" + nodeId + " is not unused: it has a data directory of clusterId="
+                    + node.heartbeat.clusterId() + " and groupId=" + node.heartbeat.groupId() + "; "
+                    + DirectoryAdvice.createAdvice(state, node));
         }
         return new Member(nodeId, node.heartbeat.address());
     }

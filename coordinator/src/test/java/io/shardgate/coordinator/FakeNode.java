@@ -8,8 +8,11 @@ import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.InjectLag;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.ControlMessage.JoinOffer;
+import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
+import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.GroupRoute;
@@ -35,6 +38,9 @@ final class FakeNode extends RecordingPeer {
     long commitStallMillis;
     long lastTerm;
     long lastIndex;
+    int excludedPosition = Membership.NO_POSITION;
+
+    long diskId;
     long clusterId;
     int groupId = -1;
     long term;
@@ -45,6 +51,8 @@ final class FakeNode extends RecordingPeer {
     boolean isPrimaryDisconnected;
     private final FakeCluster cluster;
     private long attemptId;
+    private long joinListVersion;
+    private long minListVersion;
     private GroupRoute route;
     private long contactMillis;
     private boolean isServing;
@@ -54,9 +62,11 @@ final class FakeNode extends RecordingPeer {
         this.id = id;
         this.address = address;
         this.incarnation = cluster.environment.getRandom().nextLong();
+        this.diskId = cluster.environment.getRandom().nextLong();
     }
 
     void copyDiskFrom(FakeNode other) {
+        diskId = other.diskId;
         clusterId = other.clusterId;
         groupId = other.groupId;
         term = other.term;
@@ -77,9 +87,13 @@ final class FakeNode extends RecordingPeer {
         }
         for (Member member : route.listMembers()) {
             FakeNode follower = cluster.getNode(member.nodeId());
-            if (!follower.id.equals(id) && !follower.isStopped && follower.hasJoined && follower.term <= term) {
+            if (!follower.id.equals(id)
+                    && !follower.isStopped
+                    && follower.hasJoined
+                    && follower.term <= term
+                    && membership.hasIncarnation(follower.id, follower.incarnation)) {
                 follower.followPrimary(this);
-                isServing |= follower.isVerified;
+                isServing |= follower.isVerified && !follower.isBlank;
             }
         }
     }
@@ -107,6 +121,13 @@ final class FakeNode extends RecordingPeer {
                 commitStallMillis,
                 isShuttingDown,
                 isServing ? cluster.listReports(groupId) : null,
+                diskId,
+                joinListVersion,
+                minListVersion,
+                lastTerm,
+                excludedPosition,
+                false,
+                listStoredShardIds(),
                 null));
     }
 
@@ -116,6 +137,13 @@ final class FakeNode extends RecordingPeer {
             super.sendMessage(message);
             cluster.environment.deferTask(() -> handleMessage(message));
         }
+    }
+
+    private List<Integer> listStoredShardIds() {
+        return cluster.listReports(groupId).stream()
+                .filter(ShardReport::isServed)
+                .map(report -> report.route().shardId())
+                .toList();
     }
 
     private void handleMessage(Message message) {
@@ -129,6 +157,11 @@ final class FakeNode extends RecordingPeer {
                 updateMembership(grant.membership());
                 sendHeartbeat();
             }
+            case JoinOffer offer -> {
+                joinListVersion = offer.listVersion();
+                sendHeartbeat();
+            }
+            case ListFence fence -> minListVersion = fence.minListVersion();
             case MembershipUpdate update -> updateMembership(update.membership());
             case Fence fence when !ignoresFences -> handleFence(fence);
             case Appoint appoint
@@ -148,7 +181,17 @@ final class FakeNode extends RecordingPeer {
         raiseTerm(fence.term());
         attemptId = fence.attemptId();
         updateMembership(fence.membership());
-        sendToCoordinator(new FenceReply(id, incarnation, term, attemptId, lastTerm, lastIndex, isVerified, isBlank));
+        sendToCoordinator(new FenceReply(
+                id,
+                incarnation,
+                term,
+                attemptId,
+                lastTerm,
+                lastIndex,
+                isVerified,
+                isBlank,
+                fence.membership().version(),
+                excludedPosition));
     }
 
     private void becomePrimary(Appoint appoint) {
@@ -162,7 +205,7 @@ final class FakeNode extends RecordingPeer {
             appoint.initialShardIds().forEach(shardId -> cluster.setOwner(new ShardRoute(shardId, 1, groupId), 0));
         }
         isVerified = true;
-        isBlank = false;
+        excludedPosition = Membership.NO_POSITION;
         lastTerm = term;
         lastIndex++;
         replicateLog();
@@ -179,13 +222,15 @@ final class FakeNode extends RecordingPeer {
             lastTerm = primary.lastTerm;
             lastIndex = primary.lastIndex;
             isVerified = true;
-            isBlank = false;
+            excludedPosition = primary.excludedPosition;
         }
     }
 
     private void updateMembership(Membership other) {
         if (membership == null || other.version() > membership.version()) {
             membership = other;
+            isBlank = !other.hasDisk(id, diskId);
+            isStopped |= !other.hasIncarnation(id, incarnation);
         }
     }
 

@@ -16,7 +16,7 @@ import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.JoinRefusal;
-import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -79,12 +79,12 @@ class MembershipTest {
         cluster.restartAt("b0", "other:2");
         cluster.advanceTime(1_000);
 
-        assertThat(cluster.getNode("a0").membership.members()).contains(new Member("b0", "other:2"));
+        assertThat(cluster.getNode("a0").membership.getMember("b0").address()).isEqualTo("other:2");
         assertThat(cluster.getGroup(0).term()).isEqualTo(1);
     }
 
     @Test
-    void secondProcessIsRefusedUntilTheFirstStopsAndThenJoinsInANewTerm() {
+    void secondProcessIsRefusedUntilTheFirstStopsAndThenTakesItsPosition() {
         FakeCluster cluster = FakeCluster.createRunning(1, 4);
         FakeNode first = cluster.getNode("c0");
         FakeNode second = cluster.startBlank("c0", "other:2");
@@ -95,8 +95,10 @@ class MembershipTest {
         first.isStopped = true;
         cluster.advanceTime(5_000);
 
-        assertThat(second.listMessages(JoinGrant.class).getFirst().allocatedTerm())
-                .isEqualTo(2);
+        Membership granted = second.listMessages(JoinGrant.class).getFirst().membership();
+        assertThat(granted.getMember("c0").incarnation()).isEqualTo(second.incarnation);
+        assertThat(granted.getMember("c0").diskId()).isEqualTo(first.diskId);
+        assertThat(cluster.getNode("a0").membership.getMember("c0").diskId()).isEqualTo(second.diskId);
         assertThat(cluster.getGroup(0).isHealthy()).isTrue();
     }
 
@@ -111,8 +113,7 @@ class MembershipTest {
         superseded.isStopped = false;
         cluster.advanceTime(5_000);
         assertThat(cluster.getGroup(0).isServing()).isFalse();
-        assertThat(superseded.listMessages(JoinRefusal.class).getFirst().reason())
-                .contains("superseded");
+        assertThat(superseded.isStopped).isTrue();
 
         cluster.restartNode("c0");
         cluster.restartNode("a0");

@@ -69,7 +69,8 @@ class FailoverRuleTest {
                         0,
                         0,
                         0,
-                        new ClockReading(follower.getWallClockMillis(), 0, true)));
+                        new ClockReading(follower.getWallClockMillis(), 0, true),
+                        true));
         scenario.runForMillis(10);
 
         scenario.completeWrite(scenario.players.createWrite(scenario.player, Write.Kind.DEPOSIT, 100, true));

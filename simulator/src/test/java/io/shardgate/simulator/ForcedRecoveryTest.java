@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.CopyReply;
@@ -244,12 +245,15 @@ class ForcedRecoveryTest {
         int groupId = survivor.getGroupId();
         List<StorageHost> members = scenario.cluster.getGroupHosts(groupId);
         members.stream().filter(host -> !host.equals(survivor)).forEach(host -> host.replaceImage(new DiskImage()));
+        List<Envelope> appointments = scenario.recordMessages(Scenario.hasType(Appoint.class));
         lag.endFault();
         members.forEach(StorageHost::startProcess);
         scenario.runForMillis(10_000);
-        assertThat(scenario.cluster.findPrimary(groupId))
-                .as("the primary of a group with two blank members")
-                .isNull();
+        // A survivor that was cut off may never have learned that its term ended, so only the coordinator can tell.
+        assertThat(scenario.cluster.fetchStatus().groups().get(groupId).isServing())
+                .as("a group with two blank members serves")
+                .isFalse();
+        assertThat(appointments).isEmpty();
 
         for (StorageHost member : members) {
             member.allowDiscardedHistory();

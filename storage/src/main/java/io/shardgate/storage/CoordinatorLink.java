@@ -29,6 +29,10 @@ final class CoordinatorLink {
         this.reportTask = new CoalescedTask(context.environment(), () -> requestHeartbeat(true));
     }
 
+    boolean isReachable() {
+        return elected != null && context.getNanoTime() - heardNanos < SILENCE_NANOS;
+    }
+
     void recordContact(Peer sender) {
         if (!sender.equals(elected)) {
             needsShardReports = true;
@@ -56,7 +60,7 @@ final class CoordinatorLink {
     private void sendHeartbeat() {
         Heartbeat heartbeat = heartbeatFactory.apply(needsShardReports);
         needsShardReports = false;
-        if (elected != null && context.getNanoTime() - heardNanos < SILENCE_NANOS) {
+        if (elected != null && isReachable()) {
             elected.sendMessage(heartbeat);
         } else {
             for (String address : context.settings().coordinatorAddresses()) {

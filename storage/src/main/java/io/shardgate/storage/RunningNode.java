@@ -1,7 +1,5 @@
 package io.shardgate.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.AbortMove;
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -11,7 +9,9 @@ import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.HeartbeatAck;
 import io.shardgate.core.message.ControlMessage.InjectLag;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.ControlMessage.JoinOffer;
 import io.shardgate.core.message.ControlMessage.JoinRefusal;
+import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.ControlMessage.StartMove;
@@ -29,7 +29,6 @@ import io.shardgate.core.message.MoveMessage.MoveOffer;
 import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.runtime.Peer;
-import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.move.CheckpointExports;
 import io.shardgate.storage.move.CheckpointImports;
@@ -107,11 +106,11 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     }
 
     Heartbeat createHeartbeat(boolean includesShardReports) {
-        return reporter.createHeartbeat(includesShardReports ? moves : null, isShuttingDown, repairs.describeHealth());
+        return reporter.createHeartbeat(includesShardReports, moves, isShuttingDown, repairs.describeHealth());
     }
 
     boolean isReady() {
-        return roles.isReadable() && (moves != null || roles.getRole() instanceof Follower);
+        return roles.isReadable() && !data.member().isBlank() && (moves != null || roles.getRole() instanceof Follower);
     }
 
     long getClusterId() {
@@ -161,7 +160,13 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         coordinator.recordContact(sender);
         switch (message) {
             case HeartbeatAck ack when ack.needsShardReports() && moves != null -> coordinator.requestHeartbeat(true);
-            case MembershipUpdate update -> updateMembership(update);
+            case MembershipUpdate update -> roles.handleMembershipUpdate(update);
+            case JoinOffer offer -> {
+                if (data.member().acceptJoinOffer(offer)) {
+                    coordinator.requestHeartbeat(false);
+                }
+            }
+            case ListFence fence -> data.member().fenceLists(fence);
             case JoinGrant grant -> roles.handleJoinGrant(grant);
             case JoinRefusal refusal
             when !refusal.reason().equals(loggedJoinRefusal) -> {
@@ -180,20 +185,6 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case AbortMove abort when moves != null -> moves.abortMove(abort.plan(), abort.reason());
             case InjectLag lag -> injectLag(sender, lag);
             default -> {}
-        }
-    }
-
-    /** A running term keeps its members, so only their addresses change here. */
-    private void updateMembership(MembershipUpdate update) {
-        Membership own = data.member().getMembership();
-        if (own != null
-                && data.member().isInGroup(update.clusterId(), update.groupId())
-                && own.members().stream().allMatch(member -> update.membership().hasMember(member.nodeId()))) {
-            data.member().updateMembership(update.membership());
-            data.member().saveMember(() -> {});
-            if (roles.getRole() instanceof Primary primary) {
-                primary.updateAddresses(requireNonNull(data.member().getMembership()));
-            }
         }
     }
 
@@ -287,6 +278,11 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     @Override
     public void handleReadIndex(long batchId, long readIndex) {
         requests.handleReadIndex(batchId, readIndex);
+    }
+
+    @Override
+    public boolean isCoordinatorReachable() {
+        return coordinator.isReachable();
     }
 
     @Override

@@ -52,8 +52,12 @@ final class StatusReporter {
                 () -> data.log().getBytesFrom(0));
     }
 
-    /** Includes the shard reports if {@code moves} is present. */
-    Heartbeat createHeartbeat(@Nullable MoveManager moves, boolean isShuttingDown, @Nullable StoreHealth storeHealth) {
+    /** {@code moves} is present on a serving primary, which alone has shard reports. */
+    Heartbeat createHeartbeat(
+            boolean includesShards,
+            @Nullable MoveManager moves,
+            boolean isShuttingDown,
+            @Nullable StoreHealth storeHealth) {
         LocalMember member = data.member();
         Role role = roles.getRole();
         return new Heartbeat(
@@ -76,7 +80,14 @@ final class StatusReporter {
                 role instanceof Follower follower && follower.isPrimaryDisconnected(),
                 role instanceof Primary primary ? primary.getCommitStallNanos() / MILLISECOND : 0,
                 isShuttingDown,
-                moves == null ? null : listShardReports(moves),
+                includesShards && moves != null ? listShardReports(moves) : null,
+                member.getDiskId(),
+                member.getJoinListVersion(),
+                member.getMinListVersion(),
+                data.log().getLastTerm(),
+                roles.getExcludedPosition(),
+                role instanceof Primary primary && primary.needsNewTerm(),
+                includesShards || !member.hasJoined() ? listStoredShardIds() : null,
                 storeHealth);
     }
 
@@ -94,6 +105,14 @@ final class StatusReporter {
         if (!shardIds.isEmpty() && roles.getRole() instanceof Follower follower) {
             follower.reportReadLoad(shardIds, readCounts);
         }
+    }
+
+    /** Uses the stores, because after a restart the committed state is only as new as the last state file. */
+    private List<Integer> listStoredShardIds() {
+        return data.replicas().listReplicas().stream()
+                .map(replica -> replica.getStoreId().shardId())
+                .distinct()
+                .toList();
     }
 
     private List<ShardReport> listShardReports(MoveManager moves) {

@@ -21,12 +21,18 @@ public sealed interface ControlMessage extends Message {
      *
      * @param clusterId 0, and {@code groupId} -1, on a blank disk that has not joined
      * @param hasJoined false until this incarnation has received a {@link JoinGrant}
+     * @param isBlank the stored member list does not name {@code diskId}
      * @param route the roles in {@code term}; absent while the node knows no primary of that term
      * @param isServing the node is the primary, and an entry of its term has committed
      * @param primarySilenceMillis on a follower, the time since the last message of the primary, without its own stalls
      * @param isPrimaryDisconnected on a follower, the primary's connection closed after its last message
      * @param commitStallMillis on a primary, the time for which entries have waited without commit progress
      * @param shards from a serving primary once a second, after a change, and when asked
+     * @param joinListVersion until the node has joined, the version of the member list that its join replaces
+     * @param minListVersion see {@link ListFence}
+     * @param excludedPosition as in {@link FenceReply}
+     * @param needsNewTerm the node is a primary that can commit only with the follower that it has excluded
+     * @param storedShardIds the shards with a store in the data directory; present once a second, and until the join
      * @param storeHealth absent if no file of the node needs attention
      */
     @Tag(70)
@@ -51,6 +57,13 @@ public sealed interface ControlMessage extends Message {
             @Tag(18) long commitStallMillis,
             @Tag(19) boolean isShuttingDown,
             @Tag(20) @Nullable List<ShardReport> shards,
+            @Tag(21) long diskId,
+            @Tag(22) long joinListVersion,
+            @Tag(23) long minListVersion,
+            @Tag(24) long lastTerm,
+            @Tag(25) int excludedPosition,
+            @Tag(26) boolean needsNewTerm,
+            @Tag(27) @Nullable List<Integer> storedShardIds,
             @Tag(40) @Nullable StoreHealth storeHealth)
             implements ControlMessage {}
 
@@ -70,8 +83,19 @@ public sealed interface ControlMessage extends Message {
     @Tag(72)
     record HeartbeatAck(@Tag(1) boolean needsShardReports) implements ControlMessage {}
 
+    /** Tells a process that asks to join which version of the member list its heartbeats must name. */
+    @Tag(86)
+    record JoinOffer(@Tag(1) long incarnation, @Tag(2) long listVersion) implements ControlMessage {}
+
     /**
-     * Answers a heartbeat that has not joined, once the node is a member of a group. {@code allocatedTerm} is read
+     * From coordinators that have lost the group: the process must ignore every member list below {@code minListVersion}
+     * from now on. Its heartbeats confirm that.
+     */
+    @Tag(87)
+    record ListFence(@Tag(1) long incarnation, @Tag(2) long minListVersion) implements ControlMessage {}
+
+    /**
+     * Answers a heartbeat that has not joined, once {@code membership} lists its incarnation. {@code allocatedTerm} is read
      * linearizably after that heartbeat arrived.
      */
     @Tag(73)
@@ -83,7 +107,7 @@ public sealed interface ControlMessage extends Message {
             @Tag(5) Membership membership)
             implements ControlMessage {}
 
-    /** Tells a member whose heartbeat has an outdated address for a peer the current addresses of the same members. */
+    /** Sends the member list to a joined process whose heartbeat has an older one. A superseded process then exits. */
     @Tag(74)
     record MembershipUpdate(
             @Tag(1) long clusterId,
@@ -94,7 +118,7 @@ public sealed interface ControlMessage extends Message {
     @Tag(75)
     record JoinRefusal(@Tag(1) long incarnation, @Tag(2) String reason) implements ControlMessage {}
 
-    /** Ends every term before {@code term} on a joined member. It may be repeated with the same attempt ID. */
+    /** Ends every term before {@code term} on a joined member. It is repeated, with the same attempt ID, if the list changes. */
     @Tag(76)
     record Fence(
             @Tag(1) long clusterId,
@@ -104,7 +128,14 @@ public sealed interface ControlMessage extends Message {
             @Tag(5) Membership membership)
             implements ControlMessage {}
 
-    /** The member's durable log end. The member acknowledges no entry of an earlier term afterwards. */
+    /**
+     * The member's durable log end. The member acknowledges no entry of an earlier term afterwards.
+     *
+     * @param isBlank the fence's member list does not name the member's disk
+     * @param listVersion the version of that list, which the member has stored
+     * @param excludedPosition the follower that an entry of {@code lastTerm} excludes from the commit set at the end of the
+     *     log, or {@link Membership#NO_POSITION}
+     */
     @Tag(77)
     record FenceReply(
             @Tag(1) String nodeId,
@@ -114,10 +145,12 @@ public sealed interface ControlMessage extends Message {
             @Tag(5) long lastTerm,
             @Tag(6) long lastIndex,
             @Tag(7) boolean isVerified,
-            @Tag(8) boolean isBlank)
+            @Tag(8) boolean isBlank,
+            @Tag(9) long listVersion,
+            @Tag(10) int excludedPosition)
             implements ControlMessage {}
 
-    /** The member has a later term, another attempt in this term, or a newer membership. */
+    /** The member has a later term, or has answered another attempt in this term. */
     @Tag(78)
     record FenceRefusal(
             @Tag(1) String nodeId,

@@ -22,7 +22,11 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(5) long recoveryTerm)
             implements ReplicationMessage {}
 
-    /** Follower to primary: starts a session, and describes the follower's log. */
+    /**
+     * Follower to primary: starts a session, and describes the follower's log.
+     *
+     * @param membership lists {@code incarnation}, for a primary that cannot reach a coordinator
+     */
     @Tag(11)
     record FollowRequest(
             @Tag(1) long term,
@@ -30,10 +34,18 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(3) long requestId,
             @Tag(4) List<TermStart> termStarts,
             @Tag(5) long lastIndex,
-            @Tag(6) boolean needsSnapshot)
+            @Tag(6) boolean needsSnapshot,
+            @Tag(7) long incarnation,
+            @Tag(8) long diskId,
+            @Tag(9) Membership membership)
             implements ReplicationMessage {}
 
-    /** The logs are equal up to {@code matchIndex}, or up to the index of {@code snapshot} once it is installed. */
+    /**
+     * The logs are equal up to {@code matchIndex}, or up to the index of {@code snapshot} once it is installed.
+     *
+     * @param excludedPosition the follower that the primary excludes, unless an entry after {@code matchIndex} does that;
+     *     otherwise {@link Membership#NO_POSITION}
+     */
     @Tag(12)
     record FollowReply(
             @Tag(1) long term,
@@ -41,7 +53,8 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(3) long sessionId,
             @Tag(4) long matchIndex,
             @Tag(5) long logEndIndex,
-            @Tag(6) byte @Nullable [] snapshot)
+            @Tag(6) byte @Nullable [] snapshot,
+            @Tag(7) int excludedPosition)
             implements ReplicationMessage {}
 
     /** Entries from {@code firstIndex}, possibly none. A nonzero {@code probeId} asks for an immediate {@link Ack}. */
@@ -65,7 +78,8 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(2) long sessionId,
             @Tag(3) long durableIndex,
             @Tag(4) long probeId,
-            @Tag(6) ClockReading clock)
+            @Tag(6) ClockReading clock,
+            @Tag(7) boolean isVerified)
             implements ReplicationMessage {}
 
     @Tag(15)
@@ -80,6 +94,13 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(2) long sessionId,
             @Tag(3) long batchId,
             @Tag(4) long commitIndex) implements ReplicationMessage {}
+
+    /** The follower that asked for a read index is blank or excluded, so its exchange with the primary proves nothing. */
+    @Tag(20)
+    record ReadIndexRefusal(
+            @Tag(1) long term,
+            @Tag(2) long sessionId,
+            @Tag(3) long batchId) implements ReplicationMessage {}
 
     /** Follower to primary, during a snapshot: export one shard of the session's snapshot. */
     @Tag(17)

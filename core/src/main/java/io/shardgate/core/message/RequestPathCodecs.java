@@ -215,6 +215,7 @@ final class RequestPathCodecs {
         writeLong(output, 2, ack.clock().stepMillis());
         writeBoolean(output, 3, ack.clock().isConfirmed());
         writeEnd(output, 6);
+        writeBoolean(output, 7, ack.isVerified());
         writeEnd(output, ACK);
     }
 
@@ -227,7 +228,7 @@ final class RequestPathCodecs {
             return null;
         }
         ClockReading clock = new ClockReading(readLong(input, 1), readLong(input, 2), readBoolean(input, 3));
-        return readEnd(input, 6) ? new Ack(term, sessionId, durableIndex, probeId, clock) : null;
+        return readEnd(input, 6) ? new Ack(term, sessionId, durableIndex, probeId, clock, readBoolean(input, 7)) : null;
     }
 
     private static void writeReadIndexRequest(ByteBuf output, ReadIndexRequest request) {

@@ -1,12 +1,18 @@
 package io.shardgate.simulator.check;
 
+import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.ControlMessage.MembershipUpdate;
+import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
+import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
@@ -22,13 +28,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares what the members of each group claim in messages with their disks and with the committed log (P1, P3). */
 public final class ReplicationChecker implements NetworkObserver {
+    private record Voter(long incarnation, long diskId) {}
+
     private static final class GroupHistory {
         final Map<Long, @Nullable SimulatedProcess> primariesByTerm = new HashMap<>();
-        final TreeMap<Long, Long> acknowledgedIndexesByTerm = new TreeMap<>();
+        final TreeMap<Long, Map<Voter, Long>> acknowledgedIndexesByTerm = new TreeMap<>();
+        /** For each term, the excluded position of each CommitSetChange by its log index. */
+        final Map<Long, TreeMap<Long, Integer>> commitSetChangesByTerm = new HashMap<>();
         /** An element is null if the primary discarded the entry before it announced the commit. */
         final List<@Nullable LogEntry> committedEntries = new ArrayList<>();
 
@@ -38,6 +49,9 @@ public final class ReplicationChecker implements NetworkObserver {
 
     private final Map<Integer, GroupHistory> historiesByGroupId = new HashMap<>();
     private final Map<@Nullable SimulatedProcess, Long> fencedTermsByProcess = new HashMap<>();
+    private final Map<@Nullable SimulatedProcess, Voter> votersByProcess = new HashMap<>();
+    /** The processes that a coordinator has listed together with their own disks. */
+    private final Map<Voter, Integer> listedPositions = new HashMap<>();
 
     /** Forgets the committed log of a group, because a forced recovery may replace it. */
     public void acceptDataLoss(int groupId) {
@@ -48,10 +62,24 @@ public final class ReplicationChecker implements NetworkObserver {
 
     @Override
     public void handleSend(Envelope envelope) {
-        if (!(envelope.sender() instanceof StorageHost host)) {
-            return;
-        }
         switch (envelope.message()) {
+            case JoinGrant grant -> recordList(grant.membership());
+            case MembershipUpdate update -> recordList(update.membership());
+            case Fence fence -> recordList(fence.membership());
+            case Message message when envelope.sender() instanceof StorageHost host -> checkMessage(host, message);
+            default -> {}
+        }
+    }
+
+    private void recordList(Membership membership) {
+        for (Member member : membership.members()) {
+            listedPositions.put(
+                    new Voter(member.incarnation(), member.diskId()), membership.findPosition(member.nodeId()));
+        }
+    }
+
+    private void checkMessage(StorageHost host, Message message) {
+        switch (message) {
             case PrimaryAnnouncement announcement -> checkPrimary(host, announcement.term(), 0);
             case Append append -> checkAppend(host, append);
             case ReadIndexReply reply -> checkPrimary(host, reply.term(), reply.commitIndex());
@@ -69,6 +97,11 @@ public final class ReplicationChecker implements NetworkObserver {
         for (LogEntry entry : append.entries()) {
             if (index <= append.commitIndex() && append.term() >= history.firstCheckedTerm) {
                 checkCommittedEntry(host, history, index, entry);
+            }
+            if (decodeControlEntry(entry) instanceof ControlEntry.CommitSetChange change) {
+                history.commitSetChangesByTerm
+                        .computeIfAbsent(entry.term(), _ -> new TreeMap<>())
+                        .put(index, change.excludedPosition());
             }
             index++;
         }
@@ -91,14 +124,14 @@ public final class ReplicationChecker implements NetworkObserver {
         }
     }
 
-    private static void recordCommit(StorageHost host, GroupHistory history, long term, long commitIndex) {
+    private void recordCommit(StorageHost host, GroupHistory history, long term, long commitIndex) {
         LogEntry lastEntry = host.getImage().findLogEntry(commitIndex);
         if (lastEntry != null
                 && !isRecoveryBegin(lastEntry)
-                && history.acknowledgedIndexesByTerm.tailMap(lastEntry.term()).values().stream()
-                        .allMatch(index -> index < commitIndex)) {
+                && !isAcknowledged(history, lastEntry.term(), commitIndex)) {
             throw new InvariantViolation(
-                    "CommitNeedsFollower", host + " has commitIndex=" + commitIndex + " without an acknowledgement");
+                    "CommitNeedsFollower",
+                    host + " has commitIndex=" + commitIndex + " without the acknowledgement of a counted follower");
         }
         for (long index = history.committedEntries.size() + 1L; index <= commitIndex; index++) {
             history.committedEntries.add(host.getImage().findLogEntry(index));
@@ -106,10 +139,37 @@ public final class ReplicationChecker implements NetworkObserver {
         history.lastCommitTerm = Math.max(history.lastCommitTerm, term);
     }
 
+    /** Returns whether a follower that is neither blank nor excluded has acknowledged {@code index} since {@code entryTerm}. */
+    private boolean isAcknowledged(GroupHistory history, long entryTerm, long index) {
+        for (var termAcks : history.acknowledgedIndexesByTerm.tailMap(entryTerm).entrySet()) {
+            for (var ack : termAcks.getValue().entrySet()) {
+                Integer position = listedPositions.get(ack.getKey());
+                if (ack.getValue() >= index
+                        && position != null
+                        && !isExcluded(history, termAcks.getKey(), index, position)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** The readmission entry itself still commits without the excluded follower. */
+    private static boolean isExcluded(GroupHistory history, long term, long index, int position) {
+        TreeMap<Long, Integer> changes = history.commitSetChangesByTerm.get(term);
+        return changes != null
+                && LongStream.of(index - 1, index)
+                        .mapToObj(changes::floorEntry)
+                        .anyMatch(change -> change != null && change.getValue() == position);
+    }
+
     /** A forced recovery declares the primary's log committed. */
     private static boolean isRecoveryBegin(LogEntry entry) {
-        return !ShardWrite.isWrite(entry.payload())
-                && ControlEntry.decodePayload(entry.payload()) instanceof ControlEntry.RecoveryBegin;
+        return decodeControlEntry(entry) instanceof ControlEntry.RecoveryBegin;
+    }
+
+    private static @Nullable ControlEntry decodeControlEntry(LogEntry entry) {
+        return ShardWrite.isWrite(entry.payload()) ? null : ControlEntry.decodePayload(entry.payload());
     }
 
     private void checkAck(StorageHost host, Ack ack) {
@@ -119,7 +179,12 @@ public final class ReplicationChecker implements NetworkObserver {
                     "NoAckAfterFence", host + " acknowledged term=" + ack.term() + " after fence term=" + fencedTerm);
         }
         GroupHistory history = getHistory(host.getGroupId());
-        history.acknowledgedIndexesByTerm.merge(ack.term(), ack.durableIndex(), Math::max);
+        Voter voter = votersByProcess.computeIfAbsent(
+                host.getProcess(),
+                _ -> new Voter(host.getStatus().incarnation(), host.getStatus().diskId()));
+        history.acknowledgedIndexesByTerm
+                .computeIfAbsent(ack.term(), _ -> new HashMap<>())
+                .merge(voter, ack.durableIndex(), Math::max);
         if (ack.term() >= Math.max(history.lastCommitTerm, history.firstCheckedTerm)) {
             checkLogHolds(host, history, ack.durableIndex());
         }

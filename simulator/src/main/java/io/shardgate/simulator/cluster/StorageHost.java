@@ -65,7 +65,7 @@ public final class StorageHost extends DiskHost {
     }
 
     public boolean isVerified() {
-        return isRunning() && getStatus().isVerified();
+        return isRunning() && getStatus().isVerified() && !getStatus().isBlank();
     }
 
     public void injectLag(long applyDelayNanos, long receiveDelayNanos) {

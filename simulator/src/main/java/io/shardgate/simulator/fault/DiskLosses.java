@@ -6,6 +6,7 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.ControlMessage.JoinRefusal;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -57,6 +58,9 @@ final class DiskLosses implements NetworkObserver {
     public void handleSend(Envelope envelope) {
         if (envelope.message() instanceof JoinGrant) {
             lastGrantedHostsByNodeId.put(envelope.receiver().getNodeId(), envelope.receiver());
+        } else if (envelope.message() instanceof JoinRefusal refusal
+                && envelope.receiver() instanceof StorageHost host) {
+            cluster.getContext().scheduler().scheduleAction(0, () -> followAdvice(host, refusal));
         } else if (envelope.message() instanceof Heartbeat heartbeat
                 && heartbeat.isVerified()
                 && !heartbeat.isBlank()
@@ -67,6 +71,18 @@ final class DiskLosses implements NetworkObserver {
                 && !host.isCorrupt()) {
             unmountedNodeIds.remove(host.getNodeId());
             recoveringNodeIds.remove(host.getNodeId());
+        }
+    }
+
+    /** An old disk may be one that was replaced since. The operator empties it when the coordinator advises that. */
+    private void followAdvice(StorageHost host, JoinRefusal refusal) {
+        if (refusal.reason().contains("was replaced by")
+                && refusal.reason().contains("empty the directory")
+                && host.isRunning()
+                && host.getStatus().incarnation() == refusal.incarnation()) {
+            cluster.getContext().recordEvent("operator.emptyReplacedDisk", host);
+            host.replaceImage(new DiskImage());
+            host.startProcess();
         }
     }
 

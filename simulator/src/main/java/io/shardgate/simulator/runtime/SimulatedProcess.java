@@ -9,6 +9,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.storage.state.SupersededException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -115,6 +116,9 @@ public final class SimulatedProcess implements Environment {
             host.runAndMeasure(event);
         } catch (ProcessStopped _) {
             context.coverage().countEvent("process.stoppedInsideDiskCall");
+        } catch (SupersededException _) {
+            context.recordEvent("process.superseded", host);
+            host.killProcess();
         } catch (UncheckedIOException | CorruptionException e) {
             host.stopProcess(0, e);
         } catch (RuntimeException e) {

@@ -39,6 +39,13 @@ public sealed interface ControlEntry {
     @Tag(2)
     record NoOperation() implements ControlEntry {}
 
+    /**
+     * Excludes the follower in {@code excludedPosition} from the commit set of this entry's term, or readmits it with -1.
+     * Unlike every other entry, an exclusion takes effect when it is appended.
+     */
+    @Tag(12)
+    record CommitSetChange(@Tag(1) int excludedPosition) implements ControlEntry {}
+
     /** The first entry of a term that began with a forced recovery. */
     @Tag(3)
     record RecoveryBegin(

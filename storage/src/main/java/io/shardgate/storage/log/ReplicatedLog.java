@@ -188,8 +188,12 @@ public final class ReplicatedLog {
         context.runBlocking(WorkerLane.LOG, () -> {}, callback);
     }
 
-    /** Removes the uncommitted entries after {@code index}. */
-    public void truncateAfter(long index) {
+    /** Removes the entries after {@code index}, which must not include one up to {@code commitIndex}. */
+    public void truncateAfter(long index, long commitIndex) {
+        if (index < commitIndex) {
+            throw new IllegalStateException(
+                    "cannot truncate after index=" + index + ", below commitIndex=" + commitIndex);
+        }
         for (; lastIndex > index && isCached(lastIndex); lastIndex--) {
             evictEntry(lastIndex);
         }

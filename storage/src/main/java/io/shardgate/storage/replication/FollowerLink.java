@@ -11,6 +11,7 @@ import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
+import io.shardgate.core.message.ReplicationMessage.ReadIndexRefusal;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
 import io.shardgate.core.message.ReplicationMessage.SnapshotShardReply;
@@ -22,13 +23,13 @@ import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.TermHistory;
 import io.shardgate.storage.state.MemberData;
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The primary's side of replication to one follower. The follower starts a session by describing its log, and starts
- * another whenever it sees a gap; only acknowledgements of the current session count.
+ * another whenever it sees a gap; only acknowledgements of the current session count. Only the incarnation in the
+ * primary's stored member list gets a session.
  */
 final class FollowerLink {
     private static final int MAX_APPEND_BYTES = 256 << 10;
@@ -36,14 +37,12 @@ final class FollowerLink {
     private static final long SILENCE_NANOS = 700 * MILLISECOND;
     private static final long SNAPSHOT_TIMEOUT_NANOS = 10 * SECOND;
 
-    /** The bytes sent in this session up to {@code index}, and when. */
-    private record SentBatch(long index, long byteCount, long sentNanos) {}
-
     private final NodeContext context;
     private final MemberData data;
     private final ReplicatedLog log;
     private final Primary primary;
-    private final ArrayDeque<SentBatch> unacknowledgedBatches = new ArrayDeque<>();
+    private final SendWindow window;
+    private final int position;
     private Member member;
     private Peer peer;
     private @Nullable FollowReply session;
@@ -51,7 +50,8 @@ final class FollowerLink {
     private long nextIndex;
     private long durableIndex;
     private long retainedIndex;
-    private long unacknowledgedBytes;
+    private long sessionDiskId;
+    private boolean isVerified;
     private boolean isReadingDisk;
     private boolean isDisconnected;
     private long sentCommitIndex;
@@ -59,34 +59,52 @@ final class FollowerLink {
     private boolean sentAsyncFollowerLagging;
     private long sentNanos;
     private long heardNanos;
-    private long behindSinceNanos;
-    private long lastLagNanos;
+
     private long pendingProbeId;
     private long confirmedProbeId;
     private long pendingReadBatchId;
 
-    FollowerLink(NodeContext context, MemberData data, Primary primary, Member member) {
+    FollowerLink(NodeContext context, MemberData data, Primary primary, int position, Member member) {
         this.context = context;
         this.data = data;
         this.log = data.log();
         this.primary = primary;
+        this.position = position;
         this.member = member;
         this.peer = context.environment().getPeer(member.nodeId(), member.address());
         this.heardNanos = context.getNanoTime();
-        this.behindSinceNanos = heardNanos;
+        this.window = new SendWindow(heardNanos);
     }
 
     Member getMember() {
-        return member;
+        return member.toRouteMember();
     }
 
-    boolean updateAddress(Member current) {
-        if (!current.nodeId().equals(member.nodeId()) || current.equals(member)) {
-            return false;
+    int getPosition() {
+        return position;
+    }
+
+    /** Adopts this position of a newer member list. A former incarnation counts for nothing afterwards. */
+    void updateMember(Member listed) {
+        boolean isNewProcess = listed.incarnation() != member.incarnation();
+        member = listed;
+        if (isNewProcess) {
+            endSession();
+            peer = context.environment().getPeer(member.nodeId(), member.address());
         }
-        member = current;
-        peer = context.environment().getPeer(member.nodeId(), member.address());
-        return true;
+    }
+
+    /** Returns whether the session, if any, is with a disk that the member list does not name. */
+    boolean isBlank() {
+        return session != null && sessionDiskId != member.diskId();
+    }
+
+    boolean isVerified() {
+        return isVerified && !isBlank();
+    }
+
+    long getSilenceNanos() {
+        return context.getNanoTime() - heardNanos;
     }
 
     long getDurableIndex() {
@@ -107,7 +125,7 @@ final class FollowerLink {
     }
 
     boolean isLost() {
-        return isDisconnected || context.getNanoTime() - heardNanos > SILENCE_NANOS;
+        return isDisconnected || getSilenceNanos() > SILENCE_NANOS;
     }
 
     boolean isStreaming() {
@@ -116,12 +134,12 @@ final class FollowerLink {
 
     /** Returns for how long the follower has lacked an entry that the primary had submitted. */
     long getLagNanos() {
-        return durableIndex >= log.getSubmittedIndex() ? 0 : context.getNanoTime() - behindSinceNanos;
+        return durableIndex >= log.getSubmittedIndex() ? 0 : context.getNanoTime() - window.getBehindSinceNanos();
     }
 
     /** Returns the lag of the last acknowledged batch, or 0 if the follower has every entry. */
     long getLastLagNanos() {
-        return durableIndex >= log.getSubmittedIndex() ? 0 : lastLagNanos;
+        return durableIndex >= log.getSubmittedIndex() ? 0 : window.getLastLagNanos();
     }
 
     void requestProbe(long probeId) {
@@ -137,7 +155,7 @@ final class FollowerLink {
             handleAck(ack);
         } else if (message instanceof ReadIndexRequest request && session != null && request.sessionId() == sessionId) {
             pendingReadBatchId = Math.max(pendingReadBatchId, request.batchId());
-        } else if (message instanceof FollowRequest request && request.nodeId().equals(member.nodeId())) {
+        } else if (message instanceof FollowRequest request && request.incarnation() == member.incarnation()) {
             startSession(request);
         } else if (message instanceof SnapshotShardRequest request
                 && request.sessionId() == sessionId
@@ -159,7 +177,7 @@ final class FollowerLink {
     }
 
     void handleTick() {
-        if (snapshot != null && context.getNanoTime() - heardNanos > SNAPSHOT_TIMEOUT_NANOS) {
+        if (snapshot != null && getSilenceNanos() > SNAPSHOT_TIMEOUT_NANOS) {
             endSession();
         }
         // The heartbeat goes first: an announcement after a long silence would make the follower end a valid session.
@@ -196,7 +214,10 @@ final class FollowerLink {
         }
         if (pendingReadBatchId != 0 && primary.isServing()) {
             peer.sendMessage(
-                    new ReadIndexReply(session.term(), session.sessionId(), pendingReadBatchId, getCommitIndex()));
+                    primary.isCounted(this)
+                            ? new ReadIndexReply(
+                                    session.term(), session.sessionId(), pendingReadBatchId, getCommitIndex())
+                            : new ReadIndexRefusal(session.term(), session.sessionId(), pendingReadBatchId));
             pendingReadBatchId = 0;
         }
     }
@@ -209,14 +230,15 @@ final class FollowerLink {
         session = null;
         durableIndex = 0;
         pendingReadBatchId = 0;
-        unacknowledgedBatches.clear();
-        unacknowledgedBytes = 0;
+        confirmedProbeId = 0;
+        isVerified = false;
+        window.clearBatches();
     }
 
     private boolean isWindowOpen() {
         return !isReadingDisk
                 && !isDisconnected
-                && unacknowledgedBytes < context.settings().logCacheBytes()
+                && window.getByteCount() < context.settings().logCacheBytes()
                 && peer.isWritable();
     }
 
@@ -242,7 +264,14 @@ final class FollowerLink {
         }
         long sessionId = context.environment().getRandom().nextLong() | 1;
         session = new FollowReply(
-                request.term(), request.requestId(), sessionId, matchIndex, log.getLastIndex(), snapshotContent);
+                request.term(),
+                request.requestId(),
+                sessionId,
+                matchIndex,
+                log.getLastIndex(),
+                snapshotContent,
+                primary.getExcludedPositionAt(matchIndex));
+        sessionDiskId = request.diskId();
         nextIndex = matchIndex + 1;
         retainedIndex = nextIndex;
         sentCommitIndex = 0;
@@ -251,20 +280,12 @@ final class FollowerLink {
     }
 
     private void handleAck(Ack ack) {
-        long nowNanos = context.getNanoTime();
+        isVerified |= ack.isVerified();
         durableIndex = Math.max(durableIndex, ack.durableIndex());
         retainedIndex = Math.max(retainedIndex, durableIndex + 1);
         confirmedProbeId = Math.max(confirmedProbeId, ack.probeId());
         primary.getGroupClock().recordReading(member.nodeId(), ack.clock());
-        while (!unacknowledgedBatches.isEmpty()
-                && unacknowledgedBatches.element().index() <= durableIndex) {
-            SentBatch batch = unacknowledgedBatches.remove();
-            unacknowledgedBytes -= batch.byteCount();
-            lastLagNanos = nowNanos - batch.sentNanos();
-            behindSinceNanos = unacknowledgedBatches.isEmpty()
-                    ? batch.sentNanos()
-                    : unacknowledgedBatches.element().sentNanos();
-        }
+        window.recordAck(durableIndex, context.getNanoTime());
     }
 
     private void readFromDisk() {
@@ -306,18 +327,11 @@ final class FollowerLink {
     }
 
     private void recordSentEntries(List<LogEntry> entries) {
-        long byteCount = 0;
-        for (LogEntry entry : entries) {
-            byteCount += ReplicatedLog.getSizeBytes(entry);
-        }
+
         nextIndex += entries.size();
         // A batch that ends before the log does was submitted earlier, at an unknown time.
-        long submittedNanos = nextIndex > log.getSubmittedIndex() ? sentNanos : behindSinceNanos;
-        if (unacknowledgedBatches.isEmpty()) {
-            behindSinceNanos = submittedNanos;
-        }
-        unacknowledgedBatches.add(new SentBatch(nextIndex - 1, byteCount, submittedNanos));
-        unacknowledgedBytes += byteCount;
+        long submittedNanos = nextIndex > log.getSubmittedIndex() ? sentNanos : window.getBehindSinceNanos();
+        window.recordBatch(entries, nextIndex - 1, submittedNanos);
     }
 
     private long getCommitIndex() {

@@ -1,7 +1,6 @@
 package io.shardgate.storage.replication;
 
 import static io.shardgate.storage.NodeContext.MILLISECOND;
-import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -23,27 +22,25 @@ import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The primary of one term. It appends entries, submits them to its disk and to both followers as one batch, and commits
- * those that are durable on itself and on the semi-synchronous follower. While a batch is uncommitted the next one
+ * those that are durable on itself and on either follower of its {@link CommitSet}.
+ * While a batch is uncommitted the next one
  * accumulates, so one message and one sync per member serve all of its writes and carry the previous commit index.
  */
 public final class Primary implements Role {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Primary.class);
+
     private static final long LAG_CHECK_INTERVAL_NANOS = 5 * MILLISECOND;
-    private static final long SWAP_LAG_NANOS = 20 * MILLISECOND;
-    private static final long REPORTED_LAG_NANOS = 60 * MILLISECOND;
+
     private static final long SUSPENSION_NANOS = 250 * MILLISECOND;
     private static final long MAX_BATCH_BYTES = 256 << 10;
 
     private final NodeContext context;
-    private final MemberData data;
+
     private final ReplicatedLog log;
     private final GroupState state;
     private final Listener listener;
@@ -56,10 +53,12 @@ public final class Primary implements Role {
     private final CoalescedTask flushTask;
     private final CoalescedTask lagCheckTask;
     private final CommitLatency commitLatency = new CommitLatency();
-    private final List<FollowerLink> links = new ArrayList<>();
-    private FollowerLink syncLink;
-    private FollowerLink asyncLink;
-    private GroupRoute route;
+    private final FollowerLink firstLink;
+    private final FollowerLink secondLink;
+    private final List<FollowerLink> links;
+    private final CommitSet commitSet;
+    private final FollowerRoles followerRoles;
+
     /** The index of the term's first entry. */
     private long termBeginIndex = Long.MAX_VALUE;
 
@@ -72,12 +71,12 @@ public final class Primary implements Role {
     private long contactNanos;
     private long requestedProbeId;
     private long confirmedProbeId;
-    private boolean isAsyncFollowerLagging = true;
+
     private boolean isClosed;
 
     Primary(NodeContext context, MemberData data, Listener listener, PrimaryMetrics metrics, Appoint appointment) {
         this.context = context;
-        this.data = data;
+
         this.log = data.log();
         this.state = data.state();
         this.listener = listener;
@@ -90,22 +89,23 @@ public final class Primary implements Role {
 
         this.flushTask = new CoalescedTask(context.environment(), this::flushBatch);
         this.lagCheckTask = new CoalescedTask(context.environment(), this::checkLag);
-        for (Member member : requireNonNull(data.member().getMembership()).members()) {
-            if (!member.nodeId().equals(data.member().getNodeId())) {
-                boolean isSync = member.nodeId().equals(appointment.syncFollowerId());
-                links.add(isSync ? 0 : links.size(), new FollowerLink(context, data, this, member));
-            }
-        }
-        syncLink = links.get(0);
-        asyncLink = links.get(1);
-        route = createRoute(0);
+        this.commitSet = new CommitSet(state, this::appendControlEntry);
+        Membership membership = data.member().getStoredMembership();
+        this.links = membership.members().stream()
+                .filter(member -> !member.nodeId().equals(data.member().getNodeId()))
+                .sorted(Comparator.comparing(member -> !member.nodeId().equals(appointment.syncFollowerId())))
+                .map(member -> new FollowerLink(context, data, this, membership.findPosition(member.nodeId()), member))
+                .toList();
+        this.firstLink = links.get(0);
+        this.secondLink = links.get(1);
+        this.followerRoles = new FollowerRoles(context, data.member(), commitSet, firstLink, secondLink);
         contactNanos = context.getNanoTime();
         commitProgressNanos = contactNanos;
     }
 
     @Override
     public GroupRoute getRoute() {
-        return route;
+        return followerRoles.getRoute();
     }
 
     /** Returns whether an entry of this term has committed; the committed state then includes the whole earlier log. */
@@ -115,12 +115,23 @@ public final class Primary implements Role {
 
     @Override
     public boolean isAsyncFollowerLagging() {
-        return isAsyncFollowerLagging;
+        return followerRoles.isAsyncFollowerLagging();
+    }
+
+    @Override
+    public int getExcludedPosition() {
+        return commitSet.getExcludedPosition();
+    }
+
+    /** Returns whether this primary can commit only in a new term, which starts without an exclusion. */
+    public boolean needsNewTerm() {
+        return commitSet.needsNewTerm(firstLink, secondLink, getCommitStallNanos())
+                || commitSet.needsNewTerm(secondLink, firstLink, getCommitStallNanos());
     }
 
     /** Returns whether neither follower answers, which is also how a replaced member sees its former group. */
     public boolean isIsolated() {
-        return syncLink.isLost() && asyncLink.isLost();
+        return firstLink.isLost() && secondLink.isLost();
     }
 
     public long getUncommittedBytes() {
@@ -152,15 +163,12 @@ public final class Primary implements Role {
     }
 
     public long getFollowerLagNanos() {
-        return Math.max(syncLink.getLagNanos(), asyncLink.getLagNanos());
+        return Math.max(firstLink.getLagNanos(), secondLink.getLagNanos());
     }
 
     /** Returns the followers that acknowledge promptly, the asynchronous one first. */
     public List<Member> listResponsiveFollowers() {
-        return List.of(asyncLink, syncLink).stream()
-                .filter(link -> link.isStreaming() && link.getLagNanos() < 10 * REPORTED_LAG_NANOS)
-                .map(FollowerLink::getMember)
-                .toList();
+        return followerRoles.listResponsiveFollowers();
     }
 
     public boolean hasWholeLog(String nodeId) {
@@ -171,7 +179,7 @@ public final class Primary implements Role {
 
     /** Returns the first log index that a follower needs, as far as the limit on pinned log allows. */
     public long getRetainedIndex() {
-        long index = Math.min(syncLink.getRetainedIndex(), asyncLink.getRetainedIndex());
+        long index = Math.min(firstLink.getRetainedIndex(), secondLink.getRetainedIndex());
         return Math.max(index, log.findIndexBeforeEnd(context.settings().pinnedLogBytes()));
     }
 
@@ -187,7 +195,7 @@ public final class Primary implements Role {
         uncommittedBytes += payload.length;
         unsubmittedBytes += payload.length;
         flushTask.deferRun();
-        return log.appendEntry(new LogEntry(route.term(), payload));
+        return log.appendEntry(new LogEntry(term, payload));
     }
 
     public long appendControlEntry(ControlEntry entry) {
@@ -253,7 +261,7 @@ public final class Primary implements Role {
 
     @Override
     public boolean isSettled() {
-        return state.getCommitIndex() == log.getLastIndex() && syncLink.isStreaming() && !isAsyncFollowerLagging;
+        return state.getCommitIndex() == log.getLastIndex() && followerRoles.isSettled();
     }
 
     @Override
@@ -264,6 +272,11 @@ public final class Primary implements Role {
         if (isAnnounced()) {
             links.forEach(FollowerLink::handleTick);
         }
+        if (isServing()) {
+            commitSet.updateFollower(firstLink, secondLink, listener.isCoordinatorReachable());
+            commitSet.updateFollower(secondLink, firstLink, listener.isCoordinatorReachable());
+        }
+        advanceCommit();
         checkLag();
         flushTask.deferRun();
     }
@@ -282,7 +295,7 @@ public final class Primary implements Role {
         if (recoveryPlanner != null) {
             // The operator has declared this member's whole log to be the group's history.
             state.advanceCommit(log.getLastIndex());
-            if (state.isChangingStores()) {
+            if (state.getCommitIndex() < log.getLastIndex()) {
                 return;
             }
         }
@@ -312,18 +325,27 @@ public final class Primary implements Role {
             lagCheckTask.scheduleRun(LAG_CHECK_INTERVAL_NANOS);
         }
         isFlushUrgent = false;
-        syncLink.flushEntries();
-        asyncLink.flushEntries();
-        log.setNeededIndex(Math.min(syncLink.getUnsentIndex(), asyncLink.getUnsentIndex()));
-        long probeId = Math.max(syncLink.getConfirmedProbeId(), asyncLink.getConfirmedProbeId());
+        firstLink.flushEntries();
+        secondLink.flushEntries();
+        log.setNeededIndex(Math.min(firstLink.getUnsentIndex(), secondLink.getUnsentIndex()));
+        long probeId = Math.max(getCountedProbeId(firstLink), getCountedProbeId(secondLink));
         if (probeId > confirmedProbeId && probeId == requestedProbeId && isServing()) {
             confirmedProbeId = probeId;
             listener.handleReadIndex(probeId, state.getCommitIndex());
         }
     }
 
+    private long getCountedProbeId(FollowerLink link) {
+        return isCounted(link) ? link.getConfirmedProbeId() : 0;
+    }
+
+    private long getCountedIndex(FollowerLink link) {
+        return isCounted(link) ? link.getDurableIndex() : 0;
+    }
+
     private void advanceCommit() {
-        long index = Math.min(log.getDurableIndex(), syncLink.getDurableIndex());
+        long followerIndex = Math.max(getCountedIndex(firstLink), getCountedIndex(secondLink));
+        long index = Math.min(log.getDurableIndex(), followerIndex);
         if (recoveryPlanner != null) {
             index = Math.max(index, Math.min(log.getDurableIndex(), termBeginIndex));
         }
@@ -346,57 +368,30 @@ public final class Primary implements Role {
         if (isClosed) {
             return;
         }
-        boolean isSyncSlow = syncLink.getLagNanos() > SWAP_LAG_NANOS;
-        boolean isAsyncCurrent = asyncLink.isStreaming() && asyncLink.getDurableIndex() >= state.getCommitIndex();
-        boolean isAsyncAhead = asyncLink.getDurableIndex() > syncLink.getDurableIndex();
-        if (isAsyncCurrent && (syncLink.isLost() || (isSyncSlow && isAsyncAhead))) {
-            swapFollowers();
+        if (followerRoles.updateRoles(state.getCommitIndex())) {
+            metrics.swapCounter().accept(1);
+            flushTask.deferRun();
+            listener.handleRoleChange();
         }
-        isAsyncFollowerLagging = !asyncLink.isStreaming()
-                || Math.max(asyncLink.getLagNanos(), asyncLink.getLastLagNanos()) > REPORTED_LAG_NANOS;
-        if (state.getCommitIndex() < log.getLastIndex() && (syncLink.isStreaming() || asyncLink.isStreaming())) {
+        if (followerRoles.isSwapPossible()) {
             lagCheckTask.scheduleRun(LAG_CHECK_INTERVAL_NANOS);
         }
     }
 
-    /** Safety does not depend on which follower acknowledges, so the swap needs no log entry. */
-    private void swapFollowers() {
-        FollowerLink formerSyncLink = syncLink;
-        syncLink = asyncLink;
-        asyncLink = formerSyncLink;
-        route = createRoute(route.roleVersion() + 1);
-        metrics.swapCounter().accept(1);
-        LOGGER.info(
-                "{} is now the semi-synchronous follower", route.syncFollower().nodeId());
-        advanceCommit();
-        flushTask.deferRun();
-        listener.handleRoleChange();
+    /** Adopts the followers' incarnations, disks and addresses from a stored member list. */
+    void updateMembers(Membership membership) {
+        links.forEach(link -> link.updateMember(membership.members().get(link.getPosition())));
+        followerRoles.updateRoute();
+        // The tick announces the term to a new process, and counts the acknowledgements of a newly listed disk.
+        handleTick();
     }
 
-    private GroupRoute createRoute(int roleVersion) {
-        Member self = new Member(data.member().getNodeId(), context.settings().address());
-        return new GroupRoute(
-                data.member().getGroupId(),
-                term,
-                roleVersion,
-                self,
-                syncLink.getMember(),
-                asyncLink.getMember(),
-                requireNonNull(data.member().getMembership()).groupIdentity());
+    boolean isCounted(FollowerLink link) {
+        return commitSet.isCounted(link);
     }
 
-    /** Adopts the followers' new addresses. */
-    public void updateAddresses(Membership current) {
-        boolean isChanged = false;
-        for (FollowerLink link : links) {
-            for (Member member : current.members()) {
-                isChanged |= link.updateAddress(member);
-            }
-        }
-        if (isChanged) {
-            route = createRoute(route.roleVersion() + 1);
-            listener.handleRoleChange();
-        }
+    int getExcludedPositionAt(long index) {
+        return commitSet.getExcludedPositionAt(index);
     }
 
     long getContactNanos() {

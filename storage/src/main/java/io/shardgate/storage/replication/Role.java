@@ -13,11 +13,16 @@ public sealed interface Role permits Primary, Follower {
 
         /** The primary and a follower were both in the term after the request for {@code batchId}. */
         void handleReadIndex(long batchId, long readIndex);
+
+        boolean isCoordinatorReachable();
     }
 
     GroupRoute getRoute();
 
     boolean isAsyncFollowerLagging();
+
+    /** Returns the position that an entry of this term excludes at the end of the member's log, or -1. */
+    int getExcludedPosition();
 
     /** Starts the message exchange that confirms a batch of fresh reads. Batch IDs increase; one may be repeated. */
     void requestReadIndex(long batchId);

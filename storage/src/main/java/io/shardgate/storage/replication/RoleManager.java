@@ -8,8 +8,10 @@ import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceRefusal;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.DataMessage.RouteRequest;
 import io.shardgate.core.message.ReplicationMessage;
+import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Member;
@@ -36,6 +38,9 @@ public final class RoleManager {
     /** When the last role was last in contact with its group. */
     private long contactNanos;
 
+    /** The exclusion with which the last role ended. The log does not change until the next role begins. */
+    private int formerExcludedPosition = Membership.NO_POSITION;
+
     private long receiveDelayNanos;
 
     public RoleManager(NodeContext context, MemberData data, Role.Listener listener) {
@@ -59,6 +64,14 @@ public final class RoleManager {
     /** Returns the role of a primary that has committed an entry of its term. */
     public @Nullable Primary findServingPrimary() {
         return role instanceof Primary primary && primary.isServing() ? primary : null;
+    }
+
+    /**
+     * Returns the position that an entry of the log's last term excludes at the end of the log, or -1. After a restart it
+     * is -1 until the member follows a primary, which suffices because only a verified member's exclusion counts.
+     */
+    public int getExcludedPosition() {
+        return role == null ? formerExcludedPosition : role.getExcludedPosition();
     }
 
     /** Returns whether the member may answer token reads. */
@@ -96,9 +109,36 @@ public final class RoleManager {
                     member.getGroupId());
             return;
         }
-        member.joinGroup(grant);
-        LOGGER.info("Joined groupId={} in term={}", grant.groupId(), member.getTerm());
-        member.saveMember(listener::handleRoleChange);
+        member.joinGroup(grant, () -> {
+            LOGGER.info(
+                    "Joined groupId={} in term={} with incarnation={} diskId={} isBlank={}",
+                    grant.groupId(),
+                    member.getTerm(),
+                    member.getIncarnation(),
+                    member.getDiskId(),
+                    member.isBlank());
+            listener.handleRoleChange();
+        });
+    }
+
+    public void handleMembershipUpdate(MembershipUpdate update) {
+        if (member.hasJoined() && member.isInGroup(update.clusterId(), update.groupId())) {
+            adoptMembership(update.membership());
+        }
+    }
+
+    /** A primary keeps the node IDs of its term, because the coordinator replaces a node together with the term. */
+    private void adoptMembership(Membership offered) {
+        if ((role instanceof Primary && !offered.hasSameNodeIds(member.getStoredMembership()))
+                || !member.adoptMembership(offered)) {
+            return;
+        }
+        member.saveMember(() -> {
+            if (role instanceof Primary primary) {
+                primary.updateMembers(member.getStoredMembership());
+            }
+            listener.handleRoleChange();
+        });
     }
 
     public void handleFence(Peer coordinator, Fence fence) {
@@ -109,16 +149,20 @@ public final class RoleManager {
         boolean isRepeated = fence.term() == member.getTerm() && fence.attemptId() == member.getFenceAttemptId();
         boolean isTermUsed =
                 member.getFenceAttemptId() != 0 || role != null || data.log().getLastTerm() >= fence.term();
-        if (fence.term() < member.getTerm()
-                || (fence.term() == member.getTerm() && isTermUsed && !isRepeated)
-                || fence.membership().version() < membership.version()) {
+        if (fence.term() < member.getTerm() || (fence.term() == member.getTerm() && isTermUsed && !isRepeated)) {
             coordinator.sendMessage(
                     new FenceRefusal(member.getNodeId(), fence.attemptId(), member.getTerm(), membership));
             return;
         }
+        member.adoptMembership(fence.membership());
+        if (!fence.membership().equals(member.getMembership())
+                || fence.membership().version() < member.getMinListVersion()) {
+            // The fence is outdated, or its coordinator has old metadata, which this member's heartbeats repair.
+            return;
+        }
         raiseTerm(fence.term());
         member.recordFenceAttempt(fence.attemptId());
-        member.updateMembership(fence.membership());
+
         FenceReply reply = new FenceReply(
                 member.getNodeId(),
                 member.getIncarnation(),
@@ -127,7 +171,9 @@ public final class RoleManager {
                 data.log().getLastTerm(),
                 data.log().getLastIndex(),
                 member.isVerified(),
-                member.isBlank());
+                !fence.membership().hasDisk(member.getNodeId(), member.getDiskId()),
+                fence.membership().version(),
+                getExcludedPosition());
         data.log().submitBatch();
         member.saveMember(() -> coordinator.sendMessage(reply));
     }
@@ -143,7 +189,7 @@ public final class RoleManager {
                 "Appointed primary of term={} at lastIndex={}",
                 appoint.term(),
                 data.log().getLastIndex());
-        member.markVerified(() -> {});
+        member.markVerified();
         Primary primary = new Primary(context, data, listener, primaryMetrics, appoint);
         role = primary;
         primary.handleTick();
@@ -156,14 +202,18 @@ public final class RoleManager {
         }
         if (message instanceof PrimaryAnnouncement announcement) {
             if (!member.isInGroup(announcement.clusterId(), announcement.route().groupId())
+                    || !announcement.membership().isSameGroup(member.getStoredMembership())
                     || !announcement.membership().hasMember(member.getNodeId())) {
                 return;
             }
             raiseTerm(announcement.term());
+            adoptMembership(announcement.membership());
             if (role == null) {
                 followPrimary(sender, announcement);
                 return;
             }
+        } else if (message instanceof FollowRequest request) {
+            adoptMembership(request.membership());
         }
         if (role != null && message.term() == member.getTerm()) {
             role.handleMessage(sender, message);
@@ -172,7 +222,7 @@ public final class RoleManager {
 
     private void followPrimary(Peer sender, PrimaryAnnouncement announcement) {
         LOGGER.info("Following {} in term={}", announcement.route().primary().nodeId(), announcement.term());
-        member.updateMembership(announcement.membership());
+
         Follower follower = new Follower(context, data, listener, sender, announcement);
         follower.setReceiveDelayNanos(receiveDelayNanos);
         role = follower;
@@ -197,6 +247,7 @@ public final class RoleManager {
         member.raiseTerm(term);
         if (role != null) {
             contactNanos = getContactNanos();
+            formerExcludedPosition = getExcludedPosition();
             role.endRole();
             role = null;
             data.replicas().discardUncommittedWrites();

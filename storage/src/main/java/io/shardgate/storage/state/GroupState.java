@@ -8,6 +8,7 @@ import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ControlEntry.DroppedShard;
 import io.shardgate.storage.log.ControlEntry.MoveEntry;
 import io.shardgate.storage.log.ControlEntry.NoOperation;
@@ -201,7 +202,7 @@ public final class GroupState {
     private void commitControlEntry(ControlEntry control, long term) {
         switch (control) {
             case TermBegin entry -> entry.createdShardIds().forEach(this::createShard);
-            case NoOperation _ -> {}
+            case NoOperation _, CommitSetChange _ -> {}
             case RecoveryBegin entry -> commitRecovery(entry, term);
             case ControlEntry.ScrubEntry entry -> commitScrubEntry(entry);
             case MoveEntry entry ->

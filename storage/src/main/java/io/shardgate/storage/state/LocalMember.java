@@ -1,8 +1,12 @@
 package io.shardgate.storage.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.ControlMessage.JoinOffer;
+import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.NodeContext;
@@ -13,7 +17,12 @@ public final class LocalMember {
     private static final String FILE_NAME = "member";
     private static final RecordCodec<Saved> CODEC = new RecordCodec<>(Saved.class);
 
-    /** {@code fenceAttemptId} is the attempt answered in {@code term}, or 0. */
+    /**
+     * The content of the member file.
+     *
+     * @param fenceAttemptId the attempt answered in {@code term}, or 0
+     * @param diskId 0 in a migrated file
+     */
     private record Saved(
             @Tag(1) String nodeId,
             @Tag(2) long clusterId,
@@ -21,17 +30,26 @@ public final class LocalMember {
             @Tag(4) long term,
             @Tag(5) long fenceAttemptId,
             @Tag(6) @Nullable Membership membership,
-            @Tag(7) boolean isBlank) {}
+            @Tag(7) boolean isBlank,
+            @Tag(8) long diskId) {}
 
     private final NodeContext context;
     private final long incarnation;
+    private final long diskId;
     private long clusterId;
     private int groupId = -1;
     private long term;
     private long fenceAttemptId;
     private @Nullable Membership membership;
     private boolean isBlank = true;
-    private boolean isChanged;
+
+    /** The last state that was submitted to the disk, and the last that is durable. */
+    private Saved submitted;
+
+    private Saved stored;
+
+    private long joinListVersion;
+    private long minListVersion;
     private boolean hasJoined;
     private boolean isVerified;
 
@@ -40,6 +58,7 @@ public final class LocalMember {
         this.context = context;
         this.incarnation = context.environment().getRandom().nextLong() | 1;
         byte[] content = context.disk().readStateFile(FILE_NAME);
+        long savedDiskId = 0;
         if (content != null) {
             Saved saved = CODEC.decodeRecord(content);
             if (!saved.nodeId().equals(getNodeId())) {
@@ -52,6 +71,18 @@ public final class LocalMember {
             fenceAttemptId = saved.fenceAttemptId();
             membership = saved.membership();
             isBlank = saved.isBlank();
+            savedDiskId = saved.diskId();
+        }
+        diskId = savedDiskId != 0
+                ? savedDiskId
+                : context.environment().getRandom().nextLong() | 1;
+        joinListVersion = membership == null ? 0 : membership.version();
+        submitted = createSaved();
+        stored = submitted;
+        if (content != null && savedDiskId == 0) {
+            // The coordinator lists a migrated disk as soon as it is reported, so its ID must survive a crash before
+            // then.
+            context.disk().writeStateFile(FILE_NAME, CODEC.encodeRecord(stored));
         }
     }
 
@@ -61,6 +92,10 @@ public final class LocalMember {
 
     public long getIncarnation() {
         return incarnation;
+    }
+
+    public long getDiskId() {
+        return diskId;
     }
 
     public long getClusterId() {
@@ -79,15 +114,30 @@ public final class LocalMember {
         return fenceAttemptId;
     }
 
+    /** Returns the newest adopted member list, which may not be durable yet. */
     public @Nullable Membership getMembership() {
         return membership;
     }
 
-    public boolean isBlank() {
-        return isBlank;
+    /** Returns the member list that a joined process may act on. */
+    public Membership getStoredMembership() {
+        return requireNonNull(stored.membership());
     }
 
-    /** Returns whether this incarnation has read the highest allocated term. */
+    public long getJoinListVersion() {
+        return joinListVersion;
+    }
+
+    public long getMinListVersion() {
+        return minListVersion;
+    }
+
+    /** Returns whether the stored member list lacks this disk. */
+    public boolean isBlank() {
+        return stored.isBlank();
+    }
+
+    /** Returns whether this incarnation is listed, and has read the highest allocated term. */
     public boolean hasJoined() {
         return hasJoined;
     }
@@ -101,53 +151,81 @@ public final class LocalMember {
         return clusterId == otherClusterId && groupId == otherGroupId;
     }
 
-    public void joinGroup(JoinGrant grant) {
-        isChanged |= clusterId == 0;
+    /** Names the offered list version in later join requests, and returns whether that is a change. */
+    public boolean acceptJoinOffer(JoinOffer offer) {
+        if (offer.incarnation() != incarnation || isListed() || offer.listVersion() <= joinListVersion) {
+            return false;
+        }
+        joinListVersion = offer.listVersion();
+        return true;
+    }
+
+    /** The limit is not stored, because a restarted process takes its first list from the coordinator that it joins. */
+    public void fenceLists(ListFence fence) {
+        if (fence.incarnation() == incarnation) {
+            minListVersion = Math.max(minListVersion, fence.minListVersion());
+        }
+    }
+
+    /**
+     * Joins, and runs {@code callback} once that is stored. A grant that precedes this process's last request is ignored,
+     * because that request could list the incarnation again after another process has held its position.
+     */
+    public void joinGroup(JoinGrant grant, Runnable callback) {
+        long version = grant.membership().version();
+        if (isListed() || version <= joinListVersion || version < minListVersion) {
+            return;
+        }
         clusterId = grant.clusterId();
         groupId = grant.groupId();
         raiseTerm(grant.allocatedTerm());
-        updateMembership(grant.membership());
-        hasJoined = true;
+        setMembership(grant.membership());
+        saveMember(() -> {
+            hasJoined = true;
+            callback.run();
+        });
     }
 
     public void raiseTerm(long newTerm) {
         if (newTerm > term) {
             term = newTerm;
             fenceAttemptId = 0;
-            isChanged = true;
         }
     }
 
     public void recordFenceAttempt(long attemptId) {
-        isChanged |= fenceAttemptId != attemptId;
         fenceAttemptId = attemptId;
     }
 
-    /** Adopts a newer member list, or the new addresses of the same one. */
-    public void updateMembership(Membership offered) {
-        if (membership == null || (offered.version() >= membership.version() && !offered.equals(membership))) {
-            membership = offered;
-            isChanged = true;
+    /**
+     * Adopts {@code offered} on a joined process if it is a newer list of its group, and returns whether it did.
+     *
+     * @throws SupersededException if that list names another process for this node ID
+     */
+    public boolean adoptMembership(Membership offered) {
+        Membership own = requireNonNull(membership);
+        if (!offered.isSameGroup(own)
+                || !offered.hasMember(getNodeId())
+                || !offered.isNewerThan(own)
+                || offered.version() < minListVersion) {
+            return false;
         }
+        if (!offered.hasIncarnation(getNodeId(), incarnation)) {
+            throw new SupersededException(incarnation, offered.getMember(getNodeId()));
+        }
+        setMembership(offered);
+        return true;
     }
 
-    /** Takes effect once it is saved, so that a crash cannot make a member blank again that was reported verified. */
-    public void markVerified(Runnable callback) {
-        isChanged |= isBlank;
-        isBlank = false;
-        saveMember(() -> {
-            isVerified = true;
-            callback.run();
-        });
+    public void markVerified() {
+        isVerified = true;
     }
 
     /** Saves any change. Log writes submitted later are durable only after it. */
     public void saveMember(Runnable callback) {
-        byte[] content = isChanged
-                ? CODEC.encodeRecord(
-                        new Saved(getNodeId(), clusterId, groupId, term, fenceAttemptId, membership, isBlank))
-                : null;
-        isChanged = false;
+        Saved saved = createSaved();
+        byte[] content = saved.equals(submitted) ? null : CODEC.encodeRecord(saved);
+        submitted = saved;
         context.runBlocking(
                 WorkerLane.LOG,
                 () -> {
@@ -155,6 +233,22 @@ public final class LocalMember {
                         context.disk().writeStateFile(FILE_NAME, content);
                     }
                 },
-                callback);
+                () -> {
+                    stored = saved;
+                    callback.run();
+                });
+    }
+
+    private boolean isListed() {
+        return membership != null && membership.hasIncarnation(getNodeId(), incarnation);
+    }
+
+    private void setMembership(Membership newMembership) {
+        membership = newMembership;
+        isBlank = !newMembership.hasDisk(getNodeId(), diskId);
+    }
+
+    private Saved createSaved() {
+        return new Saved(getNodeId(), clusterId, groupId, term, fenceAttemptId, membership, isBlank, diskId);
     }
 }

@@ -1,0 +1,33 @@
+package io.shardgate.coordinator;
+
+import java.util.List;
+
+/** The only source of advice to erase a data directory. */
+final class DirectoryAdvice {
+    private static final int MAX_LISTED_SHARD_COUNT = 16;
+
+    private DirectoryAdvice() {}
+
+    /** Advises erasing the node's directory only if each of its shards has an owner that serves on two verified members. */
+    static String createAdvice(ClusterState state, Node node) {
+        List<Integer> storedShardIds = node.storedShardIds;
+        if (storedShardIds == null || node.heartbeat.clusterId() != state.getClusterId()) {
+            return "keep the directory, because no live group is known to own its shards";
+        }
+        List<Integer> unownedShardIds = storedShardIds.stream()
+                .filter(shardId -> !hasLiveOwner(state, shardId))
+                .toList();
+        if (unownedShardIds.isEmpty()) {
+            return "live groups own every shard in it, so empty the directory to use the node again";
+        }
+        return "keep the directory, because no live group is known to own " + unownedShardIds.size()
+                + " of its shards, including "
+                + unownedShardIds.stream().limit(MAX_LISTED_SHARD_COUNT).toList();
+    }
+
+    private static boolean hasLiveOwner(ClusterState state, int shardId) {
+        Shard shard = state.findShard(shardId);
+        Group owner = shard == null || !shard.isActivated() ? null : state.groups.get(shard.route.groupId());
+        return owner != null && owner.isLive();
+    }
+}

@@ -1,0 +1,369 @@
+package io.shardgate.storage.replication;
+
+import static io.shardgate.storage.NodeContext.MILLISECOND;
+
+import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.ReplicationMessage.FollowReply;
+import io.shardgate.core.message.ReplicationMessage.FollowRequest;
+import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
+import io.shardgate.core.message.ReplicationMessage.SnapshotShardReply;
+import io.shardgate.core.message.ReplicationMessage.SnapshotShardRequest;
+import io.shardgate.core.runtime.CoalescedTask;
+import io.shardgate.core.topology.Membership;
+import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.storage.log.ControlEntry.CommitSetChange;
+import io.shardgate.storage.log.ControlEntry.MoveInBegin;
+import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.state.GroupSnapshot;
+import io.shardgate.storage.state.LocalMember;
+import io.shardgate.storage.state.MemberData;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the primary's log to a follower, acknowledges what is durable, and verifies the member. It starts again, under a
+ * new session ID, after a gap or a snapshot.
+ */
+final class FollowerSession {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FollowerSession.class);
+    private static final long SESSION_TIMEOUT_NANOS = 250 * MILLISECOND;
+    private static final long ACK_INTERVAL_NANOS = 180 * MILLISECOND;
+
+    private enum State {
+        /** The member waits until the primary's term, or an installed snapshot, is durable. */
+        SYNCING,
+        REQUESTING,
+        INSTALLING_SNAPSHOT,
+        STREAMING,
+        CLOSED;
+
+        boolean canFollow(State previous) {
+            return switch (this) {
+                case SYNCING -> previous == INSTALLING_SNAPSHOT;
+                case INSTALLING_SNAPSHOT, STREAMING -> previous == REQUESTING;
+                case REQUESTING, CLOSED -> previous != CLOSED;
+            };
+        }
+
+        boolean isAccepted() {
+            return this == STREAMING || this == INSTALLING_SNAPSHOT;
+        }
+    }
+
+    private final NodeContext context;
+    private final MemberData data;
+    private final ReplicatedLog log;
+    private final Role.Listener listener;
+    private final PrimaryLink primary;
+    private final long term;
+    private final CoalescedTask submitTask;
+    private final AppendDelayInjector delayInjector;
+
+    private State state = State.SYNCING;
+    private long requestId;
+    /** 0 unless the primary has accepted the session. */
+    private long sessionId;
+
+    private long recoveryTerm;
+    private boolean needsSnapshot;
+    private @Nullable SnapshotInstaller installer;
+
+    /** The member's log equals the primary's up to this index. */
+    private long matchIndex;
+    /** The primary's log end when it first accepted this incarnation; reaching it verifies the member. */
+    private long verificationIndex = Long.MAX_VALUE;
+
+    private int excludedPosition = Membership.NO_POSITION;
+    private long knownCommitIndex;
+    private long acknowledgedIndex;
+    private long acknowledgedNanos;
+    private long sessionMessageNanos;
+
+    FollowerSession(
+            NodeContext context,
+            MemberData data,
+            Role.Listener listener,
+            PrimaryLink primary,
+            PrimaryAnnouncement announcement) {
+        this.context = context;
+        this.data = data;
+        this.log = data.log();
+        this.listener = listener;
+        this.primary = primary;
+        this.term = announcement.term();
+        this.recoveryTerm = announcement.recoveryTerm();
+        this.submitTask = new CoalescedTask(context.environment(), this::submitLog);
+        this.delayInjector = new AppendDelayInjector(context, this::appendEntries);
+    }
+
+    long getSessionId() {
+        return sessionId;
+    }
+
+    int getExcludedPosition() {
+        return excludedPosition;
+    }
+
+    boolean isBehind() {
+        return state != State.STREAMING || knownCommitIndex > matchIndex;
+    }
+
+    boolean isSettled() {
+        return !isBehind() && knownCommitIndex == acknowledgedIndex;
+    }
+
+    void setReceiveDelayNanos(long delayNanos) {
+        delayInjector.setDelayNanos(delayNanos);
+    }
+
+    void startSession() {
+        if (state != State.CLOSED) {
+            endSession(State.REQUESTING);
+            requestId = context.environment().getRandom().nextLong() | 1;
+            sendFollowRequest();
+        }
+    }
+
+    void closeSession() {
+        endSession(State.CLOSED);
+    }
+
+    void handleAnnouncement(PrimaryAnnouncement announcement) {
+        recoveryTerm = Math.max(recoveryTerm, announcement.recoveryTerm());
+        if (state == State.REQUESTING) {
+            sendFollowRequest();
+        } else {
+            restartSilentSession();
+        }
+    }
+
+    void handleFollowReply(FollowReply reply) {
+        if (state != State.REQUESTING || reply.requestId() != requestId) {
+            return;
+        }
+        byte[] snapshot = reply.snapshot();
+        // A member that asked for the snapshot has matched this primary's log before.
+        boolean replacesEntries = !needsSnapshot && log.getLastIndex() > (snapshot == null ? reply.matchIndex() : 0);
+        if (replacesEntries && recoveryTerm > log.getLastTerm()) {
+            throw new CorruptionException("the forced recovery of term=" + recoveryTerm
+                    + " discarded this member's history up to lastIndex=" + log.getLastIndex());
+        } else if (reply.matchIndex() < data.state().getKnownCommitIndex()) {
+            LOGGER.error(
+                    "Not following {}: its log matches to index={}, and this member has committed index={}",
+                    primary.getRoute().primary().nodeId(),
+                    reply.matchIndex(),
+                    data.state().getKnownCommitIndex());
+            requestId += 2;
+            return;
+        }
+        sessionId = reply.sessionId();
+        sessionMessageNanos = context.getNanoTime();
+        verificationIndex = Math.min(verificationIndex, reply.logEndIndex());
+        if (snapshot != null) {
+            startSnapshot(GroupSnapshot.CODEC.decodeRecord(snapshot));
+        } else {
+            startStreaming(reply);
+        }
+    }
+
+    void handleShardReply(SnapshotShardReply reply) {
+        if (reply.sessionId() == sessionId && installer != null) {
+            installer.handleShardReply(reply);
+        }
+    }
+
+    void handleAppend(Append append) {
+        if (append.sessionId() != sessionId) {
+            restartSilentSession();
+            return;
+        }
+        sessionMessageNanos = primary.getContactNanos();
+        primary.updateRoles(append);
+        if (state != State.STREAMING) {
+            return;
+        }
+        knownCommitIndex = Math.max(knownCommitIndex, append.commitIndex());
+        delayInjector.submitAppend(append);
+        if (append.probeId() != 0) {
+            sendAck(append.probeId());
+        }
+    }
+
+    void handleDurable() {
+        if (state != State.STREAMING) {
+            return;
+        }
+        if (getDurableMatchIndex() > acknowledgedIndex) {
+            sendAck(0);
+        }
+        if (log.getSubmittedIndex() < log.getLastIndex()) {
+            submitTask.deferRun();
+        }
+        checkVerification();
+    }
+
+    void handleTick() {
+        if (state == State.REQUESTING) {
+            sendFollowRequest();
+        } else if (state.isAccepted()) {
+            checkVerification();
+            boolean hasWithheldAck = state == State.STREAMING && getDurableMatchIndex() > acknowledgedIndex;
+            if (hasWithheldAck || context.getNanoTime() - acknowledgedNanos >= ACK_INTERVAL_NANOS) {
+                sendAck(0);
+            }
+        }
+    }
+
+    void advanceCommit(long commitIndex) {
+        knownCommitIndex = Math.max(knownCommitIndex, commitIndex);
+        if (state == State.STREAMING) {
+            data.state().advanceCommit(Math.min(knownCommitIndex, matchIndex));
+        }
+    }
+
+    private void transitionTo(State next) {
+        if (!next.canFollow(state)) {
+            throw new IllegalStateException(
+                    "a session of term=" + term + " cannot change from " + state + " to " + next);
+        }
+        state = next;
+    }
+
+    private void endSession(State next) {
+        transitionTo(next);
+        sessionId = 0;
+        acknowledgedIndex = 0;
+        delayInjector.discardAppends();
+
+        if (installer != null) {
+            installer.cancelInstallation();
+            installer = null;
+        }
+    }
+
+    /** The primary sends messages, but none of this session: it has ended the session or started an older one. */
+    private void restartSilentSession() {
+        if (state.isAccepted() && primary.getContactNanos() - sessionMessageNanos > SESSION_TIMEOUT_NANOS) {
+            startSession();
+        }
+    }
+
+    private void sendFollowRequest() {
+        LocalMember member = data.member();
+        primary.sendMessage(new FollowRequest(
+                term,
+                member.getNodeId(),
+                requestId,
+                log.getTerms().listStarts(log.getLastIndex()),
+                log.getLastIndex(),
+                needsSnapshot,
+                member.getIncarnation(),
+                member.getDiskId(),
+                member.getStoredMembership()));
+    }
+
+    private void startSnapshot(GroupSnapshot snapshot) {
+        transitionTo(State.INSTALLING_SNAPSHOT);
+        // The snapshot may skip a readmission. The next session tells the exclusion at its index.
+        excludedPosition = Membership.NO_POSITION;
+        installer = new SnapshotInstaller(
+                context,
+                data,
+                snapshot,
+                shardId -> primary.sendMessage(new SnapshotShardRequest(term, sessionId, shardId)),
+                this::finishSnapshot);
+    }
+
+    private void finishSnapshot() {
+        needsSnapshot = false;
+        endSession(State.SYNCING);
+        log.syncLog(this::startSession);
+        listener.handleRoleChange();
+    }
+
+    private void startStreaming(FollowReply reply) {
+        transitionTo(State.STREAMING);
+        log.truncateAfter(reply.matchIndex(), data.state().getKnownCommitIndex());
+        matchIndex = reply.matchIndex();
+        excludedPosition = reply.excludedPosition();
+        needsSnapshot = false;
+        log.submitBatch();
+        checkVerification();
+        sendAck(0);
+    }
+
+    private void appendEntries(Append append) {
+        if (append.firstIndex() > matchIndex + 1) {
+            startSession();
+            return;
+        }
+        List<LogEntry> entries = append.entries();
+        for (long i = matchIndex + 1 - append.firstIndex(); i < entries.size(); i++) {
+            LogEntry entry = entries.get((int) i);
+            ControlEntry control =
+                    ShardWrite.isWrite(entry.payload()) ? null : ControlEntry.decodePayload(entry.payload());
+            if (control instanceof MoveInBegin begin && isCheckpointMissing(begin)) {
+                needsSnapshot = true;
+                startSession();
+                return;
+            } else if (control instanceof CommitSetChange change) {
+                excludedPosition = change.excludedPosition();
+            }
+            matchIndex = log.appendEntry(entry);
+        }
+        if (log.getSubmittedIndex() < matchIndex) {
+            submitTask.deferRun();
+        }
+        advanceCommit(append.commitIndex());
+    }
+
+    private boolean isCheckpointMissing(MoveInBegin begin) {
+        return !data.replicas().hasReplica(new StoreId(begin.shardId(), begin.moveId()), begin.sequence());
+    }
+
+    private void submitLog() {
+        if (state != State.CLOSED && !log.isWriting()) {
+            log.submitBatch();
+        }
+    }
+
+    private long getDurableMatchIndex() {
+        return Math.min(matchIndex, log.getDurableIndex());
+    }
+
+    /** While the tail index is full the acknowledged index stays, which stops the primary's stream. */
+    private void sendAck(long probeId) {
+        if (state == State.STREAMING && !data.replicas().isTailAbove(1)) {
+            acknowledgedIndex = getDurableMatchIndex();
+        }
+        acknowledgedNanos = context.getNanoTime();
+        primary.sendMessage(new Ack(
+                term,
+                sessionId,
+                acknowledgedIndex,
+                probeId,
+                context.clock().getReading(),
+                data.member().isVerified()));
+    }
+
+    private void checkVerification() {
+        if (data.member().isVerified() || state != State.STREAMING) {
+            return;
+        }
+        // Listing a blank member's disk retires the former one, which may hold the only intact copy of a shard.
+        boolean lacksStore = data.member().isBlank() && data.state().hasDamagedShard();
+        if (getDurableMatchIndex() >= verificationIndex && !lacksStore) {
+            LOGGER.info("Verified at index={}", verificationIndex);
+            data.member().markVerified();
+            listener.handleRoleChange();
+        }
+    }
+}
