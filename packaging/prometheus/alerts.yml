@@ -129,3 +129,38 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free.'
+
+  - name: shardgate-integrity
+    rules:
+      - alert: ShardgateShardDamaged
+        expr: shardgate_damaged_shards > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} has not repaired {{ $value }} damaged shards, and its log is growing.'
+
+      - alert: ShardgateShardRepaired
+        expr: increase(shardgate_shard_repairs_total[6h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has repaired a damaged shard. Its disk may be failing.'
+
+      - alert: ShardgateReplicasDiffer
+        expr: shardgate_mismatched_shards > 0 or shardgate_divergent_quarantines > 0
+        labels: {severity: critical}
+        annotations:
+          summary: 'A shard of {{ $labels.instance }} differed from its replicas, although its checksums are valid.'
+
+      - alert: ShardgateQuarantine
+        expr: shardgate_quarantines > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} keeps {{ $value }} directories of damaged files.'
+
+      - alert: ShardgateScrubOverdue
+        expr: shardgate_scrub_age_seconds > 2 * shardgate_scrub_interval_seconds
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'A shard of {{ $labels.instance }} has had no successful scrub for {{ $value | humanizeDuration }}.'

@@ -51,7 +51,22 @@ final class StatusBuilder {
                 describeNodes(),
                 shards,
                 describeMoves(),
-                balancer.getStatus());
+                balancer.getStatus(),
+                listProblems());
+    }
+
+    private List<String> listProblems() {
+        List<String> problems = new ArrayList<>();
+        if (!state.isInitialized()) {
+            problems.add("the cluster is not initialized");
+        }
+        for (Group group : state.groups.values()) {
+            if (state.isInitialized() && !group.isHealthy()) {
+                problems.add("group " + group.id + ": " + group.describeProblem());
+            }
+        }
+        problems.addAll(new StoreProblems(state).listProblems());
+        return problems;
     }
 
     private GroupStatus describeGroup(Group group) {

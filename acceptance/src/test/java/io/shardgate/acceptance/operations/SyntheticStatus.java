@@ -45,7 +45,8 @@ final class SyntheticStatus {
                 IntStream.range(0, ENDED_MOVE_COUNT + RUNNING_MOVE_COUNT)
                         .mapToObj(this::createMove)
                         .toList(),
-                new BalancerStatus(true, 1.7, RUNNING_MOVE_COUNT, ""));
+                new BalancerStatus(true, 1.7, RUNNING_MOVE_COUNT, ""),
+                List.of());
     }
 
     private String getNodeId(int nodeIndex) {

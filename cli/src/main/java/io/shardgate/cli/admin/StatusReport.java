@@ -24,6 +24,7 @@ final class StatusReport {
                 .put("coordinator", status.coordinatorId())
                 .put("ready", status.isReady())
                 .put("routerConnectionCount", status.subscribedRouterCount());
+        status.problems().forEach(json.putArray("problems")::add);
         json.putArray("groups")
                 .addAll(status.groups().stream().map(StatusReport::toJson).toList());
         json.putArray("nodes")
@@ -59,6 +60,7 @@ final class StatusReport {
         List<MoveStatus> runningMoves =
                 status.moves().stream().filter(move -> !move.hasEnded()).toList();
         sections.add(runningMoves.isEmpty() ? "No move is running." : MoveReport.formatList(runningMoves));
+        status.problems().forEach(problem -> sections.add("Problem: " + Table.escapeControlCharacters(problem)));
         return String.join("\n\n", sections);
     }
 

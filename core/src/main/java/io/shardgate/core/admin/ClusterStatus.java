@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param isReady the cluster is initialized and every shard takes writes
  * @param subscribedRouterCount the subscriptions to the map: one for each event loop of each router
  * @param moves the running moves and the most recent ended ones
+ * @param problems what needs an operator's attention, one text for each
  */
 public record ClusterStatus(
         @Tag(1) long clusterId,
@@ -22,7 +23,8 @@ public record ClusterStatus(
         @Tag(7) List<NodeStatus> nodes,
         @Tag(8) List<ShardStatus> shards,
         @Tag(9) List<MoveStatus> moves,
-        @Tag(10) BalancerStatus balancer) {
+        @Tag(10) BalancerStatus balancer,
+        @Tag(20) List<String> problems) {
     /**
      * A storage group. The roles are those of {@code term}, and absent before the first appointment.
      *

@@ -98,12 +98,12 @@ public abstract class DiskHost extends Host {
         requireNonNull(requireNonNull(disk).openStores.get(storeId)).revealDamage();
     }
 
-    /** Changes the content of a store, and leaves its checksums valid. */
-    public final void alterStore(StoreId storeId) {
-        requireNonNull(image.stores.get(storeId)).addExtraRow();
+    /** Changes the content of a store, and leaves its checksums valid. Each {@code variant} gives another content. */
+    public final void alterStore(StoreId storeId, int variant) {
+        requireNonNull(image.stores.get(storeId)).putExtraRow((byte) variant);
         SimulatedShardStore store = disk == null ? null : disk.openStores.get(storeId);
         if (store != null) {
-            store.getRows().addExtraRow();
+            store.getRows().putExtraRow((byte) variant);
         }
     }
 

@@ -95,11 +95,10 @@ final class Rows implements RowReader {
         sequence = newSequence;
     }
 
-    /** Adds a row that {@link #getDigest} ignores. */
-    void addExtraRow() {
-        if (rowsByKey.put(EXTRA_KEY, new Row(new byte[0], 0)) == null) {
-            sizeBytes += EXTRA_KEY.length;
-        }
+    /** Adds or replaces a row that {@link #getDigest} ignores. */
+    void putExtraRow(byte value) {
+        subtractRow(EXTRA_KEY, rowsByKey.put(EXTRA_KEY, new Row(new byte[] {value}, 0)));
+        sizeBytes += EXTRA_KEY.length + 1;
     }
 
     boolean hasExtraRow() {

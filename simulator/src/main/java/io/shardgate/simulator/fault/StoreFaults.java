@@ -54,7 +54,7 @@ final class StoreFaults implements DiskObserver {
         if (!storeIds.isEmpty()) {
             StoreId storeId = random.chooseElement(storeIds);
             alteredShardIds.add(storeId.shardId());
-            host.alterStore(storeId);
+            host.alterStore(storeId, 0);
         }
         return !storeIds.isEmpty();
     }

@@ -58,9 +58,7 @@ public interface ShardStore {
     long verifyNextFiles(long maxBytes);
 
     /** Returns the rows after the last applied batch. Later batches neither change them nor wait for them. */
-    default StoreSnapshot openSnapshot() {
-        throw new UnsupportedOperationException();
-    }
+    StoreSnapshot openSnapshot();
 
     /** Returns an estimate of the size on disk and in memory. Does not block. */
     long getSizeBytes();

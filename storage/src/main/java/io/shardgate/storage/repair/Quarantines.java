@@ -46,13 +46,14 @@ final class Quarantines {
                         .count());
     }
 
+    /** After a forced recovery, any quarantine may hold writes that the recovery lost. */
     List<QuarantinedFiles> describeQuarantines() {
         return quarantines.stream()
                 .map(quarantine -> new QuarantinedFiles(
                         quarantine.name(),
                         quarantine.storeId() == null ? -1 : quarantine.storeId().shardId(),
                         quarantine.reason(),
-                        quarantine.hasDifferentContent()))
+                        quarantine.hasDifferentContent() || data.state().getRecoveryTerm() > 0))
                 .toList();
     }
 
