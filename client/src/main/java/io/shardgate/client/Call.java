@@ -1,5 +1,6 @@
 package io.shardgate.client;
 
+import java.util.OptionalLong;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,7 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One execution of a command, over all of its attempts. After construction, one I/O thread at a time owns it. Nothing that
+ * One execution of a command, over all of its attempts. After construction, one I/O thread at a time owns it, but the
+ * {@link TimeoutWatchdog} may finish it concurrently, so the monitor of its entries decides who finishes it. Nothing that
  * its decoder or callback throws leaves it, because that would cancel the thread's timer and strand other calls.
  */
 final class Call<T extends @Nullable Object> {
@@ -29,7 +31,7 @@ final class Call<T extends @Nullable Object> {
     final long deadlineNanos;
     int retryCount;
     boolean hasUnknownAttempt;
-    boolean isFinished;
+    volatile boolean isFinished;
 
     /** The router of the last attempt, which a retry avoids. */
     @Nullable
@@ -39,9 +41,10 @@ final class Call<T extends @Nullable Object> {
     private final Command<T> command;
     private final Callback<T> callback;
     private final AtomicInteger inFlightCount;
-    private final byte[] requestId;
     private final long sequence;
     private final int invalidationCount;
+    private byte[] requestId;
+    private int replacementCount;
 
     /** {@code inFlightCount} already counts this call, and is decremented when it finishes. */
     Call(
@@ -86,11 +89,13 @@ final class Call<T extends @Nullable Object> {
         try {
             result = command.decoder.decodeReply(reply);
         } catch (RuntimeException | Error e) {
-            failCall(ShardgateException.BADREPLY + " " + e);
+            failCall(ShardgateException.BADREPLY + " " + e, newSequence);
             return;
         }
         // A duplicate write without a sequence needs a missing entry, although a concurrent call may have created one.
-        finishCall(newSequence, newSequence == NO_SEQUENCE && isWrite());
+        if (!finishCall(newSequence, newSequence == NO_SEQUENCE && isWrite())) {
+return;
+}
         try {
             callback.handleResult(result);
         } catch (RuntimeException | Error e) {
@@ -107,18 +112,60 @@ final class Call<T extends @Nullable Object> {
                 throw new MalformedReplyException("the fragments end before their reply does");
             }
         } catch (MalformedReplyException e) {
-            failCall(ShardgateException.BADREPLY + " " + e);
+            failCall(ShardgateException.BADREPLY + " " + e, newSequence);
             return;
         }
         completeCall(newSequence, reply);
     }
 
+    /**
+     * Replaces a generated request ID if {@code errorText} refuses its time and no attempt can have been applied. Returns
+     * whether it did.
+     */
+    boolean replaceRequestId(String errorText) {
+        OptionalLong suggestedMillis = RequestIds.findSuggestedTime(errorText);
+        if (suggestedMillis.isEmpty()
+                || command.requestId != null
+                || hasUnknownAttempt
+                || replacementCount++ >= RequestIds.MAX_REPLACEMENT_COUNT) {
+            return false;
+        }
+        synchronized (entries) {
+            // The exception of a finished call has named its ID, which the application may already be repeating.
+            if (isFinished) {
+                return false;
+            }
+            requestId = RequestIds.generateUuidV7(suggestedMillis.getAsLong(), RequestIdRandom.getGenerator());
+            return true;
+        }
+    }
+
+    /** Fails the call if its deadline has passed, and returns whether it has passed. Callable from any thread. */
+    boolean failIfOverdue(long nowNanos, String reason) {
+        boolean isOverdue = nowNanos - deadlineNanos >= 0;
+        if (isOverdue && !isFinished) {
+            failCall(RetryPolicy.TIMEOUT + " " + reason);
+        }
+        return isOverdue;
+    }
+
     void failCall(String errorText) {
+        failCall(errorText, NO_SEQUENCE);
+    }
+
+    /** An error such as {@code WRONGTYPE} reveals the state of a key, so later reads must not see an older one. */
+    void failCall(String errorText, long newSequence) {
         String errorCode = ShardgateException.parseErrorCode(errorText);
-        finishCall(NO_SEQUENCE, errorCode.equals("BADTOKEN"));
+        boolean hasRevealedState = RetryPolicy.isCommandError(errorCode) || errorCode.equals(ShardgateException.BADREPLY);
+        if (!finishCall(newSequence, errorCode.equals("BADTOKEN") || (hasRevealedState && newSequence == NO_SEQUENCE))) {
+            return;
+        }
+        // An earlier call, perhaps of another process, may have used the caller's ID.
+        boolean isOutcomeUnknown = RetryPolicy.isOutcomeUnknown(errorCode, hasUnknownAttempt || command.requestId != null)
+                || (hasUnknownAttempt && RequestIds.isTimeRefusal(errorText));
         try {
             callback.handleFailure(
-                    isWrite() && RetryPolicy.isOutcomeUnknown(errorCode, hasUnknownAttempt)
+                    isWrite() && isOutcomeUnknown
                             ? new OutcomeUnknownException(errorText, new String(requestId, UTF_8))
                             : new NotAppliedException(errorText));
         } catch (RuntimeException | Error e) {
@@ -126,9 +173,13 @@ final class Call<T extends @Nullable Object> {
         }
     }
 
-    private void finishCall(long newSequence, boolean isEntryInvalid) {
-        isFinished = true;
+    /** Returns false if the call has finished before. */
+    private boolean finishCall(long newSequence, boolean isEntryInvalid) {
         synchronized (entries) {
+            if (isFinished) {
+                return false;
+            }
+            isFinished = true;
             if (isEntryInvalid) {
                 entries.invalidateEntry(shardId);
             } else if (newSequence != NO_SEQUENCE) {
@@ -137,6 +188,7 @@ final class Call<T extends @Nullable Object> {
             entries.endCall();
         }
         inFlightCount.decrementAndGet();
+        return true;
     }
 
     private static byte[] selectRequestId(Command<?> command) {

@@ -1,5 +1,9 @@
 package io.shardgate.client;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -21,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One I/O thread's connections and calls. It sends each batch of calls to the router with the fewest pending calls, and
- * retries on another. Only {@link #submitCall} may be called from other threads.
+ * retries on another. Only {@link #submitCall} and {@link #failBlockedCalls} may be called from other threads.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers end with the event loop.
 final class CallDispatcher {
@@ -35,18 +39,21 @@ final class CallDispatcher {
     final EventLoop eventLoop;
 
     /** Decodes large replies and runs their callbacks. */
-    final Executor largeReplyExecutor;
+    private final Executor largeReplyExecutor;
+
+    /** The calls whose large reply waits for {@link #largeReplyExecutor}. */
+    private final Set<Call<?>> undecodedCalls = ConcurrentHashMap.newKeySet();
 
     private final ClientSettings settings;
     private final ClusterIdentity identity;
     private final RetryCounts retryCounts;
     private final Queue<Call<?>> submittedCalls = new ConcurrentLinkedQueue<>();
-    private final Queue<Retry> delayedRetries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueNanos));
+    private final Queue<Retry> delayedRetries = new PriorityBlockingQueue<>(1, Comparator.comparingLong(Retry::dueNanos));
     private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
     private final AtomicBoolean isSendScheduled = new AtomicBoolean();
     private final AtomicBoolean isTimerStarted = new AtomicBoolean();
     private final Runnable sendTask = this::runSendTask;
-    private final List<RouterConnection> connections = new ArrayList<>();
+    private final List<RouterConnection> connections = new CopyOnWriteArrayList<>();
     private final Queue<RouterConnection> unflushedConnections = new ArrayDeque<>();
 
     /** The routers without a connection, least recently tried first. */
@@ -59,6 +66,7 @@ final class CallDispatcher {
     private int nextConnectionIndex;
     private boolean isSending;
     private volatile boolean isClosed;
+    private volatile long lastTimerNanos = System.nanoTime();
 
     private record Retry(
             long dueNanos, Call<?> call, @Nullable String refusalText) {}
@@ -146,16 +154,43 @@ final class CallDispatcher {
         retryBudget.recordAnswer();
     }
 
-    void handleCallError(Call<?> call, String errorText) {
+    /** Passes the call to the thread that decodes large replies. */
+    void handleLargeReply(Call<?> call, long newSequence, byte[][] replyParts) {
+        undecodedCalls.add(call);
+        Runnable completion = () -> {
+            call.completeLargeCall(newSequence, replyParts);
+            undecodedCalls.remove(call);
+        };
+        try {
+            largeReplyExecutor.execute(completion);
+        } catch (RejectedExecutionException clientClosed) {
+            completion.run();
+        }
+    }
+
+    /** Fails the overdue calls that wait for a blocked I/O thread. Callable from any thread. */
+    void failBlockedCalls() {
+        long nowNanos = System.nanoTime();
+        String reason = "no result within the call timeout, while an I/O thread of the client was blocked";
+        undecodedCalls.forEach(call -> call.failIfOverdue(nowNanos, reason));
+        if (nowNanos - lastTimerNanos > MILLISECONDS.toNanos(TimeoutWatchdog.INTERVAL_MILLIS)) {
+            connections.forEach(connection -> connection.failOverdueCalls(nowNanos, reason));
+            delayedRetries.iterator().forEachRemaining(retry -> retry.call.failIfOverdue(nowNanos, reason));
+            submittedCalls.removeIf(call -> call.failIfOverdue(nowNanos, reason));
+        }
+    }
+
+    void handleCallError(Call<?> call, String errorText, long newSequence) {
         String errorCode = ShardgateException.parseErrorCode(errorText);
-        call.hasUnknownAttempt |= call.isWrite() && RetryPolicy.isOutcomeUnknown(errorCode, false);
+        boolean hasNewRequestId = call.replaceRequestId(errorText);
+        call.hasUnknownAttempt |= call.isWrite() && !hasNewRequestId && RetryPolicy.isOutcomeUnknown(errorCode, false);
         long backoffNanos = RetryPolicy.computeBackoffNanos(call.retryCount++);
         long dueNanos = System.nanoTime() + backoffNanos;
         if (isClosed) {
             call.failCall(CLOSED_ERROR);
-        } else if (RetryPolicy.isRetryable(errorCode, call.hasUnknownAttempt, settings.isRefusalRetried())
+        } else if ((hasNewRequestId || RetryPolicy.isRetryable(errorCode, call.hasUnknownAttempt, settings.isRefusalRetried()))
                 && dueNanos - call.deadlineNanos < 0) {
-            retryCounts.countRetry(errorCode);
+            retryCounts.countRetry(hasNewRequestId ? RetryPolicy.TRYAGAIN : errorCode);
             boolean isRefused = errorCode.equals(RetryPolicy.TRYAGAIN);
             if (!isRefused) {
                 retryBudget.exemptRetry();
@@ -163,13 +198,13 @@ final class CallDispatcher {
             delayedRetries.add(new Retry(dueNanos, call, isRefused ? errorText : null));
             eventLoop.schedule(this::sendCalls, backoffNanos, NANOSECONDS);
         } else {
-            call.failCall(errorText);
+            call.failCall(errorText, newSequence);
         }
     }
 
     void closeConnections() {
         isClosed = true;
-        List.copyOf(connections).forEach(connection -> connection.disconnectRouter("the client is closed"));
+        connections.forEach(connection -> connection.disconnectRouter("the client is closed"));
         for (Retry retry = delayedRetries.poll(); retry != null; retry = delayedRetries.poll()) {
             retry.call.failCall(CLOSED_ERROR);
         }
@@ -201,7 +236,7 @@ final class CallDispatcher {
                 connection.flushOutput();
             }
         }
-        List.copyOf(connections).forEach(RouterConnection::flushOutput);
+        connections.forEach(RouterConnection::flushOutput);
     }
 
     private void sendSubmittedCalls() {
@@ -264,7 +299,8 @@ final class CallDispatcher {
             return;
         }
         long nowNanos = System.nanoTime();
-        for (RouterConnection connection : List.copyOf(connections)) {
+        lastTimerNanos = nowNanos;
+        for (RouterConnection connection : connections) {
             connection.checkTimeouts(nowNanos, settings.getRouterTimeout().toNanos());
         }
         if (nowNanos - nextConnectionNanos >= 0) {
@@ -296,8 +332,9 @@ final class CallDispatcher {
         List<Retry> expiredCalls = new ArrayList<>();
         delayedRetries.removeIf(retry -> nowNanos - retry.call.deadlineNanos >= 0 && expiredCalls.add(retry));
         // Submitted calls are in deadline order.
-        while (!submittedCalls.isEmpty() && nowNanos - submittedCalls.element().deadlineNanos >= 0) {
-            expiredCalls.add(new Retry(nowNanos, submittedCalls.remove(), null));
+        for (Call<?> call = submittedCalls.peek(); call != null && nowNanos - call.deadlineNanos >= 0; call = submittedCalls.peek()) {
+            submittedCalls.remove(call);
+            expiredCalls.add(new Retry(nowNanos, call, null));
         }
         for (Retry expired : expiredCalls) {
             expired.call.failCall(

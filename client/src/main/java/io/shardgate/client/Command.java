@@ -1,5 +1,7 @@
 package io.shardgate.client;
 
+import io.shardgate.protocol.RequestIds;
+import java.util.Arrays;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
@@ -33,11 +35,18 @@ public final class Command<T extends @Nullable Object> {
     }
 
     /**
-     * Creates any command of the protocol. {@code arguments} starts with its name, and must not change afterwards.
+     * Creates any command of the protocol. {@code arguments} starts with its name, and is copied.
      *
      * @throws IllegalArgumentException if a router would refuse the command, or if it spans slots
      */
     public static <T extends @Nullable Object> Command<T> createCommand(byte[][] arguments, ReplyDecoder<T> decoder) {
+        byte[][] copies = new byte[arguments.length][];
+        Arrays.setAll(copies, index -> arguments[index].clone());
+        return wrapArguments(copies, decoder);
+    }
+
+    /** Like {@link #createCommand}, for arrays to which the application has no reference. */
+    static <T extends @Nullable Object> Command<T> wrapArguments(byte[][] arguments, ReplyDecoder<T> decoder) {
         DataCommand data;
         try {
             data = CommandTable.parseCommand(arguments);
@@ -63,9 +72,9 @@ public final class Command<T extends @Nullable Object> {
     /** Returns this write with the caller's request ID. Without one, each execution gets a new UUIDv7. */
     public Command<T> withRequestId(String requestId) {
         byte[] bytes = Commands.encodeText(requestId);
-        if (bytes.length == 0 || bytes.length > Limits.MAX_REQUEST_ID_BYTES) {
-            throw new IllegalArgumentException(
-                    "requestId has " + bytes.length + " bytes, expected 1 to " + Limits.MAX_REQUEST_ID_BYTES);
+        int length = bytes.length - RequestIds.getPrefixLength(bytes);
+        if (bytes.length == 0 || length > Limits.MAX_REQUEST_ID_BYTES) {
+            throw new IllegalArgumentException("requestId has " + length + " bytes, expected 1 to " + Limits.MAX_REQUEST_ID_BYTES);
         }
         return new Command<>(data, decoder, bytes, isFresh, isLarge);
     }

@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Creates typed commands. Text is UTF-8. The keys of one command must share a slot. */
+/**
+ * Creates typed commands. The keys of one command must share a slot. Text is UTF-8, and a command with a text result fails
+ * with {@code BADREPLY} on other bytes.
+ */
 public final class Commands {
     private Commands() {}
 
@@ -22,7 +25,7 @@ public final class Commands {
         return createCommand(RespReplyParser::readInteger, "HSET", key, field, value);
     }
 
-    /** {@code HSET} of a binary value, which must not change afterwards. */
+    /** {@code HSET} of a binary value, which is copied. */
     public static Command<Long> setField(String key, String field, byte[] value) {
         return createBinaryCommand(RespReplyParser::readInteger, value, "HSET", key, field);
     }
@@ -32,6 +35,13 @@ public final class Commands {
         List<String> arguments = new ArrayList<>(List.of("HSET", key));
         fields.forEach((field, value) -> arguments.addAll(List.of(field, value)));
         return createCommand(RespReplyParser::readInteger, arguments.toArray(String[]::new));
+    }
+
+    /** {@code HSET} of binary values, which are copied; the result is the number of new fields. */
+    public static Command<Long> setBinaryFields(String key, Map<String, byte[]> fields) {
+        List<byte[]> arguments = new ArrayList<>(List.of(encodeArguments("HSET", key)));
+        fields.forEach((field, value) -> arguments.addAll(List.of(encodeText(field), value)));
+        return Command.createCommand(arguments.toArray(byte[][]::new), RespReplyParser::readInteger);
     }
 
     /** {@code HSETNX}; the result is whether the field was set. */
@@ -57,7 +67,12 @@ public final class Commands {
 
     /** {@code HGETALL}. */
     public static Command<Map<String, String>> getAllFields(String key) {
-        return createCommand(Commands::readMap, "HGETALL", key);
+        return createCommand(Commands::readTextFields, "HGETALL", key);
+    }
+
+    /** {@code HGETALL} of binary values. */
+    public static Command<Map<String, byte[]>> getAllBinaryFields(String key) {
+        return createCommand(Commands::readBinaryFields, "HGETALL", key);
     }
 
     /** {@code HDEL}; the result is the number of deleted fields. */
@@ -98,7 +113,12 @@ public final class Commands {
     /** {@code HSCAN}; the first cursor is {@code "0"}. */
     public static Command<ScanPage<Map<String, String>>> scanFields(String key, String cursor, int count) {
         return createCommand(
-                reply -> readPage(reply, Commands::readMap), "HSCAN", key, cursor, "COUNT", Integer.toString(count));
+                reply -> readPage(reply, Commands::readTextFields), "HSCAN", key, cursor, "COUNT", Integer.toString(count));
+    }
+
+    /** {@code HSCAN} of binary values. */
+    public static Command<ScanPage<Map<String, byte[]>>> scanBinaryFields(String key, String cursor, int count) {
+        return createCommand(reply -> readPage(reply, Commands::readBinaryFields), "HSCAN", key, cursor, "COUNT", Integer.toString(count));
     }
 
     /** {@code SCAN} with a pattern that fixes the slot, such as <code>{p1}:*</code>. */
@@ -127,7 +147,7 @@ public final class Commands {
         return createCommand(Commands::readPresence, "SET", key, value);
     }
 
-    /** {@code SET} of a binary value, which must not change afterwards. */
+    /** {@code SET} of a binary value, which is copied. */
     public static Command<Boolean> setValue(String key, byte[] value) {
         return createBinaryCommand(Commands::readPresence, value, "SET", key);
     }
@@ -164,7 +184,7 @@ public final class Commands {
 
     /** Creates any command from text arguments, starting with its name. */
     public static <T extends @Nullable Object> Command<T> createCommand(ReplyDecoder<T> decoder, String... arguments) {
-        return Command.createCommand(encodeArguments(arguments), decoder);
+        return Command.wrapArguments(encodeArguments(arguments), decoder);
     }
 
     static byte[][] encodeArguments(String... arguments) {
@@ -189,8 +209,8 @@ public final class Commands {
 
     private static <T> Command<T> createBinaryCommand(ReplyDecoder<T> decoder, byte[] lastArgument, String... prefix) {
         byte[][] arguments = encodeArguments(concatenateArguments(new String[] {""}, prefix));
-        arguments[prefix.length] = lastArgument;
-        return Command.createCommand(arguments, decoder);
+        arguments[prefix.length] = lastArgument.clone();
+        return Command.wrapArguments(arguments, decoder);
     }
 
     private static String[] concatenateArguments(String[] suffix, String... prefix) {
@@ -212,7 +232,11 @@ public final class Commands {
     }
 
     private static Optional<String> readOptionalString(RespReplyParser reply) {
-        return readOptionalBytes(reply).map(bytes -> new String(bytes, UTF_8));
+        if (reply.isNull()) {
+            reply.skipValue();
+            return Optional.empty();
+        }
+        return Optional.of(reply.readString());
     }
 
     private static List<String> readStrings(RespReplyParser reply) {
@@ -228,10 +252,18 @@ public final class Commands {
         return elements;
     }
 
-    private static Map<String, String> readMap(RespReplyParser reply) {
-        Map<String, String> fields = new LinkedHashMap<>();
+    private static Map<String, String> readTextFields(RespReplyParser reply) {
+        return readFields(reply, RespReplyParser::readString);
+    }
+
+    private static Map<String, byte[]> readBinaryFields(RespReplyParser reply) {
+        return readFields(reply, value -> readOptionalBytes(value).orElseThrow());
+    }
+
+    private static <T> Map<String, T> readFields(RespReplyParser reply, ReplyDecoder<T> valueDecoder) {
+        Map<String, T> fields = new LinkedHashMap<>();
         for (int pairCount = reply.readElementCount() / 2; pairCount > 0; pairCount--) {
-            fields.put(reply.readString(), reply.readString());
+            fields.put(reply.readString(), valueDecoder.decodeReply(reply));
         }
         return fields;
     }

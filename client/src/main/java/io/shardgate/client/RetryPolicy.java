@@ -14,14 +14,11 @@ public final class RetryPolicy {
     private static final long INITIAL_BACKOFF_NANOS = 1_000_000;
     private static final int MAX_BACKOFF_DOUBLINGS = 7;
 
-    /** These refusals come before the lookup of the request ID, so they say nothing about an earlier attempt. */
-    private static final Set<String> ATTEMPT_ERROR_CODES = Set.of(
-            TRYAGAIN,
-            "BADTOKEN",
-            "NOAUTH",
-            ShardgateException.UNAVAILABLE,
-            ShardgateException.OVERLOADED,
-            ShardgateException.CLOSED);
+    /**
+     * These errors hold for every attempt with one request ID: they follow its lookup, or depend on the command alone. Any
+     * other error says nothing about an earlier attempt.
+     */
+    private static final Set<String> COMMAND_ERROR_CODES = Set.of("ERR", "WRONGTYPE", "TXNABORT", "TOOLARGE", "CROSSSLOT", "REQIDREUSED");
 
     private RetryPolicy() {}
 
@@ -29,9 +26,13 @@ public final class RetryPolicy {
     public static boolean isOutcomeUnknown(String errorCode, boolean hasUnknownAttempt) {
         return switch (errorCode) {
             case TIMEOUT, DISCONNECTED, "REQIDEXPIRED", ShardgateException.BADREPLY -> true;
-            default -> hasUnknownAttempt && ATTEMPT_ERROR_CODES.contains(errorCode);
+            default -> hasUnknownAttempt && !isCommandError(errorCode);
         };
     }
+
+    static boolean isCommandError(String errorCode) {
+ return COMMAND_ERROR_CODES.contains(errorCode);
+}
 
     /** Returns whether to send a call again. A write with an unknown attempt is retried to learn its outcome. */
     public static boolean isRetryable(String errorCode, boolean hasUnknownAttempt, boolean isRefusalRetried) {

@@ -1,5 +1,6 @@
 package io.shardgate.client;
 
+import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RespReplyParser;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class RouterConnection extends RespConnection {
     private final CallDispatcher dispatcher;
     private final byte[] digits = new byte[20];
+
+    /** The {@link TimeoutWatchdog} reads it too. */
     private @Nullable Call<?>[] callsById = new Call<?>[0];
 
     /** A permutation of all IDs, in which the free ones start at index {@link #pendingCount}. */
@@ -46,6 +49,9 @@ final class RouterConnection extends RespConnection {
 
     /** Buffers the call until {@link #flushOutput}, and returns the number of buffered bytes. */
     int writeCall(Call<?> call) {
+        if (call.isFinished) {
+            return getOutput().getSize();
+        }
         if (pendingCount == callsById.length) {
             callsById = Arrays.copyOf(callsById, Math.max(64, 2 * pendingCount));
             freeIds = new int[callsById.length];
@@ -67,10 +73,16 @@ final class RouterConnection extends RespConnection {
         } else if (nowNanos - lastProgressNanos > routerTimeoutNanos) {
             disconnectRouter("no reply within routerTimeout=" + routerTimeoutNanos / 1_000_000 + " ms");
         }
-        for (int callId = 0; pendingCount > 0 && callId < callsById.length; callId++) {
-            Call<?> call = callsById[callId];
-            if (call != null && !call.isFinished && nowNanos - call.deadlineNanos >= 0) {
-                call.failCall(RetryPolicy.TIMEOUT + " no reply within the call timeout");
+        if (pendingCount > 0) {
+            failOverdueCalls(nowNanos, "no reply within the call timeout");
+        }
+    }
+
+    /** Callable from any thread. Another thread may miss a new call, and then finds it in a later check. */
+    void failOverdueCalls(long nowNanos, String reason) {
+        for (Call<?> call : callsById) {
+            if (call != null) {
+                call.failIfOverdue(nowNanos, reason);
             }
         }
     }
@@ -113,7 +125,7 @@ final class RouterConnection extends RespConnection {
             dispatcher.recordAnswer();
             call.completeCall(newSequence, reply);
         } else {
-            dispatcher.handleCallError(call, errorText);
+            dispatcher.handleCallError(call, errorText, newSequence);
         }
     }
 
@@ -135,12 +147,7 @@ final class RouterConnection extends RespConnection {
         fragmentBytes = 0;
         freeCallId(callId);
         if (!call.isFinished) {
-            Runnable completion = () -> call.completeLargeCall(newSequence, replyParts);
-            try {
-                dispatcher.largeReplyExecutor.execute(completion);
-            } catch (RejectedExecutionException clientClosed) {
-                completion.run();
-            }
+dispatcher.handleLargeReply(call, newSequence, replyParts);
         }
     }
 
@@ -165,7 +172,7 @@ final class RouterConnection extends RespConnection {
         fragments.clear();
         for (Call<?> call : calls) {
             if (call != null && !call.isFinished) {
-                dispatcher.handleCallError(call, RetryPolicy.DISCONNECTED + " before the reply: " + errorText);
+                dispatcher.handleCallError(call, RetryPolicy.DISCONNECTED + " before the reply: " + errorText, NO_SEQUENCE);
             }
         }
     }

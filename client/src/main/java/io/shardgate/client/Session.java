@@ -27,7 +27,7 @@ public final class Session {
      * @throws OutcomeUnknownException if a write may have been applied
      */
     public <T extends @Nullable Object> T executeCommand(Command<T> command) {
-        client.checkBlockingAllowed();
+        client.checkBlockingAllowed("executeCommand");
         try {
             return submitCommand(command).join();
         } catch (CompletionException e) {
@@ -41,7 +41,7 @@ public final class Session {
 
     /** Starts a command. The future completes on an I/O thread, and cancelling it does not cancel the command. */
     public <T extends @Nullable Object> CompletableFuture<T> submitCommand(Command<T> command) {
-        FutureCallback<T> future = new FutureCallback<>();
+        CallFuture<T> future = new CallFuture<>(client);
         submitCommand(command, future);
         return future;
     }
@@ -55,19 +55,6 @@ public final class Session {
     public String exportToken() {
         synchronized (entries) {
             return entries.exportToken(client.getClusterId()).toString();
-        }
-    }
-
-    private static final class FutureCallback<T extends @Nullable Object> extends CompletableFuture<T>
-            implements Callback<T> {
-        @Override
-        public void handleResult(T result) {
-            complete(result);
-        }
-
-        @Override
-        public void handleFailure(ShardgateException failure) {
-            completeExceptionally(failure);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.client;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoop;
@@ -38,6 +39,7 @@ public final class ShardgateClient implements AutoCloseable {
     private final long callTimeoutNanos;
     private final int maxInFlightCount;
 
+    @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
     private ShardgateClient(ClientSettings settings) {
         callTimeoutNanos = settings.getCallTimeout().toNanos();
         maxInFlightCount = settings.getMaxInFlightCount();
@@ -53,6 +55,8 @@ public final class ShardgateClient implements AutoCloseable {
             }
         }
         largeCallDispatcher = new CallDispatcher(largeCallLoop, Runnable::run, settings, identity, retryCounts);
+        TimeoutWatchdog watchdog = new TimeoutWatchdog(Stream.concat(dispatchers.stream(), Stream.of(largeCallDispatcher)).toList());
+        eventLoops.terminationFuture().addListener(termination -> watchdog.stopThreads());
     }
 
     /**
@@ -120,20 +124,20 @@ public final class ShardgateClient implements AutoCloseable {
         if (command.isLarge) {
             dispatcher.startTimer();
         }
-        if (dispatcher.inFlightCount.incrementAndGet() > maxInFlightCount) {
-            dispatcher.inFlightCount.decrementAndGet();
-            callback.handleFailure(new NotAppliedException(
-                    ShardgateException.OVERLOADED + " the client has reached maxInFlightCount=" + maxInFlightCount));
-            return;
-        }
+        boolean isOverloaded = dispatcher.inFlightCount.incrementAndGet() > maxInFlightCount;
         int shardId = Slots.getShardId(command.data.slot(), getShardCount());
         long deadlineNanos = System.nanoTime() + callTimeoutNanos;
-        dispatcher.submitCall(new Call<>(entries, command, callback, shardId, deadlineNanos, dispatcher.inFlightCount));
+        Call<T> call = new Call<>(entries, command, callback, shardId, deadlineNanos, dispatcher.inFlightCount);
+        if (isOverloaded) {
+            call.failCall(ShardgateException.OVERLOADED + " the client has reached maxInFlightCount=" + maxInFlightCount);
+        } else {
+            dispatcher.submitCall(call);
+        }
     }
 
-    void checkBlockingAllowed() {
+    void checkBlockingAllowed(String operation) {
         if (isOnIoThread()) {
-            throw new IllegalStateException("executeCommand would block I/O thread="
+            throw new IllegalStateException(operation + " would block I/O thread="
                     + Thread.currentThread().getName() + "; use submitCommand in callbacks");
         }
     }

@@ -1,5 +1,6 @@
 package io.shardgate.client;
 
+import io.shardgate.protocol.command.GuardOperator;
 import io.shardgate.protocol.RespReplyParser;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,7 @@ public final class Transaction {
     /** The command of each step; null for a guard. */
     private final List<@Nullable Command<?>> steps = new ArrayList<>();
 
-    /** {@code EQ} and {@code NE} compare bytes. The others compare integers, and read a missing field as 0. */
+    /** A comparison of integers reads a missing field as 0. */
     public enum Comparison {
         EQ,
         NE,
@@ -22,12 +23,19 @@ public final class Transaction {
         GE
     }
 
+    /** {@code EQ} and {@code NE} compare bytes, and a missing field equals nothing. The others compare integers. */
     public Transaction requireField(String key, String field, Comparison comparison, String value) {
         return addGuard("REQUIRE", key, field, comparison.name(), value);
     }
 
+    /** Compares integers. A field that is not an integer aborts the transaction. */
     public Transaction requireField(String key, String field, Comparison comparison, long value) {
-        return requireField(key, field, comparison, Long.toString(value));
+        String operator = switch (comparison) {
+            case EQ -> GuardOperator.INTEQ.name();
+            case NE -> GuardOperator.INTNE.name();
+            default -> comparison.name();
+        };
+        return addGuard("REQUIRE", key, field, operator, Long.toString(value));
     }
 
     public Transaction requireFieldExists(String key, String field) {
@@ -55,7 +63,7 @@ public final class Transaction {
     /** Returns the transaction as one command; throws {@link IllegalArgumentException} if a router would refuse it. */
     public Command<TransactionResult> buildCommand() {
         List<@Nullable Command<?>> builtSteps = new ArrayList<>(steps);
-        return Command.createCommand(arguments.toArray(byte[][]::new), reply -> decodeResult(builtSteps, reply));
+        return Command.wrapArguments(arguments.toArray(byte[][]::new), reply -> decodeResult(builtSteps, reply));
     }
 
     private Transaction addGuard(String... guardArguments) {
@@ -77,7 +85,7 @@ public final class Transaction {
         }
         reply.readElementCount();
         for (Command<?> step : steps) {
-            results.add(step == null ? reply.readValue() : step.decoder.decodeReply(reply));
+            results.add(step == null ? reply.readValue() : reply.decodeValue(step.decoder::decodeReply));
         }
         return new TransactionResult(-1, steps, results);
     }

@@ -25,21 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
-class ShardgateClientTest {
-    private static final Command<Long> WRITE = Commands.incrementField("{p1}:profile", "gold", 5);
-    private static final Command<Long> READ = Commands.countFields("{p1}:profile");
-
-    private final BlockingQueue<ReceivedCall> calls = new LinkedBlockingQueue<>();
-    private final List<AutoCloseable> resources = new ArrayList<>();
-
-    @AfterEach
-    void closeResources() throws Exception {
-        for (AutoCloseable resource : resources) {
-            resource.close();
-        }
-    }
-
+class ShardgateClientTest extends FakeRouterFixture {
     @Test
     void raisesTheEntryAndCarriesItInAToken() throws Exception {
         ShardgateClient client = connectClient(createSettings(startRouter()));
@@ -298,44 +284,5 @@ class ShardgateClientTest {
         identity.checkRouter(settings.getRouters().get(0), 1, 16);
         assertThatThrownBy(() -> identity.checkRouter(settings.getRouters().get(0), 2, 16))
                 .hasMessageContaining("clusterId=2, expected clusterId=1");
-    }
-
-    private ReceivedCall answerCall(Session session, Command<Long> command, long newSequence) throws Exception {
-        CompletableFuture<Long> result = session.submitCommand(command);
-        ReceivedCall call = calls.take();
-        call.sendReply(newSequence, ":1");
-        assertThat(result.join()).isEqualTo(1);
-        return call;
-    }
-
-    private ShardgateException failCall(Session session, Command<Long> command, String... replies) throws Exception {
-        CompletableFuture<Long> result = session.submitCommand(command);
-        for (String reply : replies) {
-            calls.take().sendReply(-1, reply);
-        }
-        return getFailure(result);
-    }
-
-    private static ShardgateException getFailure(CompletableFuture<?> result) {
-        return (ShardgateException) result.handle((value, failure) -> failure).join();
-    }
-
-    private FakeRouter startRouter() throws IOException {
-        FakeRouter router = new FakeRouter(calls::add);
-        resources.add(router);
-        return router;
-    }
-
-    private ShardgateClient connectClient(ClientSettings settings) {
-        ShardgateClient client = ShardgateClient.connectToCluster(settings);
-        resources.add(0, client);
-        return client;
-    }
-
-    private static ClientSettings createSettings(FakeRouter... routers) {
-        return new ClientSettings(
-                        Arrays.stream(routers).map(FakeRouter::getAddress).toList())
-                .setCallTimeout(Duration.ofSeconds(30))
-                .setRouterTimeout(Duration.ofSeconds(30));
     }
 }

@@ -1,5 +1,9 @@
 package io.shardgate.protocol;
 
+import java.util.function.Function;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -20,6 +24,7 @@ public final class RespReplyParser {
     private static final int MAX_FRAME_BYTES = Limits.MAX_REPLY_BYTES + MAX_LINE_BYTES;
     private static final int MAX_DEPTH = 32;
 
+    private final CharsetDecoder textDecoder = UTF_8.newDecoder();
     private byte[] buffer = new byte[INITIAL_CAPACITY];
     private int size;
     private int position;
@@ -132,10 +137,15 @@ public final class RespReplyParser {
         return Arrays.copyOfRange(buffer, start, position - 2);
     }
 
-    /** Reads a bulk string or a simple string as UTF-8. */
+    /** Reads a bulk string or a simple string, and refuses bytes that are not UTF-8. */
     public String readString() {
         int start = peekType() == '+' ? consumeLine('+') + 1 : consumeBulkString();
-        return new String(buffer, start, position - 2 - start, UTF_8);
+        int length = position - 2 - start;
+        try {
+            return textDecoder.decode(ByteBuffer.wrap(buffer, start, length)).toString();
+        } catch (CharacterCodingException e) {
+            throw new MalformedReplyException("a string of length=" + length + " is not UTF-8; read it as a binary value");
+        }
     }
 
     /** Reads a bulk string without copying it, and returns whether it equals that range of {@code expected}. */
@@ -168,6 +178,21 @@ public final class RespReplyParser {
     /** Reads any value: null, {@link Long}, {@link String}, {@link ErrorReply} or {@link List}. A map is flattened. */
     public @Nullable Object readValue() {
         return readNestedValue(0);
+    }
+
+    /** Consumes exactly one value, however much of it {@code decoder} reads. The decoder cannot read beyond it. */
+    public <T extends @Nullable Object> T decodeValue(Function<RespReplyParser, T> decoder) {
+        int valueStart = position;
+        int outerEnd = replyEnd;
+        skipValue();
+        replyEnd = position;
+        position = valueStart;
+        try {
+            return decoder.apply(this);
+        } finally {
+            position = replyEnd;
+            replyEnd = outerEnd;
+        }
     }
 
     public void skipValue() {
