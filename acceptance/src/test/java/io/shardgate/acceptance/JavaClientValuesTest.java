@@ -25,8 +25,9 @@ class JavaClientValuesTest {
     private static final byte[] BINARY_VALUE = HexFormat.of().parseHex("89504e47ff");
 
     @AutoClose
-    private final ShardgateClient client = ShardgateClient.connectToCluster(
-            new ClientSettings(List.of(ClusterFixture.HOST + ":" + ClusterFixture.getSharedCluster().getRouterPort(0)))
+    private final ShardgateClient client =
+            ShardgateClient.connectToCluster(new ClientSettings(List.of(ClusterFixture.HOST + ":"
+                            + ClusterFixture.getSharedCluster().getRouterPort(0)))
                     .setCallTimeout(ClusterFixture.WAIT_TIMEOUT));
 
     private final Session session = client.createSession();
@@ -36,7 +37,8 @@ class JavaClientValuesTest {
     void retryWithAnotherFieldOrderGetsTheStoredReply() {
         TreeMap<String, String> items = new TreeMap<>(Map.of("sword", "1", "shield", "1", "helmet", "1"));
         for (Map<String, String> fields : List.of(items, items.descendingMap())) {
-            assertThat(session.executeCommand(Commands.setFields(key, fields).withRequestId("receipt-1"))).isEqualTo(3);
+            assertThat(session.executeCommand(Commands.setFields(key, fields).withRequestId("receipt-1")))
+                    .isEqualTo(3);
         }
     }
 
@@ -45,8 +47,10 @@ class JavaClientValuesTest {
         Command<Long> deposit = Commands.incrementField(key, "gold", 100);
         String requestId = UUID.randomUUID().toString();
 
-        assertThatThrownBy(() -> session.executeCommand(deposit.withRequestId(requestId))).hasMessageContainingAll("ERR", "UUIDv7", "permanent:");
-        assertThat(session.executeCommand(deposit.withRequestId("permanent:" + requestId))).isEqualTo(100);
+        assertThatThrownBy(() -> session.executeCommand(deposit.withRequestId(requestId)))
+                .hasMessageContainingAll("ERR", "UUIDv7", "permanent:");
+        assertThat(session.executeCommand(deposit.withRequestId("permanent:" + requestId)))
+                .isEqualTo(100);
         assertThat(session.executeCommand(deposit.withRequestId(requestId))).isEqualTo(100);
     }
 
@@ -71,7 +75,9 @@ class JavaClientValuesTest {
     void binaryFieldsSurviveLoadAndSave() {
         session.executeCommand(Commands.setField(key, "avatar", BINARY_VALUE));
         session.executeCommand(Commands.setBinaryFields(key, session.executeCommand(Commands.getAllBinaryFields(key))));
-        assertThat(session.executeCommand(Commands.scanBinaryFields(key, "0", 10)).elements()).containsEntry("avatar", BINARY_VALUE);
+        assertThat(session.executeCommand(Commands.scanBinaryFields(key, "0", 10))
+                        .elements())
+                .containsEntry("avatar", BINARY_VALUE);
     }
 
     @Test
@@ -80,7 +86,8 @@ class JavaClientValuesTest {
         List<Command<?>> writes = List.of(
                 Commands.setField(key, "field", buffer),
                 Commands.setValue(key + 1, buffer),
-                Command.createCommand(new byte[][] {"SET".getBytes(UTF_8), (key + 2).getBytes(UTF_8), buffer}, _ -> true));
+                Command.createCommand(
+                        new byte[][] {"SET".getBytes(UTF_8), (key + 2).getBytes(UTF_8), buffer}, _ -> true));
         buffer[0] = 'b';
         writes.forEach(session::executeCommand);
 
@@ -92,11 +99,20 @@ class JavaClientValuesTest {
     @Test
     void stepDecoderSeesExactlyItsOwnReply() {
         Command<Boolean> readsNothing = Commands.createCommand(_ -> true, "HSET", key, "gold", "1000");
-        Command<Long> readsTwoValues = Commands.createCommand(reply -> reply.readInteger() + reply.readInteger(), "HLEN", key);
+        Command<Long> readsTwoValues =
+                Commands.createCommand(reply -> reply.readInteger() + reply.readInteger(), "HLEN", key);
         Command<Long> payment = Commands.incrementField(key, "gold", -100);
 
-        assertThat(session.executeCommand(new Transaction().addCommand(readsNothing).addCommand(payment).buildCommand()).getResult(payment)).isEqualTo(900);
-        assertThatThrownBy(() -> session.executeCommand(new Transaction().addCommand(readsTwoValues).addCommand(readsNothing).buildCommand()))
+        assertThat(session.executeCommand(new Transaction()
+                                .addCommand(readsNothing)
+                                .addCommand(payment)
+                                .buildCommand())
+                        .getResult(payment))
+                .isEqualTo(900);
+        assertThatThrownBy(() -> session.executeCommand(new Transaction()
+                        .addCommand(readsTwoValues)
+                        .addCommand(readsNothing)
+                        .buildCommand()))
                 .hasMessageStartingWith("BADREPLY");
     }
 
@@ -114,6 +130,9 @@ class JavaClientValuesTest {
     }
 
     private boolean evaluateGuard(Comparison comparison, long value) {
-        return session.executeCommand(new Transaction().requireField(key, "tickets", comparison, value).buildCommand()).isApplied();
+        return session.executeCommand(new Transaction()
+                        .requireField(key, "tickets", comparison, value)
+                        .buildCommand())
+                .isApplied();
     }
 }

@@ -1,6 +1,5 @@
 package io.shardgate.client;
 
-import java.util.OptionalLong;
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,6 +10,7 @@ import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.RespWriter;
 import java.lang.System.Logger.Level;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -94,8 +94,8 @@ final class Call<T extends @Nullable Object> {
         }
         // A duplicate write without a sequence needs a missing entry, although a concurrent call may have created one.
         if (!finishCall(newSequence, newSequence == NO_SEQUENCE && isWrite())) {
-return;
-}
+            return;
+        }
         try {
             callback.handleResult(result);
         } catch (RuntimeException | Error e) {
@@ -156,13 +156,16 @@ return;
     /** An error such as {@code WRONGTYPE} reveals the state of a key, so later reads must not see an older one. */
     void failCall(String errorText, long newSequence) {
         String errorCode = ShardgateException.parseErrorCode(errorText);
-        boolean hasRevealedState = RetryPolicy.isCommandError(errorCode) || errorCode.equals(ShardgateException.BADREPLY);
-        if (!finishCall(newSequence, errorCode.equals("BADTOKEN") || (hasRevealedState && newSequence == NO_SEQUENCE))) {
+        boolean hasRevealedState =
+                RetryPolicy.isCommandError(errorCode) || errorCode.equals(ShardgateException.BADREPLY);
+        if (!finishCall(
+                newSequence, errorCode.equals("BADTOKEN") || (hasRevealedState && newSequence == NO_SEQUENCE))) {
             return;
         }
         // An earlier call, perhaps of another process, may have used the caller's ID.
-        boolean isOutcomeUnknown = RetryPolicy.isOutcomeUnknown(errorCode, hasUnknownAttempt || command.requestId != null)
-                || (hasUnknownAttempt && RequestIds.isTimeRefusal(errorText));
+        boolean isOutcomeUnknown =
+                RetryPolicy.isOutcomeUnknown(errorCode, hasUnknownAttempt || command.requestId != null)
+                        || (hasUnknownAttempt && RequestIds.isTimeRefusal(errorText));
         try {
             callback.handleFailure(
                     isWrite() && isOutcomeUnknown

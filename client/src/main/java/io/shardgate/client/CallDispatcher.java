@@ -1,9 +1,5 @@
 package io.shardgate.client;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -14,10 +10,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,7 +47,8 @@ final class CallDispatcher {
     private final ClusterIdentity identity;
     private final RetryCounts retryCounts;
     private final Queue<Call<?>> submittedCalls = new ConcurrentLinkedQueue<>();
-    private final Queue<Retry> delayedRetries = new PriorityBlockingQueue<>(1, Comparator.comparingLong(Retry::dueNanos));
+    private final Queue<Retry> delayedRetries =
+            new PriorityBlockingQueue<>(1, Comparator.comparingLong(Retry::dueNanos));
     private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
     private final AtomicBoolean isSendScheduled = new AtomicBoolean();
     private final AtomicBoolean isTimerStarted = new AtomicBoolean();
@@ -188,7 +188,8 @@ final class CallDispatcher {
         long dueNanos = System.nanoTime() + backoffNanos;
         if (isClosed) {
             call.failCall(CLOSED_ERROR);
-        } else if ((hasNewRequestId || RetryPolicy.isRetryable(errorCode, call.hasUnknownAttempt, settings.isRefusalRetried()))
+        } else if ((hasNewRequestId
+                        || RetryPolicy.isRetryable(errorCode, call.hasUnknownAttempt, settings.isRefusalRetried()))
                 && dueNanos - call.deadlineNanos < 0) {
             retryCounts.countRetry(hasNewRequestId ? RetryPolicy.TRYAGAIN : errorCode);
             boolean isRefused = errorCode.equals(RetryPolicy.TRYAGAIN);
@@ -332,7 +333,9 @@ final class CallDispatcher {
         List<Retry> expiredCalls = new ArrayList<>();
         delayedRetries.removeIf(retry -> nowNanos - retry.call.deadlineNanos >= 0 && expiredCalls.add(retry));
         // Submitted calls are in deadline order.
-        for (Call<?> call = submittedCalls.peek(); call != null && nowNanos - call.deadlineNanos >= 0; call = submittedCalls.peek()) {
+        for (Call<?> call = submittedCalls.peek();
+                call != null && nowNanos - call.deadlineNanos >= 0;
+                call = submittedCalls.peek()) {
             submittedCalls.remove(call);
             expiredCalls.add(new Retry(nowNanos, call, null));
         }

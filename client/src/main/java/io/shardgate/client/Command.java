@@ -1,12 +1,12 @@
 package io.shardgate.client;
 
-import io.shardgate.protocol.RequestIds;
-import java.util.Arrays;
 import io.shardgate.protocol.Limits;
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable data command or transaction on one slot, with the decoder of its reply. See {@link Commands}. */
@@ -74,7 +74,8 @@ public final class Command<T extends @Nullable Object> {
         byte[] bytes = Commands.encodeText(requestId);
         int length = bytes.length - RequestIds.getPrefixLength(bytes);
         if (bytes.length == 0 || length > Limits.MAX_REQUEST_ID_BYTES) {
-            throw new IllegalArgumentException("requestId has " + length + " bytes, expected 1 to " + Limits.MAX_REQUEST_ID_BYTES);
+            throw new IllegalArgumentException(
+                    "requestId has " + length + " bytes, expected 1 to " + Limits.MAX_REQUEST_ID_BYTES);
         }
         return new Command<>(data, decoder, bytes, isFresh, isLarge);
     }

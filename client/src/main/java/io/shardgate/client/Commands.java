@@ -113,12 +113,23 @@ public final class Commands {
     /** {@code HSCAN}; the first cursor is {@code "0"}. */
     public static Command<ScanPage<Map<String, String>>> scanFields(String key, String cursor, int count) {
         return createCommand(
-                reply -> readPage(reply, Commands::readTextFields), "HSCAN", key, cursor, "COUNT", Integer.toString(count));
+                reply -> readPage(reply, Commands::readTextFields),
+                "HSCAN",
+                key,
+                cursor,
+                "COUNT",
+                Integer.toString(count));
     }
 
     /** {@code HSCAN} of binary values. */
     public static Command<ScanPage<Map<String, byte[]>>> scanBinaryFields(String key, String cursor, int count) {
-        return createCommand(reply -> readPage(reply, Commands::readBinaryFields), "HSCAN", key, cursor, "COUNT", Integer.toString(count));
+        return createCommand(
+                reply -> readPage(reply, Commands::readBinaryFields),
+                "HSCAN",
+                key,
+                cursor,
+                "COUNT",
+                Integer.toString(count));
     }
 
     /** {@code SCAN} with a pattern that fixes the slot, such as <code>{p1}:*</code>. */

@@ -18,7 +18,8 @@ public final class RetryPolicy {
      * These errors hold for every attempt with one request ID: they follow its lookup, or depend on the command alone. Any
      * other error says nothing about an earlier attempt.
      */
-    private static final Set<String> COMMAND_ERROR_CODES = Set.of("ERR", "WRONGTYPE", "TXNABORT", "TOOLARGE", "CROSSSLOT", "REQIDREUSED");
+    private static final Set<String> COMMAND_ERROR_CODES =
+            Set.of("ERR", "WRONGTYPE", "TXNABORT", "TOOLARGE", "CROSSSLOT", "REQIDREUSED");
 
     private RetryPolicy() {}
 
@@ -31,8 +32,8 @@ public final class RetryPolicy {
     }
 
     static boolean isCommandError(String errorCode) {
- return COMMAND_ERROR_CODES.contains(errorCode);
-}
+        return COMMAND_ERROR_CODES.contains(errorCode);
+    }
 
     /** Returns whether to send a call again. A write with an unknown attempt is retried to learn its outcome. */
     public static boolean isRetryable(String errorCode, boolean hasUnknownAttempt, boolean isRefusalRetried) {

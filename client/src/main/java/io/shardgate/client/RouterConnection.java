@@ -1,6 +1,7 @@
 package io.shardgate.client;
 
 import static io.shardgate.protocol.SessionToken.NO_SEQUENCE;
+
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RespReplyParser;
@@ -8,7 +9,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** A multiplexed connection. A call's ID is its index in a table, and is reused only after its reply. */
@@ -147,7 +147,7 @@ final class RouterConnection extends RespConnection {
         fragmentBytes = 0;
         freeCallId(callId);
         if (!call.isFinished) {
-dispatcher.handleLargeReply(call, newSequence, replyParts);
+            dispatcher.handleLargeReply(call, newSequence, replyParts);
         }
     }
 
@@ -172,7 +172,8 @@ dispatcher.handleLargeReply(call, newSequence, replyParts);
         fragments.clear();
         for (Call<?> call : calls) {
             if (call != null && !call.isFinished) {
-                dispatcher.handleCallError(call, RetryPolicy.DISCONNECTED + " before the reply: " + errorText, NO_SEQUENCE);
+                dispatcher.handleCallError(
+                        call, RetryPolicy.DISCONNECTED + " before the reply: " + errorText, NO_SEQUENCE);
             }
         }
     }

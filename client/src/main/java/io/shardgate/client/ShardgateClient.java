@@ -1,6 +1,5 @@
 package io.shardgate.client;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoop;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Multiplexes any number of {@link Session}s over a few router connections. Thread-safe; one for each process. */
@@ -55,7 +55,9 @@ public final class ShardgateClient implements AutoCloseable {
             }
         }
         largeCallDispatcher = new CallDispatcher(largeCallLoop, Runnable::run, settings, identity, retryCounts);
-        TimeoutWatchdog watchdog = new TimeoutWatchdog(Stream.concat(dispatchers.stream(), Stream.of(largeCallDispatcher)).toList());
+        TimeoutWatchdog watchdog =
+                new TimeoutWatchdog(Stream.concat(dispatchers.stream(), Stream.of(largeCallDispatcher))
+                        .toList());
         eventLoops.terminationFuture().addListener(termination -> watchdog.stopThreads());
     }
 
@@ -129,7 +131,8 @@ public final class ShardgateClient implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + callTimeoutNanos;
         Call<T> call = new Call<>(entries, command, callback, shardId, deadlineNanos, dispatcher.inFlightCount);
         if (isOverloaded) {
-            call.failCall(ShardgateException.OVERLOADED + " the client has reached maxInFlightCount=" + maxInFlightCount);
+            call.failCall(
+                    ShardgateException.OVERLOADED + " the client has reached maxInFlightCount=" + maxInFlightCount);
         } else {
             dispatcher.submitCall(call);
         }

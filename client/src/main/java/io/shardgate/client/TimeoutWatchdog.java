@@ -22,7 +22,8 @@ final class TimeoutWatchdog {
 
     TimeoutWatchdog(List<CallDispatcher> dispatchers) {
         Runnable check = () -> dispatchers.forEach(CallDispatcher::failBlockedCalls);
-        timer.scheduleWithFixedDelay(() -> checkExecutor.execute(check), INTERVAL_MILLIS, INTERVAL_MILLIS, MILLISECONDS);
+        timer.scheduleWithFixedDelay(
+                () -> checkExecutor.execute(check), INTERVAL_MILLIS, INTERVAL_MILLIS, MILLISECONDS);
     }
 
     void stopThreads() {

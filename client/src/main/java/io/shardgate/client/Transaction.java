@@ -1,7 +1,7 @@
 package io.shardgate.client;
 
-import io.shardgate.protocol.command.GuardOperator;
 import io.shardgate.protocol.RespReplyParser;
+import io.shardgate.protocol.command.GuardOperator;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

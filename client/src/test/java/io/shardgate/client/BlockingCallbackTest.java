@@ -25,24 +25,31 @@ class BlockingCallbackTest extends FakeRouterFixture {
     void joinInsideCallbackFailsOnlyThatCallback() throws Exception {
         Session session = connectClient(createSettings(startRouter())).createSession();
         CompletableFuture<Long> outer = session.submitCommand(READ)
-                .thenApply(count -> session.submitCommand(READ).applyToEither(testEnd, value -> value).join());
+                .thenApply(count -> session.submitCommand(READ)
+                        .applyToEither(testEnd, value -> value)
+                        .join());
         calls.take().sendReply(1, ":1");
 
-        assertThat(outer).failsWithin(WAIT_TIMEOUT).withThrowableThat().withCauseInstanceOf(IllegalStateException.class);
+        assertThat(outer)
+                .failsWithin(WAIT_TIMEOUT)
+                .withThrowableThat()
+                .withCauseInstanceOf(IllegalStateException.class);
         calls.take().sendReply(1, ":1");
         answerCall(session, READ, 1);
     }
 
     @Test
     void callsEndAtTheirTimeoutWhileCallbacksBlock() throws Exception {
-        Session session = connectClient(createSettings(startRouter()).setCallTimeout(Duration.ofSeconds(3))).createSession();
+        Session session = connectClient(createSettings(startRouter()).setCallTimeout(Duration.ofSeconds(3)))
+                .createSession();
         CountDownLatch blockStart = new CountDownLatch(1);
         CompletableFuture<Long> blocking = session.submitCommand(READ).handle((count, failure) -> {
             blockStart.countDown();
             return testEnd.join();
         });
         ReceivedCall blockingCall = calls.take();
-        CompletableFuture<Long> blockingOnFailure = session.submitCommand(READ).exceptionally(failure -> testEnd.join());
+        CompletableFuture<Long> blockingOnFailure =
+                session.submitCommand(READ).exceptionally(failure -> testEnd.join());
         CompletableFuture<Long> sentWrite = session.submitCommand(WRITE);
         calls.take();
         calls.take();
@@ -51,7 +58,10 @@ class BlockingCallbackTest extends FakeRouterFixture {
         CompletableFuture<Long> unsentWrite = session.submitCommand(WRITE);
 
         for (CompletableFuture<Long> write : List.of(sentWrite, unsentWrite)) {
-            assertThat(write).failsWithin(WAIT_TIMEOUT).withThrowableThat().withCauseInstanceOf(OutcomeUnknownException.class);
+            assertThat(write)
+                    .failsWithin(WAIT_TIMEOUT)
+                    .withThrowableThat()
+                    .withCauseInstanceOf(OutcomeUnknownException.class);
         }
 
         unblockCallbacks();

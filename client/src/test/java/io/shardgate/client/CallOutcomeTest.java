@@ -14,12 +14,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CallOutcomeTest extends FakeRouterFixture {
     private static final Command<Long> REPEATED_WRITE = WRITE.withRequestId("order-7");
     private static final String EXPIRED_ERROR = "-REQIDEXPIRED x; generate new IDs with time=5000";
-    private static final String FUTURE_ERROR = "-ERR the request ID is too far in the future; generate new IDs with time=5000";
+    private static final String FUTURE_ERROR =
+            "-ERR the request ID is too far in the future; generate new IDs with time=5000";
 
     @ParameterizedTest
     @ValueSource(strings = {"-TRYAGAIN x", "-BADTOKEN x", "-NOAUTH x", "-UNFAMILIAR x"})
     void refusalBeforeTheLookupOfTheCallersIdHasUnknownOutcome(String error) throws Exception {
-        Session session = connectClient(createSettings(startRouter()).setRefusalRetried(false)).createSession();
+        Session session = connectClient(createSettings(startRouter()).setRefusalRetried(false))
+                .createSession();
         assertThat(failCall(session, REPEATED_WRITE, error)).isInstanceOf(OutcomeUnknownException.class);
         assertThat(failCall(session, REPEATED_WRITE, "-WRONGTYPE x")).isInstanceOf(NotAppliedException.class);
     }
@@ -27,7 +29,8 @@ class CallOutcomeTest extends FakeRouterFixture {
     @Test
     void unsentCallWithTheCallersIdHasUnknownOutcome() throws Exception {
         FakeRouter router = startRouter();
-        ShardgateClient client = connectClient(createSettings(router).setMaxInFlightCount(1).setCallTimeout(Duration.ofSeconds(3)));
+        ShardgateClient client =
+                connectClient(createSettings(router).setMaxInFlightCount(1).setCallTimeout(Duration.ofSeconds(3)));
         Session session = client.createSession();
         CompletableFuture<Long> read = session.submitCommand(READ);
         assertUnknownOutcome(session, "OVERLOADED");
@@ -63,7 +66,8 @@ class CallOutcomeTest extends FakeRouterFixture {
         ReceivedCall retry = calls.take();
         retry.sendReply(1, ":5");
 
-        assertThat(UUID.fromString(retry.getRequestId()).getMostSignificantBits() >>> 16).isEqualTo(5000);
+        assertThat(UUID.fromString(retry.getRequestId()).getMostSignificantBits() >>> 16)
+                .isEqualTo(5000);
         assertThat(result.join()).isEqualTo(5);
     }
 
@@ -71,7 +75,9 @@ class CallOutcomeTest extends FakeRouterFixture {
     @ValueSource(strings = {EXPIRED_ERROR, FUTURE_ERROR})
     void idThatMayHaveBeenAppliedIsNotReplaced(String error) throws Exception {
         Session session = connectClient(createSettings(startRouter())).createSession();
-        assertThat(failCall(session, WRITE, "-TIMEOUT x", error)).isInstanceOf(OutcomeUnknownException.class).hasMessageStartingWith(error.substring(1));
+        assertThat(failCall(session, WRITE, "-TIMEOUT x", error))
+                .isInstanceOf(OutcomeUnknownException.class)
+                .hasMessageStartingWith(error.substring(1));
         assertThat(failCall(session, REPEATED_WRITE, error)).hasMessageStartingWith(error.substring(1));
         assertThat(calls).isEmpty();
     }

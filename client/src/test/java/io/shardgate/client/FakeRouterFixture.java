@@ -1,15 +1,8 @@
 package io.shardgate.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.client.FakeRouter.ReceivedCall;
-import io.shardgate.client.Transaction.Comparison;
-import io.shardgate.protocol.InvalidTokenException;
-import io.shardgate.protocol.RespReplyParser;
-import io.shardgate.protocol.SessionToken;
-import io.shardgate.protocol.Slots;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,12 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The base of tests that answer the calls of a real client by hand. */

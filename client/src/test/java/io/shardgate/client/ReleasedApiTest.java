@@ -23,7 +23,8 @@ class ReleasedApiTest {
         Matcher type = TYPE_DECLARATION.matcher(Files.readString(Path.of("src/test/resources/released-api.txt")));
         int typeCount = 0;
         for (; type.find(); typeCount++) {
-            assertThat(listSignatures(type.group(1))).containsAll(type.group().lines().toList());
+            assertThat(listSignatures(type.group(1)))
+                    .containsAll(type.group().lines().toList());
         }
         assertThat(typeCount).isEqualTo(22);
     }
@@ -32,7 +33,9 @@ class ReleasedApiTest {
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output);
         String classPath = System.getProperty("java.class.path");
-        ToolProvider.findFirst("javap").orElseThrow().run(writer, writer, "-protected", "-constants", "-cp", classPath, className);
+        ToolProvider.findFirst("javap")
+                .orElseThrow()
+                .run(writer, writer, "-protected", "-constants", "-cp", classPath, className);
         return output.toString().lines().toList();
     }
 }

@@ -10,20 +10,14 @@ import io.shardgate.protocol.InvalidTokenException;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.Slots;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 class ShardgateClientTest extends FakeRouterFixture {
     @Test

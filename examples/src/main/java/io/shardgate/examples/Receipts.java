@@ -1,20 +1,62 @@
 package io.shardgate.examples;
 
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.client.Command;
 import io.shardgate.client.Commands;
 import io.shardgate.client.Session;
 import io.shardgate.client.Transaction;
+import java.util.Map;
 
-/** Grants the gold of a payment once, however often and to whichever game server its receipt is delivered. */
+/**
+ * Grants the gold of a payment once, however often, by whichever player and to whichever game server its receipt is
+ * presented. The receipt and the player have different shards, so this takes two steps, and each may be repeated.
+ */
 public final class Receipts {
+    private static final String PLAYER_FIELD = "player";
+
+    /** The first presentation of a receipt, which decides who gets how much. */
+    public record Claim(String receiptId, Player player, long gold) {}
+
     private Receipts() {}
 
-    /** Returns false if the receipt was granted before. After either result, confirm it to the payment provider. */
+    /**
+     * Returns whether this call gave {@code player} the gold. After either result the receipt has been granted, so confirm
+     * it to the payment provider. After an exception, do not confirm it.
+     */
     public static boolean grantReceipt(Session session, Player player, String receiptId, long gold) {
-        String receiptsKey = player.getKey("receipts");
+        Claim claim = claimReceipt(session, player, receiptId, gold);
+        // Another player's claim is completed too, because its server may have crashed between the steps.
+        return grantClaim(session, claim) && claim.player().equals(player);
+    }
+
+    /** Step 1, on the receipt's shard: records the claim unless one exists, and returns the recorded one. */
+    public static Claim claimReceipt(Session session, Player player, String receiptId, long gold) {
+        if (gold < 0) {
+            throw new IllegalArgumentException("gold=" + gold + " is negative");
+        }
+        String claimKey = "receipt:" + receiptId;
+        Command<Map<String, String>> claimRead = Commands.getAllFields(claimKey);
+        Map<String, String> fields = session.executeCommand(new Transaction()
+                        .addCommand(Commands.setFieldIfMissing(claimKey, PLAYER_FIELD, player.id()))
+                        .addCommand(Commands.setFieldIfMissing(claimKey, Player.GOLD_FIELD, Long.toString(gold)))
+                        .addCommand(claimRead)
+                        .buildCommand())
+                .getResult(claimRead);
+        return new Claim(
+                receiptId,
+                new Player(requireNonNull(fields.get(PLAYER_FIELD))),
+                Long.parseLong(requireNonNull(fields.get(Player.GOLD_FIELD))));
+    }
+
+    /** Step 2, on the player's shard: adds the gold. Returns false if it was added before. */
+    private static boolean grantClaim(Session session, Claim claim) {
+        String receiptsKey = claim.player().getKey("receipts");
         return session.executeCommand(new Transaction()
-                        .requireFieldMissing(receiptsKey, receiptId)
-                        .addCommand(Commands.setField(receiptsKey, receiptId, Long.toString(gold)))
-                        .addCommand(Commands.incrementField(player.getProfileKey(), Player.GOLD_FIELD, gold))
+                        .requireFieldMissing(receiptsKey, claim.receiptId())
+                        .addCommand(Commands.setField(receiptsKey, claim.receiptId(), Long.toString(claim.gold())))
+                        .addCommand(Commands.incrementField(
+                                claim.player().getProfileKey(), Player.GOLD_FIELD, claim.gold()))
                         .buildCommand())
                 .isApplied();
     }

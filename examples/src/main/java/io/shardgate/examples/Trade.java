@@ -10,12 +10,13 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Sells one item for gold between players on different shards. Each of the three steps is a transaction on one shard
  * that takes effect at most once, so any game server may repeat the steps at any time, concurrently too.
  *
- * @param id unique among all trades
+ * @param id names one listing of the seller. Any number of buyers may try it, and at most one gets the item.
  */
 public record Trade(String id, Player seller, Player buyer, String item, long price) {
     private static final String PAID = "paid";
@@ -38,52 +39,72 @@ public record Trade(String id, Player seller, Player buyer, String item, long pr
                 .forEach((id, terms) -> decodeTerms(id, seller, terms).finishTrade(session));
     }
 
-    /** Step 1, on the seller's shard: moves the item into escrow. Returns false if the seller has no such item. */
+    /**
+     * Step 1, on the seller's shard: moves the item into escrow. Returns false if the seller has no such item, or if the
+     * listing is reserved or sold on other terms, such as to another buyer.
+     */
     public boolean openEscrow(Session session) {
-        // The offer outlives the escrow, so that a repeated step cannot take a second item.
-        String offersKey = seller.getKey("offers");
-        int failedGuardIndex = session.executeCommand(new Transaction()
-                        .requireFieldMissing(offersKey, id)
-                        .requireField(seller.getInventoryKey(), item, Comparison.GE, 1)
-                        .addCommand(Commands.incrementField(seller.getInventoryKey(), item, -1))
-                        .addCommand(Commands.setField(offersKey, id, buyer.id()))
-                        .addCommand(Commands.setField(getEscrowKey(seller), id, encodeTerms()))
-                        .buildCommand())
-                .getFailedGuardIndex();
-        return failedGuardIndex != 1;
+        // The offer of a sale outlives the escrow, so that the listing cannot take a second item.
+        return session.executeCommand(new Transaction()
+                                .requireFieldMissing(getOffersKey(), id)
+                                .requireField(seller.getInventoryKey(), item, Comparison.GE, 1)
+                                .addCommand(Commands.incrementField(seller.getInventoryKey(), item, -1))
+                                .addCommand(Commands.setField(getOffersKey(), id, encodeTerms()))
+                                .addCommand(Commands.setField(getEscrowKey(seller), id, encodeTerms()))
+                                .buildCommand())
+                        .isApplied()
+                || isOffered(session);
     }
 
     /** Step 2, on the buyer's shard: pays and receives the item, or declines permanently. Returns whether it paid. */
     public boolean decideTrade(Session session) {
         String decisionsKey = buyer.getKey("decisions");
-        boolean hasPaid = session.executeCommand(new Transaction()
-                        .requireFieldMissing(decisionsKey, id)
-                        .requireField(buyer.getProfileKey(), GOLD_FIELD, Comparison.GE, price)
-                        .addCommand(Commands.incrementField(buyer.getProfileKey(), GOLD_FIELD, -price))
-                        .addCommand(Commands.incrementField(buyer.getInventoryKey(), item, 1))
-                        .addCommand(Commands.setField(decisionsKey, id, PAID))
-                        .buildCommand())
-                .isApplied();
+        String decisionField = encodeWord(seller.id()) + " " + encodeWord(id) + " " + encodeTerms();
+        boolean hasPaid = isOffered(session)
+                && session.executeCommand(new Transaction()
+                                .requireFieldMissing(decisionsKey, decisionField)
+                                .requireField(buyer.getProfileKey(), GOLD_FIELD, Comparison.GE, price)
+                                .addCommand(Commands.incrementField(buyer.getProfileKey(), GOLD_FIELD, -price))
+                                .addCommand(Commands.incrementField(buyer.getInventoryKey(), item, 1))
+                                .addCommand(Commands.setField(decisionsKey, decisionField, PAID))
+                                .buildCommand())
+                        .isApplied();
         if (hasPaid) {
             return true;
         }
         // The first recorded decision holds. Without a record, a later attempt could pay for a refunded item.
-        session.executeCommand(Commands.setFieldIfMissing(decisionsKey, id, DECLINED));
-        return session.executeCommand(Commands.getField(decisionsKey, id))
+        session.executeCommand(Commands.setFieldIfMissing(decisionsKey, decisionField, DECLINED));
+        return session.executeCommand(Commands.getField(decisionsKey, decisionField))
                 .orElseThrow()
                 .equals(PAID);
     }
 
-    /** Step 3, on the seller's shard: replaces the escrow with the gold, or with the item if the buyer declined. */
+    /**
+     * Step 3, on the seller's shard: replaces the escrow with the gold, or returns the item and frees the listing. {@code
+     * isPaid} must be the result of {@link #decideTrade}.
+     */
     public void closeEscrow(Session session, boolean isPaid) {
-        session.executeCommand(new Transaction()
-                .requireFieldExists(getEscrowKey(seller), id)
-                .addCommand(Commands.deleteFields(getEscrowKey(seller), id))
-                .addCommand(
-                        isPaid
-                                ? Commands.incrementField(seller.getProfileKey(), GOLD_FIELD, price)
-                                : Commands.incrementField(seller.getInventoryKey(), item, 1))
-                .buildCommand());
+        // Comparing the terms keeps a delayed repetition from closing the escrow of the listing's next buyer.
+        Transaction transaction = new Transaction()
+                .requireField(getEscrowKey(seller), id, Comparison.EQ, encodeTerms())
+                .addCommand(Commands.deleteFields(getEscrowKey(seller), id));
+        if (isPaid) {
+            transaction.addCommand(Commands.incrementField(seller.getProfileKey(), GOLD_FIELD, price));
+        } else {
+            transaction
+                    .addCommand(Commands.incrementField(seller.getInventoryKey(), item, 1))
+                    .addCommand(Commands.deleteFields(getOffersKey(), id));
+        }
+        session.executeCommand(transaction.buildCommand());
+    }
+
+    private boolean isOffered(Session session) {
+        return session.executeCommand(Commands.getField(getOffersKey(), id).withFreshRead())
+                .equals(Optional.of(encodeTerms()));
+    }
+
+    private String getOffersKey() {
+        return seller.getKey("offers");
     }
 
     private boolean finishTrade(Session session) {
@@ -97,7 +118,11 @@ public record Trade(String id, Player seller, Player buyer, String item, long pr
     }
 
     private String encodeTerms() {
-        return price + " " + URLEncoder.encode(buyer.id(), StandardCharsets.UTF_8) + " " + item;
+        return price + " " + encodeWord(buyer.id()) + " " + item;
+    }
+
+    private static String encodeWord(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8);
     }
 
     private static Trade decodeTerms(String id, Player seller, String terms) {

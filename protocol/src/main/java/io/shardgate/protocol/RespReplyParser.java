@@ -1,15 +1,15 @@
 package io.shardgate.protocol;
 
-import java.util.function.Function;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.CharsetDecoder;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +144,8 @@ public final class RespReplyParser {
         try {
             return textDecoder.decode(ByteBuffer.wrap(buffer, start, length)).toString();
         } catch (CharacterCodingException e) {
-            throw new MalformedReplyException("a string of length=" + length + " is not UTF-8; read it as a binary value");
+            throw new MalformedReplyException(
+                    "a string of length=" + length + " is not UTF-8; read it as a binary value");
         }
     }
 

@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -40,11 +42,15 @@ class ExamplesTest {
 
     @BeforeAll
     static void connectClient() {
+        client = createClient();
+    }
+
+    static ShardgateClient createClient() {
         ClusterFixture cluster = ClusterFixture.getSharedCluster();
         List<String> routers = IntStream.range(0, 2)
                 .mapToObj(index -> ClusterFixture.HOST + ":" + cluster.getRouterPort(index))
                 .toList();
-        client = ShardgateClient.connectToCluster(
+        return ShardgateClient.connectToCluster(
                 new ClientSettings(routers).setCallTimeout(ClusterFixture.WAIT_TIMEOUT));
     }
 
@@ -124,7 +130,11 @@ class ExamplesTest {
         assertPlayer(trade.buyer(), expectsPayment ? 0 : buyerGold, expectsPayment ? 1 : 0);
 
         // A paused server resumes after the recovery, when the buyer has enough gold.
-        Receipts.grantReceipt(client.createSession(), trade.buyer(), "receipt", 1000);
+        Receipts.grantReceipt(
+                client.createSession(),
+                trade.buyer(),
+                "receipt of " + trade.buyer().id(),
+                1000);
         assertThat(trade.executeTrade(crashingServer)).isEqualTo(expectsPayment);
         assertPlayer(trade.seller(), expectsPayment ? 100 : 0, expectsPayment ? 1 : 2);
         assertPlayer(trade.buyer(), 1000 + (expectsPayment ? 0 : buyerGold), expectsPayment ? 1 : 0);
@@ -148,6 +158,121 @@ class ExamplesTest {
 
         assertPlayer(trade.seller(), 0, 0);
         assertPlayer(trade.buyer(), 1000, 0);
+    }
+
+    @Test
+    void grantsReceiptToOneOfSeveralAccounts() {
+        List<Player> players = createPlayers(0);
+        Queue<Player> presenters = new ConcurrentLinkedQueue<>(players);
+
+        runConcurrently(session -> Receipts.grantReceipt(session, presenters.remove(), "shared receipt", 500));
+
+        assertThat(players.stream().map(ExamplesTest::readGold))
+                .containsOnly("0", "500")
+                .containsOnlyOnce("500");
+    }
+
+    @Test
+    void completesTheClaimOfACrashedServer() {
+        Player payer = createPlayer(0, 0, 0);
+        Player other = createPlayer(1, 0, 0);
+        Receipts.claimReceipt(client.createSession(), payer, "interrupted receipt", 500);
+
+        assertThat(Receipts.grantReceipt(client.createSession(), other, "interrupted receipt", 900))
+                .isFalse();
+
+        assertPlayer(payer, 500, 0);
+        assertPlayer(other, 0, 0);
+    }
+
+    @Test
+    void sellsListingToOneOfSeveralBuyers() {
+        Player seller = createPlayer(0, 0, 1);
+        List<Player> buyers = createPlayers(100);
+        Queue<Player> waitingBuyers = new ConcurrentLinkedQueue<>(buyers);
+
+        assertThat(runConcurrently(session ->
+                        new Trade("listing", seller, waitingBuyers.remove(), ITEM, 100).executeTrade(session)))
+                .containsOnlyOnce(true);
+
+        assertPlayer(seller, 100, 0);
+        assertThat(buyers.stream().map(ExamplesTest::readGold)).containsOnlyOnce("0");
+    }
+
+    @Test
+    void buyerPaysEachOfTwoSellersWithOneListingId() {
+        Trade first = createTrade(200, 1);
+        Trade second = new Trade(first.id(), createPlayer(0, 0, 1), first.buyer(), ITEM, 100);
+
+        assertThat(first.executeTrade(client.createSession())).isTrue();
+        assertThat(second.executeTrade(client.createSession())).isTrue();
+
+        assertPlayer(first.buyer(), 0, 2);
+    }
+
+    @Test
+    void delayedRefundDoesNotCloseTheEscrowOfTheNextBuyer() {
+        Session session = client.createSession();
+        Trade declined = createTrade(0, 1);
+        Trade next = new Trade(declined.id(), declined.seller(), createPlayer(1, 100, 0), ITEM, 100);
+        assertThat(declined.executeTrade(session)).isFalse();
+        assertThat(next.openEscrow(session)).isTrue();
+        assertThat(next.decideTrade(session)).isTrue();
+
+        declined.closeEscrow(session, false);
+        Trade.recoverTrades(session, next.seller());
+
+        assertPlayer(next.seller(), 100, 0);
+        assertPlayer(next.buyer(), 0, 1);
+    }
+
+    @Test
+    void buyerDoesNotPayWithoutAnEscrow() {
+        Trade trade = createTrade(100, 1);
+        assertThat(trade.decideTrade(client.createSession())).isFalse();
+        assertPlayer(trade.buyer(), 100, 0);
+    }
+
+    @Test
+    void saveKeepsTheGoldOfReceiptsTradesAndPurchases() {
+        Trade trade = createTrade(100, 1);
+        Player player = trade.seller();
+        SessionLock lock = new SessionLock(client.createSession(), player);
+        assertThat(lock.acquireProfile(START_TIME)).contains(Map.of("gold", "0"));
+
+        Receipts.grantReceipt(client.createSession(), player, "receipt of " + player.id(), 500);
+        trade.executeTrade(client.createSession());
+        Purchases.buyItem(client.createSession(), player, ITEM, 30);
+        assertThat(lock.saveProfile(Map.of("gold", "7", "level", "2"), START_TIME))
+                .isTrue();
+        assertThat(lock.saveProfile(Map.of("gold", "7", "level", "3"), START_TIME))
+                .isTrue();
+
+        assertPlayer(player, 500 + 100 - 30 + 7, 1);
+    }
+
+    @Test
+    void saveCannotSpendGoldThatAPurchaseTook() {
+        Player player = createPlayer(0, 100, 0);
+        SessionLock lock = new SessionLock(client.createSession(), player);
+        assertThat(lock.acquireProfile(START_TIME)).isPresent();
+        Purchases.buyItem(client.createSession(), player, ITEM, 100);
+
+        assertThat(lock.saveProfile(Map.of("gold", "0", "level", "2"), START_TIME))
+                .isFalse();
+        assertThat(lock.acquireProfile(START_TIME)).contains(Map.of("gold", "0"));
+    }
+
+    private static List<Player> createPlayers(long gold) {
+        return IntStream.range(0, SERVER_COUNT)
+                .mapToObj(index -> createPlayer(index % 2, gold, 0))
+                .toList();
+    }
+
+    private static String readGold(Player player) {
+        return client.createSession()
+                .executeCommand(Commands.getField(player.getProfileKey(), Player.GOLD_FIELD))
+                .orElseThrow();
     }
 
     private static Trade createTrade(long buyerGold, long sellerItemCount) {
