@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups, nodes and shard map. Each change is stored, and published to the routers if it concerns them. */
 final class ClusterState {
+    private static final int SKIPPED_GROUP_ID_COUNT = 1_000;
+
     final Map<String, Node> nodes = new HashMap<>();
     final NavigableMap<Integer, Group> groups = new TreeMap<>();
     final List<Shard> shards = new ArrayList<>();
@@ -99,7 +101,7 @@ final class ClusterState {
         return shardId >= 0 && shardId < shards.size() ? shards.get(shardId) : null;
     }
 
-    /** After a loss of metadata, each shard without a known owner may be in a stopped group, so it reserves one number. */
+    /** A shard without a known owner is in a stopped group that lost metadata has forgotten, so its likely numbers are skipped. */
     int getNextGroupId() {
         int highestGroupId = Stream.of(
                         groups.keySet().stream(),
@@ -108,9 +110,9 @@ final class ClusterState {
                 .flatMap(groupIds -> groupIds)
                 .max(Comparator.naturalOrder())
                 .orElse(-1);
-        long unownedShardCount =
-                shards.stream().filter(shard -> shard.route.generation() == 0).count();
-        return highestGroupId + 1 + (cluster.hasPlacedShards() ? (int) unownedShardCount : 0);
+        boolean isGroupMissing =
+                cluster.hasPlacedShards() && shards.stream().anyMatch(shard -> shard.route.generation() == 0);
+        return highestGroupId + 1 + (isGroupMissing ? SKIPPED_GROUP_ID_COUNT : 0);
     }
 
     Group addGroup(GroupRecord initial) {

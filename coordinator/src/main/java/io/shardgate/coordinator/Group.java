@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.GroupRoute;
@@ -131,13 +132,16 @@ final class Group {
         return isServing() && listNodes(this::isCurrentMember).size() >= 2;
     }
 
-    /** Returns whether the last incarnation that joined on the node's disk is the listed one. */
+    /** Returns whether the node's heartbeats count for a rebuild. */
     boolean hasReported(Node node) {
-        Membership reported = node.heartbeat.membership();
-        return node.refusalReason.isEmpty()
-                && reported != null
-                && reported.hasIncarnation(
-                        node.getId(), getMembership().getMember(node.getId()).incarnation());
+        return node.refusalReason.isEmpty() && hasJoinedOnDisk(node.heartbeat);
+    }
+
+    /** Returns whether the listed incarnation is the last one that joined on the disk of {@code heartbeat}. */
+    boolean hasJoinedOnDisk(Heartbeat heartbeat) {
+        Membership reported = heartbeat.membership();
+        long listedIncarnation = getMembership().getMember(heartbeat.nodeId()).incarnation();
+        return reported != null && reported.hasIncarnation(heartbeat.nodeId(), listedIncarnation);
     }
 
     /** Returns whether both members other than {@code nodeId} are verified under a serving primary. */

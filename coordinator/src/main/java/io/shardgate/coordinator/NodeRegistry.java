@@ -123,6 +123,9 @@ final class NodeRegistry {
             return false;
         }
         Member listed = group.getMembership().getMember(claim.nodeId());
+        if (group.isRebuilding() && !group.hasReported(holder) && group.hasJoinedOnDisk(claim)) {
+            return true;
+        }
         boolean hasUsableDisk =
                 claim.diskId() == listed.diskId() || (claim.clusterId() == 0 && holder.heartbeat.clusterId() != 0);
         boolean hasListedAddress = claim.address().equals(listed.address())

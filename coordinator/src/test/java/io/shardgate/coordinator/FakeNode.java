@@ -34,6 +34,9 @@ final class FakeNode extends RecordingPeer {
     boolean ignoresFences;
     boolean ignoresAppointments;
     boolean canCatchUp = true;
+    /** False for a node of a removed group, whose number another group may have. */
+    boolean holdsShards = true;
+
     boolean isShuttingDown;
     long commitStallMillis;
     long lastTerm;
@@ -120,7 +123,7 @@ final class FakeNode extends RecordingPeer {
                 isPrimaryDisconnected,
                 commitStallMillis,
                 isShuttingDown,
-                isServing ? cluster.listReports(groupId) : null,
+                isServing ? listReports() : null,
                 diskId,
                 joinListVersion,
                 minListVersion,
@@ -139,8 +142,12 @@ final class FakeNode extends RecordingPeer {
         }
     }
 
+    private List<ShardReport> listReports() {
+        return holdsShards ? cluster.listReports(groupId) : List.of();
+    }
+
     private List<Integer> listStoredShardIds() {
-        return cluster.listReports(groupId).stream()
+        return listReports().stream()
                 .filter(ShardReport::isServed)
                 .map(report -> report.route().shardId())
                 .toList();

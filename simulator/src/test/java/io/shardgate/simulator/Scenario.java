@@ -9,7 +9,9 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.MoveStatus;
+import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.DataMessage;
+import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Ack;
@@ -273,6 +275,27 @@ final class Scenario {
         otherHost.startProcess();
         runForMillis(1_000);
         host.startProcess();
+    }
+
+    /** Loses every message between {@code host} and the coordinators. */
+    Fault cutFromCoordinators(Host host) {
+        return network.dropMessages(
+                hasType(ControlMessage.class).and(hasSender(host).or(hasReceiver(host))));
+    }
+
+    /** Asserts that the primary of group 0 commits no write, and that it and {@code follower} answer no fresh read. */
+    void assertNotCounted(StorageHost primary, StorageHost follower) {
+        List<Message> primaryReads = probeFreshRead(primary);
+        List<Message> followerReads = probeFreshRead(follower);
+        List<Message> writes = probeWrite(primary, 1, primary.getStatus().term());
+        runForMillis(800);
+        assertThat(writes).as("answers to a write").noneMatch(DataReply.class::isInstance);
+        assertThat(primaryReads).as("the primary's answers to a fresh read").noneMatch(DataReply.class::isInstance);
+        assertThat(followerReads).as("the follower's answers to a fresh read").noneMatch(DataReply.class::isInstance);
+    }
+
+    ClusterStatus.GroupStatus fetchGroup(int groupId) {
+        return cluster.fetchStatus().groups().get(groupId);
     }
 
     Host getElectedCoordinator() {
