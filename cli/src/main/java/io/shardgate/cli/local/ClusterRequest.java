@@ -4,6 +4,7 @@ import io.shardgate.cli.CommandException;
 import io.shardgate.cli.process.Machine;
 import io.shardgate.cli.text.Units;
 import io.shardgate.protocol.Slots;
+import io.shardgate.server.RecordedCoordinators;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ record ClusterRequest(
         @Nullable Integer routerCount,
         @Nullable Integer shardCount,
         @Nullable Integer basePort,
+        boolean adoptsCoordinators,
         Map<String, String> settings) {
     static final String MEMORY_OPTION = "--memory";
     static final int DEFAULT_GROUP_COUNT = 2;
@@ -34,7 +36,14 @@ record ClusterRequest(
         requireUnchanged("--groups", groupCount, layout.groupCount());
         requireUnchanged("--routers", routerCount, layout.routerCount());
         requireUnchanged("--shards", shardCount, layout.shardCount());
-        requireUnchanged("--base-port", basePort, layout.basePort());
+        if (basePort != null && basePort != layout.basePort()) {
+            if (isRunning || !adoptsCoordinators) {
+                throw new CommandException(("--base-port is %d, but the cluster was created with %d; omit it, or use"
+                                + " another --dir, or add %s while the cluster is stopped")
+                        .formatted(basePort, layout.basePort(), RecordedCoordinators.ADOPT_OPTION));
+            }
+            layout = new ClusterLayout(layout.groupCount(), layout.routerCount(), layout.shardCount(), basePort);
+        }
         if (isRunning) {
             settings.forEach((name, value) -> {
                 if (!value.equals(saved.settings().get(name))) {

@@ -10,6 +10,7 @@ import io.shardgate.cli.process.StorageOptions;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Units;
 import io.shardgate.server.ProcessSettings;
+import io.shardgate.server.RecordedCoordinators;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.Ports;
 import java.io.IOException;
@@ -76,6 +77,11 @@ final class ClusterUpCommand implements Callable<Integer> {
             description = "Memory of all processes together. Default: chosen from the available memory.")
     private @Nullable Long memoryBytes;
 
+    @Option(
+            names = RecordedCoordinators.ADOPT_OPTION,
+            description = "Let a stopped cluster, such as a copy of another one, take a new --base-port.")
+    private boolean adoptsCoordinators;
+
     @Option(names = "--detach", description = "Return once every shard takes writes, and leave the cluster running.")
     private boolean isDetached;
 
@@ -125,8 +131,8 @@ final class ClusterUpCommand implements Callable<Integer> {
     private ClusterLayout startCluster(LocalCluster cluster) throws IOException {
         boolean wasRunning = !cluster.findRunningProcesses().isEmpty();
         try {
-            LaunchConfiguration configuration = cluster.startCluster(
-                    new ClusterRequest(groupCount, routerCount, shardCount, basePort, collectSettings()));
+            LaunchConfiguration configuration = cluster.startCluster(new ClusterRequest(
+                    groupCount, routerCount, shardCount, basePort, adoptsCoordinators, collectSettings()));
             new ClusterReadiness(cluster, configuration, timeout).waitUntilReady();
             return configuration.layout();
         } catch (IOException | RuntimeException failure) {

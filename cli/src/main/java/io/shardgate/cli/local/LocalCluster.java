@@ -5,6 +5,7 @@ import io.shardgate.cli.Deadline;
 import io.shardgate.cli.admin.AdminSession;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.text.ProgressLine;
+import io.shardgate.server.RecordedCoordinators;
 import io.shardgate.transport.Ports;
 import java.io.Closeable;
 import java.io.IOException;
@@ -83,10 +84,22 @@ public final class LocalCluster {
                     .sorted(Comparator.comparing(LocalNode::role))
                     .toList();
             requireFreePorts(stoppedNodes);
+            if (request.adoptsCoordinators()) {
+                adoptCoordinators(stoppedNodes, configuration.layout());
+            }
             directory.writeConfiguration(configuration);
             isLaunched = true;
             startProcesses(stoppedNodes, configuration, running);
             return configuration;
+        }
+    }
+
+    private void adoptCoordinators(List<LocalNode> nodes, ClusterLayout layout) {
+        List<String> addresses = layout.listAddresses(Role.COORDINATOR);
+        for (LocalNode node : nodes) {
+            if (node.role() != Role.ROUTER) {
+                new RecordedCoordinators(directory.getDataDirectory(node), addresses, null).adoptAddresses();
+            }
         }
     }
 
@@ -114,7 +127,8 @@ public final class LocalCluster {
             if (existing != null) {
                 throw new CommandException(nodeId + " is already running with pid " + existing.pid());
             }
-            requireFreePorts(List.of(node));
+            // A node of a copied directory would otherwise join the original cluster, which runs on the same ports.
+            requireFreePorts(running.isEmpty() ? listNodes() : List.of(node));
             startProcesses(List.of(node), directory.readConfiguration(), running);
         }
         waitUntilListening(node);

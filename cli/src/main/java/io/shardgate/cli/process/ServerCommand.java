@@ -5,6 +5,7 @@ import io.shardgate.server.CoordinatorProcess;
 import io.shardgate.server.CoordinatorProcessSettings;
 import io.shardgate.server.ProcessRunner;
 import io.shardgate.server.ProcessSettings;
+import io.shardgate.server.RecordedCoordinators;
 import io.shardgate.server.RouterProcess;
 import io.shardgate.server.ServerProcess;
 import io.shardgate.server.StorageProcess;
@@ -76,6 +77,22 @@ public abstract class ServerCommand implements Runnable {
     static final class DataDirectoryOption {
         @Option(names = "--data-dir", required = true, paramLabel = "D", description = "Holds all of the node's state.")
         private Path path;
+
+        @Option(
+                names = RecordedCoordinators.ADOPT_OPTION,
+                description = "Start although --data-dir was used with other coordinators, as a restored copy was.")
+        private boolean adoptsCoordinators;
+
+        /** Runs before the process contacts any coordinator. */
+        void recordCoordinators(ProcessSettings settings, @Nullable String zooKeeperConnectString) {
+            RecordedCoordinators recorded =
+                    new RecordedCoordinators(path, settings.coordinatorAddresses(), zooKeeperConnectString);
+            if (adoptsCoordinators) {
+                recorded.adoptAddresses();
+            } else {
+                recorded.checkAddresses();
+            }
+        }
     }
 
     @Command(name = "coordinator", description = "Run a coordinator in the foreground. It uses 6 consecutive ports.")
@@ -95,6 +112,7 @@ public abstract class ServerCommand implements Runnable {
 
         @Override
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
+            dataDirectory.recordCoordinators(settings, zooKeeperConnectString);
             return CoordinatorProcess.startProcess(
                     new CoordinatorProcessSettings(settings, dataDirectory.path, zooKeeperConnectString));
         }
@@ -114,6 +132,7 @@ public abstract class ServerCommand implements Runnable {
 
         @Override
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
+            dataDirectory.recordCoordinators(settings, null);
             return StorageProcess.startProcess(options.createSettings(settings, dataDirectory.path, commonOptions));
         }
     }

@@ -1,0 +1,125 @@
+package io.shardgate.acceptance.faults;
+
+import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
+import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.shardgate.acceptance.fixture.ClusterFixture;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+
+/** Follows the backup and restore runbook. */
+class RestoreTest {
+    private static final String KEY = "{player}:profile";
+
+    @Test
+    void restoredCopyServesItsOwnDataAndNeverWritesToTheOriginal() {
+        try (ClusterFixture original = ClusterFixture.startCluster(1, 1, 2)) {
+            writeValue(original, "saved");
+            original.runCommand("cluster", "down").assertSuccess();
+            try (ClusterFixture copy = original.copyDirectory()) {
+                original.startAllNodes();
+                writeValue(original, "current");
+                String primaryId = original.getMemberId(0, "primary");
+
+                copy.runCommand("cluster", "up", "--detach").assertFailure("is in use");
+                String followerId = original.getMemberId(0, "asyncFollower");
+                original.killNode(followerId);
+                copy.runCommand("cluster", "start-node", followerId).assertFailure("is in use");
+                original.startNode(followerId);
+                copy.runCommand("cluster", "up", "--detach", "--base-port", copy.getBasePort())
+                        .assertFailure("--adopt-coordinators");
+
+                adoptWithoutStorageNodes(copy);
+                try (Jedis jedis = copy.connectJedis(0)) {
+                    assertThatThrownBy(() -> jedis.del(KEY)).hasMessageMatching("(TRYAGAIN|TIMEOUT) .*");
+                }
+                assertThat(readValue(original)).isEqualTo("current");
+
+                copy.runCommand("cluster", "down").assertSuccess();
+                copy.runCommand("cluster", "up", "--detach").assertFailure("was used with the coordinators");
+                copy.runCommand("cluster", "down").assertSuccess();
+                copy.runCommand("cluster", "up", "--detach", "--adopt-coordinators")
+                        .assertSuccess();
+                assertThat(readValue(copy)).isEqualTo("saved");
+                writeValue(copy, "changed in the copy");
+                assertThat(readValue(original)).isEqualTo("current");
+                assertThat(original.getMemberId(0, "primary")).isEqualTo(primaryId);
+                original.waitUntilHealthy();
+            }
+        }
+    }
+
+    @Test
+    void runningRouterServesAfterARestoreThatUndoesSwitchoversAndAMove(@TempDir Path backupDirectory) {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 1)) {
+            Path dataDirectory = cluster.getDirectory().resolve("data");
+            writeValue(cluster, "saved");
+            killServers(cluster);
+            runProgram("cp", "-a", dataDirectory, backupDirectory).assertSuccess();
+            cluster.startAllNodes();
+            for (int index = 0; index < 2; index++) {
+                cluster.runCommand("group", "switchover", "--group", 0).assertSuccess();
+                cluster.waitUntilHealthy();
+            }
+            cluster.moveShard(0, 1);
+            writeValue(cluster, "undone");
+
+            killServers(cluster);
+            await().atMost(WAIT_TIMEOUT)
+                    .untilAsserted(() -> assertThatThrownBy(() -> cluster.readPage("router-0", "/ready"))
+                            .hasMessageContaining("503"));
+            runProgram("rm", "-r", dataDirectory).assertSuccess();
+            runProgram("mv", backupDirectory.resolve("data"), dataDirectory).assertSuccess();
+            cluster.startAllNodes();
+
+            assertThat(readValue(cluster)).isEqualTo("saved");
+            writeValue(cluster, "new");
+        }
+    }
+
+    /** Until a storage node of the copy reports, its coordinators publish the stored addresses of the original. */
+    private static void adoptWithoutStorageNodes(ClusterFixture copy) {
+        Path directory = copy.getDirectory();
+        runProgram(
+                        "sed",
+                        "-i",
+                        "-E",
+                        "s/(\"basePort\" *: *)[0-9]+/\\1" + copy.getBasePort() + "/",
+                        directory.resolve("launch.json"))
+                .assertSuccess();
+        for (String nodeId : List.of("coordinator-0", "coordinator-1", "coordinator-2", "router-0")) {
+            // A backup of format 1 lacks this file too.
+            runProgram("rm", "-f", directory.resolve("data", nodeId, "coordinators"))
+                    .assertSuccess();
+            copy.startNode(nodeId);
+        }
+        await().atMost(WAIT_TIMEOUT)
+                .ignoreException(UncheckedIOException.class)
+                .untilAsserted(() -> copy.readPage("router-0", "/ready"));
+    }
+
+    private static void killServers(ClusterFixture cluster) {
+        cluster.listProcesses().stream()
+                .filter(process -> process.has("dataDirectory"))
+                .forEach(process -> cluster.killNode(process.get("id").asString()));
+    }
+
+    private static void writeValue(ClusterFixture cluster, String value) {
+        try (Jedis jedis = cluster.connectJedis(0)) {
+            assertThat(jedis.set(KEY, value)).isEqualTo("OK");
+        }
+    }
+
+    private static String readValue(ClusterFixture cluster) {
+        try (Jedis jedis = cluster.connectJedis(0)) {
+            return jedis.get(KEY);
+        }
+    }
+}
