@@ -67,7 +67,9 @@ public final class Coordinator implements StateMachine {
             LOGGER.info("coordinator {} is elected: keyCount={}", settings.nodeId(), contents.size());
             metrics.elections.accept(1);
             CoordinatorContext context = new CoordinatorContext(environment, store, settings, metrics);
-            elected = new ElectedCoordinator(context, StoredMetadata.decodeEntries(contents), () -> candidateIds);
+            StoredMetadata stored = StoredMetadata.decodeEntries(contents);
+            StoredMetadata.listFormat1Entries(contents).forEach(context.writer::putEntry);
+            elected = new ElectedCoordinator(context, stored, () -> candidateIds);
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.shardgate.coordinator;
 
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.migration.Format1Migration;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
  */
 record StoredMetadata(
         ClusterRecord cluster, List<GroupRecord> groups, List<ShardRoute> shardRoutes, List<MoveRecord> moves) {
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte FORMAT_VERSION = 2;
     private static final RecordCodec<Entry> CODEC = new RecordCodec<>(Entry.class);
 
     /** A value in the store. */
@@ -59,10 +60,23 @@ record StoredMetadata(
 
     private static Entry decodeEntry(String key, byte[] value) {
         int version = value.length == 0 ? 0 : value[0];
-        if (version != FORMAT_VERSION) {
+        if (version != FORMAT_VERSION && !isFormat1(value)) {
             throw new IllegalStateException(
                     "metadata key=" + key + " has formatVersion=" + version + ", expected " + FORMAT_VERSION);
         }
-        return CODEC.decodeRecord(Arrays.copyOfRange(value, 1, value.length));
+        byte[] body = Arrays.copyOfRange(value, 1, value.length);
+        return CODEC.decodeRecord(isFormat1(value) ? Format1Migration.convertMetadata(key, body) : body);
+    }
+
+    /** Returns the entries that have yet to be written again in the current format. */
+    static List<Entry> listFormat1Entries(Map<String, byte[]> contents) {
+        return contents.entrySet().stream()
+                .filter(pair -> isFormat1(pair.getValue()))
+                .map(pair -> decodeEntry(pair.getKey(), pair.getValue()))
+                .toList();
+    }
+
+    private static boolean isFormat1(byte[] value) {
+        return value.length > 0 && value[0] == Format1Migration.FORMAT_VERSION;
     }
 }

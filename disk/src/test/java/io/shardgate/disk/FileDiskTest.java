@@ -61,10 +61,10 @@ class FileDiskTest {
     @Test
     void refusesOtherFormatVersionWithoutReportingCorruption() throws IOException {
         try (FileDisk disk = openDisk()) {
-            new FileEnvelope(0x53475354, 2).writeFile(directory.resolve("live/state/member"), new byte[1]);
+            new FileEnvelope(0x53475354, 3).writeFile(directory.resolve("live/state/member"), new byte[1]);
             assertThatThrownBy(() -> disk.readStateFile("member"))
                     .isInstanceOf(UncheckedIOException.class)
-                    .hasMessageContaining("formatVersion=2");
+                    .hasMessageContaining("formatVersion=3");
         }
     }
 

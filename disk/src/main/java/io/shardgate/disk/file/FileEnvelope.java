@@ -2,6 +2,7 @@ package io.shardgate.disk.file;
 
 import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -44,6 +45,19 @@ public final class FileEnvelope {
                     + ", but this release reads formatVersion=" + formatVersion);
         }
         return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length - Integer.BYTES);
+    }
+
+    /** Returns whether the file exists and names this format version. It does not verify the checksum. */
+    public boolean hasVersion(Path path) throws IOException {
+        try (InputStream input = Files.newInputStream(path)) {
+            return ByteBuffer.wrap(input.readNBytes(HEADER_BYTES))
+                    .equals(ByteBuffer.allocate(HEADER_BYTES)
+                            .putInt(magic)
+                            .putInt(formatVersion)
+                            .flip());
+        } catch (NoSuchFileException e) {
+            return false;
+        }
     }
 
     /** Returns the content of the file, or null if it does not exist. */

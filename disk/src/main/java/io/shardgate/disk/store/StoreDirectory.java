@@ -18,7 +18,10 @@ import org.slf4j.LoggerFactory;
 public final class StoreDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreDirectory.class);
     private static final String FORMAT_FILE_NAME = "FORMAT";
-    private static final FileEnvelope FORMAT_ENVELOPE = new FileEnvelope(0x53475348, 1); // "SGSH"
+    /** The version of the format file names the layout of the store's rows, which is independent of the format level. */
+    private static final int ROW_FORMAT = 1;
+
+    private static final FileEnvelope FORMAT_ENVELOPE = new FileEnvelope(0x53475348, ROW_FORMAT); // "SGSH"
 
     private final Path path;
     private final FileVerifier verifier;

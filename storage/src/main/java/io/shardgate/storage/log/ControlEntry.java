@@ -7,26 +7,37 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.migration.Format1Migration;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.ShardRoute;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A log entry that changes the group's state. It takes effect when it commits, and does nothing if its precondition no
- * longer holds then. The payload is a byte of value 1 and the encoded record.
+ * longer holds then. The payload is the format version as one byte, and the encoded record.
  */
 public sealed interface ControlEntry {
+    byte FORMAT_VERSION = 2;
     RecordCodec<ControlEntry> CODEC = new RecordCodec<>(ControlEntry.class);
 
+    /** Throws for an entry that this release does not know, which stops the process: skipping it would change the state. */
     static ControlEntry decodePayload(byte[] payload) {
-        return CODEC.readRecord(Unpooled.wrappedBuffer(payload).skipBytes(1));
+        byte[] body = Arrays.copyOfRange(payload, 1, payload.length);
+        return switch (payload[0]) {
+            case FORMAT_VERSION -> CODEC.decodeRecord(body);
+            case Format1Migration.FORMAT_VERSION -> CODEC.decodeRecord(Format1Migration.convertControlEntry(body));
+            default ->
+                throw new IllegalArgumentException("a log entry has formatVersion=" + payload[0]
+                        + ", but this release reads up to " + FORMAT_VERSION);
+        };
     }
 
     default byte[] encodePayload() {
-        ByteBuf output = Unpooled.buffer().writeByte(1);
+        ByteBuf output = Unpooled.buffer().writeByte(FORMAT_VERSION);
         CODEC.writeRecord(output, this, FormatLevels.MIN_SUPPORTED);
         return ByteBufUtil.getBytes(output);
     }

@@ -1,0 +1,83 @@
+"""Writes the fixtures of a release; see fixtures/README.md."""
+
+import argparse
+import asyncio
+import json
+import tempfile
+import zipfile
+from pathlib import Path
+
+from .cluster import Cluster
+from .content import Content
+from .scenarios import SCENARIOS
+
+INTERFACE = "interface"
+JSON_COMMANDS = (
+    "cluster up --detach",
+    "cluster init --shards 4",
+    "locate key",
+    "move --shard 0 --to-group 1 --max-freeze 10s",
+    "move status 1",
+    "move --shard 1 --to-group 0 --no-wait --max-freeze 1us",
+    "status",
+    "move abort 2",
+    "move list",
+    "group switchover --group 1",
+    "node check-stop coordinator-0",
+    "fault lag --node storage-0-1 --apply-delay 0s",
+    "balancer status",
+    "balancer off",
+    "bench --rate 200 --players 100 --warm-up 0s --duration 2s --operation-timeout 60s --history {directory}/history",
+    "verify {directory}/history",
+    "group drain --group 0",
+    "group remove --group 0",
+    "cluster down",
+)
+
+
+def write_interface(cluster: Cluster, checkout: Path, archive: zipfile.ZipFile) -> None:
+    outputs = [{"command": command, "output": cluster.run_command(command)} for command in JSON_COMMANDS]
+    archive.writestr("outputs.json", json.dumps(outputs, indent=1).replace(str(cluster.directory), "{directory}"))
+    for module in ("client", "protocol"):
+        (jar,) = checkout.glob(f"dist/builds/*/shardgate-{module}-*.jar")
+        archive.write(jar, jar.name)
+
+
+async def write_data(cluster: Cluster, name: str, archive: zipfile.ZipFile) -> None:
+    await cluster.wait_until_healthy()
+    cluster_id = cluster.run_command("status")["clusterId"]
+    content = Content(cluster)
+    await content.write_to_all_shards("initial")
+    await SCENARIOS[name](cluster, content)
+    await content.stop_load()
+    archive.writestr("expected.json", json.dumps({"clusterId": cluster_id, "checks": content.checks}))
+    for path in [cluster.directory / "launch.json", *sorted((cluster.directory / "data").rglob("*"))]:
+        archive.write(path, path.relative_to(cluster.directory))
+
+
+def write_fixtures() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("checkout", type=Path, help="a checkout of the release")
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--only", action="append", choices=[*SCENARIOS, INTERFACE])
+    arguments = parser.parse_args()
+    for name in arguments.only or [*SCENARIOS, INTERFACE]:
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            zipfile.ZipFile(
+                arguments.output_directory / f"{name}.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=9
+            ) as archive,
+        ):
+            cluster = Cluster(arguments.checkout / "bin/shardgate", Path(directory))
+            cluster.start_cluster()
+            try:
+                if name == INTERFACE:
+                    write_interface(cluster, arguments.checkout, archive)
+                else:
+                    asyncio.run(write_data(cluster, name, archive))
+            finally:
+                cluster.run_command("cluster down")
+        print(f"Wrote {name}.zip")
+
+
+write_fixtures()

@@ -1,0 +1,78 @@
+"""A local cluster of the release whose files become fixtures."""
+
+import asyncio
+import json
+import os
+import signal
+import subprocess
+import urllib.request
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from promise_check.resp import Command, ErrorReply, Router
+
+BASE_PORT = 10400
+WAIT_TIMEOUT_SECONDS = 90
+
+
+async def wait_until(condition: Callable[[], bool]) -> None:
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while not await asyncio.to_thread(condition):
+            await asyncio.sleep(0.02)
+
+
+def fetch_move_phase() -> str:
+    """Asks the first coordinator's status page, because a command may take longer to start than a phase lasts."""
+    with urllib.request.urlopen(f"http://127.0.0.1:{BASE_PORT + 3}/status.json", timeout=10) as page:
+        return str(json.load(page)["moves"][0]["phase"]).lower().replace("_", "-")
+
+
+class Cluster:
+    def __init__(self, launcher: Path, directory: Path) -> None:
+        self.launcher = launcher
+        self.directory = directory
+        self.router = Router(f"127.0.0.1:{BASE_PORT}", None, None)
+
+    def run_command(self, command_line: str) -> Any:
+        command = [str(self.launcher), *command_line.format(directory=self.directory).split()]
+        return json.loads(subprocess.check_output([*command, "--json", "--dir", str(self.directory)], timeout=300))
+
+    def start_cluster(self) -> None:
+        """The long retention keeps the expiring request records for as long as the fixtures are used."""
+        self.run_command(
+            f"cluster up --detach --groups 2 --shards 4 --base-port {BASE_PORT} --memory 5120MiB"
+            " --enable-fault-injection --request-id-retention 18000d"
+        )
+
+    def find_pids(self, *node_id_prefixes: str) -> list[int]:
+        pids = []
+        for process in json.loads((self.directory / "cluster.json").read_text())["processes"]:
+            with suppress(OSError):
+                is_running = str(self.directory) in Path(f"/proc/{process['pid']}/cmdline").read_text()
+                if is_running and process["id"].startswith(node_id_prefixes):
+                    pids.append(process["pid"])
+        return pids
+
+    async def stop_nodes(self, *node_id_prefixes: str, signal_number: int = signal.SIGKILL) -> None:
+        for pid in self.find_pids(*node_id_prefixes):
+            os.kill(pid, signal_number)
+        await wait_until(lambda: not self.find_pids(*node_id_prefixes))
+
+    async def wait_for_phase(self, phase: str) -> None:
+        await wait_until(lambda: fetch_move_phase() == phase)
+
+    async def wait_until_healthy(self) -> None:
+        await wait_until(lambda: all(group["healthy"] for group in self.run_command("status")["groups"]))
+
+    async def execute_command(self, command: Command) -> Any:
+        """Retries until there is a definite reply, so a write needs a request ID."""
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while True:
+                (reply,) = await self.router.execute_pipeline([command])
+                if not isinstance(reply, ErrorReply):
+                    return reply
+                if not reply.message.startswith(("TRYAGAIN", "TIMEOUT", "DISCONNECTED")):
+                    return {"error": reply.message.split()[0]}
+                await asyncio.sleep(0.05)

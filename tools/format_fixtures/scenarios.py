@@ -1,0 +1,115 @@
+"""Each scenario leaves the cluster in one state, with its storage nodes stopped. Shards 0 and 2 start in group 0."""
+
+import asyncio
+import shutil
+import signal
+
+from .cluster import Cluster
+from .content import HASH_TAGS, Content
+
+START_MOVE = "move --shard 0 --to-group 1 --no-wait"
+IDLE_FLUSH_SECONDS = 45
+
+
+async def stop_after_move(cluster: Cluster, content: Content) -> None:
+    cluster.run_command("move --shard 0 --to-group 1 --max-freeze 10s")
+    cluster.run_command("move --shard 1 --to-group 0 --no-wait --copy-rate 1000")
+    cluster.run_command("move abort 2")
+    cluster.run_command("group switchover --group 1")
+    await asyncio.sleep(IDLE_FLUSH_SECONDS)
+    await content.write_to_all_shards("unflushed")
+    for role in ("router", "storage", "coordinator"):
+        await cluster.stop_nodes(role, signal_number=signal.SIGTERM)
+
+
+async def kill_under_load(cluster: Cluster, content: Content) -> None:
+    """One follower lags, and in the other group the primary's last entries are uncommitted."""
+    groups = cluster.run_command("status")["groups"]
+    cluster.run_command(f"fault lag --node {groups[0]['asyncFollower']} --receive-delay 500ms")
+    content.start_load()
+    await asyncio.sleep(2)
+    await cluster.stop_nodes(groups[1]["syncFollower"], groups[1]["asyncFollower"])
+    await asyncio.sleep(0.1)
+    await cluster.stop_nodes("")
+
+
+async def kill_while_copying(cluster: Cluster, content: Content) -> None:
+    cluster.run_command(f"{START_MOVE} --max-freeze 10s --copy-rate 5000")
+    content.start_load()
+    await asyncio.sleep(0.3)
+    await cluster.wait_for_phase("copying")
+    await cluster.stop_nodes("")
+
+
+def delay_commits(cluster: Cluster, group_id: int, delay: str) -> None:
+    group = cluster.run_command("status")["groups"][group_id]
+    for role in ("syncFollower", "asyncFollower"):
+        cluster.run_command(f"fault lag --node {group[role]} --receive-delay {delay}")
+
+
+async def kill_while_catching_up(cluster: Cluster, content: Content) -> None:
+    """Commits exceed the freeze budget until a restart clears the delay."""
+    delay_commits(cluster, 1, "600ms")
+    delay_commits(cluster, 0, "600ms")
+    content.start_load()
+    await asyncio.sleep(2)
+    cluster.run_command(f"{START_MOVE} --max-freeze 1s")
+    await cluster.wait_for_phase("catching-up")
+    await asyncio.sleep(2)
+    await cluster.wait_for_phase("catching-up")
+    await cluster.stop_nodes("")
+
+
+async def wait_for_handoff_append(cluster: Cluster, content: Content) -> None:
+    delay_commits(cluster, 0, "900ms")
+    cluster.run_command(f"{START_MOVE} --max-freeze 30s")
+    content.start_load()
+    await cluster.wait_for_phase("switching")
+
+
+async def kill_while_switching(cluster: Cluster, content: Content) -> None:
+    await wait_for_handoff_append(cluster, content)
+    await cluster.stop_nodes("")
+
+
+async def kill_before_activation(cluster: Cluster, content: Content) -> None:
+    await wait_for_handoff_append(cluster, content)
+    await cluster.stop_nodes("storage-1")
+    await cluster.wait_for_phase("switched")
+    await asyncio.sleep(1.5)
+    await cluster.stop_nodes("")
+
+
+async def kill_after_forced_recovery(cluster: Cluster, content: Content) -> None:
+    await cluster.stop_nodes("storage-0-2")
+    key = f"{HASH_TAGS[0]}:lost"
+    lost_token, _ = await cluster.execute_command(["SESSION", "NEW", "REQID", "lost", "SET", key, "value"])
+    await cluster.stop_nodes("storage-0")
+    for index in range(2):
+        shutil.rmtree(cluster.directory / "data" / f"storage-0-{index}")
+    for index in range(3):
+        cluster.run_command(f"cluster start-node storage-0-{index}")
+    await asyncio.sleep(5)
+    cluster.run_command("group recover --group 0 --accept-data-loss")
+    await cluster.wait_until_healthy()
+    # A forced recovery may refuse earlier tokens, but must keep these values.
+    for check in content.checks:
+        check["command"][1] = "NEW"
+    content.token = lost_token
+    await content.execute_checked(["GET", key], {"error": "BADTOKEN"})
+    content.token = "NEW"
+    await content.execute_checked(["GET", key], None)
+    await content.write_to_all_shards("recovered")
+    cluster.run_command("move --shard 0 --to-group 1 --max-freeze 10s")
+    await cluster.stop_nodes("")
+
+
+SCENARIOS = {
+    "stopped": stop_after_move,
+    "killed-under-load": kill_under_load,
+    "move-copying": kill_while_copying,
+    "move-catching-up": kill_while_catching_up,
+    "move-switching": kill_while_switching,
+    "move-switched": kill_before_activation,
+    "recovered": kill_after_forced_recovery,
+}
