@@ -116,6 +116,33 @@ groups:
 
   - name: shardgate-storage
     rules:
+      - alert: ShardgateClockSkew
+        expr: abs(shardgate_wall_clock_seconds - timestamp(shardgate_wall_clock_seconds)) > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The clock of {{ $labels.instance }} is wrong by {{ $value | humanizeDuration }}.'
+
+      - alert: ShardgateClockStep
+        expr: abs(shardgate_clock_step_seconds) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: 'The clock of {{ $labels.instance }} has jumped by {{ $value | humanizeDuration }}.'
+
+      - alert: ShardgateClockUnconfirmed
+        expr: shardgate_clock_confirmed == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'The clock of {{ $labels.instance }} has not run for ten minutes without a step.'
+
+      - alert: ShardgateRefusedRequestIds
+        expr: rate(shardgate_refused_request_ids_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} keeps refusing {{ $labels.reason }} request IDs.'
+
       - alert: ShardgatePermanentRequestIds
         expr: 86400 * rate(shardgate_request_record_bytes_total{retention="permanent"}[1h]) > 1e9
         for: 30m

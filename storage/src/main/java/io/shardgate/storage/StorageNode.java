@@ -2,6 +2,7 @@ package io.shardgate.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.Message;
@@ -17,7 +18,13 @@ public final class StorageNode implements StateMachine {
     private @Nullable RunningNode running;
 
     public StorageNode(Environment environment, Disk disk, StorageSettings settings) {
-        this.context = new NodeContext(environment, disk, settings, new ProcessClock(environment));
+        this(environment, disk, settings, new ProcessClock(environment));
+    }
+
+    public StorageNode(Environment environment, Disk disk, StorageSettings settings, ProcessClock clock) {
+        this.context = new NodeContext(environment, disk, settings, clock);
+        clock.registerMetrics();
+        GroupClock.loadClasses();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.shardgate.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.InjectLag;
 import io.shardgate.core.message.Message;
@@ -52,7 +53,9 @@ public final class StorageHost extends DiskHost {
 
     @Override
     protected StateMachine createStateMachine(SimulatedProcess newProcess) {
-        return new StorageNode(newProcess, openDisk(newProcess), createSettings());
+        ProcessClock clock =
+                new ProcessClock(newProcess, cluster.getSettings().limits().getClockConfirmationMillis());
+        return new StorageNode(newProcess, openDisk(newProcess), createSettings(), clock);
     }
 
     public int getGroupId() {

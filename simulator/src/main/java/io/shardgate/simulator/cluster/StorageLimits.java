@@ -1,5 +1,6 @@
 package io.shardgate.simulator.cluster;
 
+import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.storage.ScrubSettings;
 
@@ -44,5 +45,10 @@ public record StorageLimits(
                 retainedLogBytes,
                 retainedLogBytes * random.nextLogUniform(2, 100),
                 new ScrubSettings(random.nextLogUniform(200, 10_000), random.nextLogUniform(500_000, 10_000_000)));
+    }
+
+    /** A short retention shortens this period too, so that a run of a few seconds frees request records. */
+    public long getClockConfirmationMillis() {
+        return Math.min(requestIdRetentionMillis, ProcessClock.DEFAULT_CONFIRMATION_MILLIS);
     }
 }

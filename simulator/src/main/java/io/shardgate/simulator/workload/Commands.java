@@ -57,8 +57,7 @@ final class Commands {
 
     /** Returns the outcome that an error states. Only a fault's errors are allowed. */
     static Outcome checkError(Reply reply) {
-        // The ID that a router gives a plain write is expired at once if that router's clock is far behind.
-        if (reply.hasErrorPrefix("TRYAGAIN") || reply.hasErrorPrefix("REQIDEXPIRED")) {
+        if (reply.hasErrorPrefix("TRYAGAIN")) {
             return Outcome.NOT_APPLIED;
         } else if (reply.hasErrorPrefix("TIMEOUT") || reply.equals(Reply.DISCONNECTED)) {
             return Outcome.UNKNOWN;
