@@ -1,6 +1,8 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
+import java.util.Objects;
 
 /** The only source of advice to erase a data directory. */
 final class DirectoryAdvice {
@@ -8,7 +10,7 @@ final class DirectoryAdvice {
 
     private DirectoryAdvice() {}
 
-    /** Advises erasing the node's directory only if each of its shards has an owner that serves on two verified members. */
+    /** Advises erasing the node's directory only if each of its shards is intact on two members of a live group. */
     static String createAdvice(ClusterState state, Node node) {
         List<Integer> storedShardIds = node.storedShardIds;
         if (storedShardIds == null || node.heartbeat.clusterId() != state.getClusterId()) {
@@ -18,7 +20,8 @@ final class DirectoryAdvice {
                 .filter(shardId -> !hasLiveOwner(state, shardId))
                 .toList();
         if (unownedShardIds.isEmpty()) {
-            return "live groups own every shard in it, so empty the directory to use the node again";
+            return "live groups own every shard in it, so empty the directory to use the node again"
+                    + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files");
         }
         return "keep the directory, because no live group is known to own " + unownedShardIds.size()
                 + " of its shards, including "
@@ -28,6 +31,15 @@ final class DirectoryAdvice {
     private static boolean hasLiveOwner(ClusterState state, int shardId) {
         Shard shard = state.findShard(shardId);
         Group owner = shard == null || !shard.isActivated() ? null : state.groups.get(shard.route.groupId());
-        return owner != null && owner.isLive();
+        return owner != null
+                && owner.isLive()
+                && owner.listNodes(member -> member.isVerified()
+                                        && !getHealth(member).isDamaged(shardId))
+                                .size()
+                        >= 2;
+    }
+
+    private static StoreHealth getHealth(Node node) {
+        return Objects.requireNonNullElse(node.heartbeat.storeHealth(), StoreHealth.INTACT);
     }
 }
