@@ -123,7 +123,7 @@ final class FenceAttempt {
                 .flatMap(node -> Stream.ofNullable(findReply(node)))
                 .toList();
         Comparator<FenceReply> fitness = Comparator.comparing((FenceReply reply) -> !isAvoided(reply))
-                .thenComparing(FenceReply::isVerified)
+                .thenComparing(this::isIntact).thenComparing(FenceReply::isVerified)
                 .thenComparing(AppointmentRule.LOG_ORDER);
         FenceReply best = AppointmentRule.listEligible(current, group).stream()
                 .max(Comparator.comparing(this::isPreferred).thenComparing(fitness))
@@ -133,8 +133,7 @@ final class FenceAttempt {
         }
         waitDeadlineMillis = Math.min(waitDeadlineMillis, context.getMillis() + preference.waitMillis());
         boolean couldImprove = group.isRecovering()
-                || isAvoided(best)
-                || (!preference.preferredNodeId().isEmpty() && !isPreferred(best));
+                || isAvoided(best) || !isIntact(best) || (!preference.preferredNodeId().isEmpty() && !isPreferred(best));
         if (couldImprove && current.size() < activeNodes.size() && context.getMillis() < waitDeadlineMillis) {
             return;
         }
@@ -193,6 +192,11 @@ final class FenceAttempt {
     private boolean isAvoided(String nodeId) {
         Node node = state.nodes.get(nodeId);
         return nodeId.equals(preference.avoidedNodeId()) || (node != null && node.heartbeat.isShuttingDown());
+    }
+
+    private boolean isIntact(FenceReply reply) {
+        Node node = state.nodes.get(reply.nodeId());
+        return node != null && !node.isDamaged();
     }
 
     private void sendUnlessRecent(Node node, Message message) {

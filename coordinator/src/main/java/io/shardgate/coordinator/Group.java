@@ -124,7 +124,7 @@ final class Group {
     }
 
     boolean isHealthy() {
-        return isServing() && listNodes(this::isCurrentMember).size() == 3;
+        return isServing() && listNodes(this::isIntactMember).size() == 3;
     }
 
     /** Returns whether the group serves, and at least two of its members are verified. */
@@ -144,10 +144,10 @@ final class Group {
         return reported != null && reported.hasIncarnation(heartbeat.nodeId(), listedIncarnation);
     }
 
-    /** Returns whether both members other than {@code nodeId} are verified under a serving primary. */
+    /** Returns whether both members other than {@code nodeId} are verified and intact under a serving primary. */
     boolean canSpare(String nodeId) {
         return isServing()
-                && listNodes(node -> isCurrentMember(node) && !node.getId().equals(nodeId))
+                && listNodes(node -> isIntactMember(node) && !node.getId().equals(nodeId))
                                 .size()
                         == 2;
     }
@@ -187,6 +187,8 @@ final class Group {
                 }
             } else if (!node.isVerified()) {
                 problems.add(nodeId + (node.heartbeat.isBlank() ? " is blank" : " is not verified"));
+            } else if (node.isDamaged()) {
+                node.getStoreHealth().damagedStores().forEach(store -> problems.add(nodeId + " is repairing shard " + store.shardId() + ": " + store.reason()));
             } else if (isExcluded(node)) {
                 problems.add(nodeId + " is excluded from commits until it has caught up");
             } else if (!isCurrentMember(node)) {
@@ -196,7 +198,11 @@ final class Group {
         return String.join("; ", problems);
     }
 
-    private boolean isCurrentMember(Node node) {
+    private boolean isIntactMember(Node node) {
+return isCurrentMember(node) && !node.isDamaged();
+}
+
+private boolean isCurrentMember(Node node) {
         return !isRebuilding() && node.isVerified() && node.heartbeat.term() == getAllocatedTerm() && !isExcluded(node);
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.FailureDetector.Failure;
@@ -32,7 +33,7 @@ final class GroupSupervisor {
     private static final long MIN_BACKOFF_MILLIS = 125;
     private static final long MAX_BACKOFF_MILLIS = 4_000;
 
-    /** @param requestId the administrative request, or 0 for a primary that is shutting down */
+    /** @param requestId the administrative request, or 0 for a primary that is shutting down or damaged */
     private record Switchover(long requestId, long term, String nodeId, long deadlineMillis) {}
 
     private final CoordinatorContext context;
@@ -171,7 +172,7 @@ final class GroupSupervisor {
         return switchover != null && switchover.requestId() == requestId;
     }
 
-    /** Returns the followers that could take over, the semi-synchronous one first. */
+    /** Returns the followers that could take over: an intact one first, and then the semi-synchronous one. */
     List<String> listSuccessorIds() {
         GroupRoute route = group.getRoute();
         if (route == null) {
@@ -181,8 +182,11 @@ final class GroupSupervisor {
                 .map(Node::getId)
                 .toList();
         return Stream.of(route.syncFollower().nodeId(), route.asyncFollower().nodeId())
-                .filter(fitIds::contains)
-                .toList();
+                .filter(fitIds::contains).sorted(Comparator.comparing(this::isDamaged)).toList();
+    }
+
+    private boolean isDamaged(String nodeId) {
+        return !group.listNodes(node -> node.getId().equals(nodeId) && node.isDamaged()).isEmpty();
     }
 
     void evaluateGroup() {
@@ -216,8 +220,15 @@ final class GroupSupervisor {
                 allocateTerm("the primary needs its excluded follower", createPlannedPreference());
             } else if (primary.heartbeat.isShuttingDown() && !isSwitching()) {
                 listSuccessorIds().stream().findFirst().ifPresent(nodeId -> startSwitchover(0, nodeId));
+            } else if (primary.isDamaged() && !isSwitching()) {
+                listSuccessorIds().stream().filter(nodeId -> !isDamaged(nodeId) && hasCaughtUp(nodeId, primary)).findFirst().ifPresent(nodeId -> startSwitchover(0, nodeId));
             }
         }
+    }
+
+    /** Each attempt to switch over holds the writes of all shards, so none is made to a follower that is far behind. */
+    private boolean hasCaughtUp(String nodeId, Node primary) {
+        return !group.listNodes(node -> node.getId().equals(nodeId) && node.heartbeat.commitIndex() >= primary.heartbeat.commitIndex()).isEmpty();
     }
 
     private boolean hasCurrentMemberIds(Node node) {

@@ -1,5 +1,7 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.topology.StoreHealth;
+import java.util.Objects;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.InjectLag;
@@ -76,6 +78,14 @@ final class Node {
 
     boolean hasStoredShards() {
         return storedShardIds != null && !storedShardIds.isEmpty();
+    }
+
+    boolean isDamaged() {
+        return !getStoreHealth().damagedStores().isEmpty();
+    }
+
+    StoreHealth getStoreHealth() {
+        return Objects.requireNonNullElse(heartbeat.storeHealth(), StoreHealth.INTACT);
     }
 
     boolean isPrimaryOf(long term) {

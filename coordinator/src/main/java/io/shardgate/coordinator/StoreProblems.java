@@ -12,8 +12,8 @@ record StoreProblems(ClusterState state) {
     List<String> listProblems() {
         Set<String> problems = new LinkedHashSet<>();
         for (Node node : state.nodes.values()) {
-            StoreHealth health = node.heartbeat.storeHealth();
-            if (health == null || !node.isRunning()) {
+            StoreHealth health = node.getStoreHealth();
+if (!node.isRunning()) {
                 continue;
             }
             for (DamagedStore store : health.damagedStores()) {
@@ -56,7 +56,6 @@ record StoreProblems(ClusterState state) {
     }
 
     private static boolean hasIntactStore(Node node, int shardId) {
-        StoreHealth health = node.heartbeat.storeHealth();
-        return node.isVerified() && !node.heartbeat.isBlank() && (health == null || !health.isDamaged(shardId));
+        return node.isVerified() && !node.getStoreHealth().isDamaged(shardId);
     }
 }

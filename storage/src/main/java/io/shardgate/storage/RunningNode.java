@@ -27,6 +27,7 @@ import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
 import io.shardgate.core.message.RepairMessage;
+import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.storage.log.ControlEntry;
@@ -136,7 +137,12 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                 roles.handleMessage(sender, replication);
                 continueSwitchover();
             }
-            case RepairMessage repair -> repairs.handleMessage(sender, repair);
+            case RepairMessage repair -> {
+                repairs.handleMessage(sender, repair);
+                if (repair instanceof StoreReply reply && roles.getRole() instanceof Follower follower) {
+                    follower.handleStoreReply(reply);
+                }
+            }
             case ExportRequest request -> exports.handleRequest(sender, request);
             case CopyRequest request -> imports.handleRequest(sender, request);
             case MoveMessage move when moves != null -> moves.handleMessage(sender, move);

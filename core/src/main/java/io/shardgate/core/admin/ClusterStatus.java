@@ -29,7 +29,7 @@ public record ClusterStatus(
      * A storage group. The roles are those of {@code term}, and absent before the first appointment.
      *
      * @param isServing the primary is running and commits entries
-     * @param isHealthy the group is serving, and all three members are running and verified
+     * @param isHealthy the group is serving, and all three members are running, verified and intact
      * @param problem why the group is not healthy; otherwise empty
      */
     public record GroupStatus(

@@ -102,19 +102,7 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(2) long sessionId,
             @Tag(3) long batchId) implements ReplicationMessage {}
 
-    /** Follower to primary, during a snapshot: export one shard of the session's snapshot. */
-    @Tag(17)
-    record SnapshotShardRequest(
-            @Tag(1) long term,
-            @Tag(2) long sessionId,
-            @Tag(3) int shardId) implements ReplicationMessage {}
-
-    @Tag(18)
-    record SnapshotShardReply(
-            @Tag(1) long term,
-            @Tag(2) long sessionId,
-            @Tag(3) int shardId,
-            @Tag(4) CheckpointLocation checkpoint) implements ReplicationMessage {}
+    
 
     /** Follower to primary: the reads answered for each shard since the last report. */
     @Tag(19)

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.disk;
 
+import io.shardgate.simulator.runtime.Fault;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.simulator.runtime.Host;
@@ -19,7 +20,8 @@ public abstract class DiskHost extends Host {
     double writeFailureProbability;
     double copyFailureProbability;
     double checkpointFailureProbability;
-    boolean isCorrupt;
+    boolean areCopiesStalled;
+boolean isCorrupt;
     private @Nullable SimulatedDisk disk;
     private int imageVersion;
     private boolean isHistoryDiscardable;
@@ -82,6 +84,12 @@ public abstract class DiskHost extends Host {
 
     public final void setCopyFailureProbability(double probability) {
         copyFailureProbability = probability;
+    }
+
+    /** Lets no copy to this host advance until the fault ends, as if the stores were large. */
+    public final Fault stallCopies() {
+        areCopiesStalled = true;
+        return () -> areCopiesStalled = false;
     }
 
     public final void setCheckpointFailureProbability(double probability) {

@@ -67,7 +67,10 @@ final class SimulatedCopy implements CheckpointCopy {
     private void runStep() {
         if (state != State.RUNNING) {
             return;
-        }
+        } else if (disk.host.areCopiesStalled) {
+scheduleStep(STALL_POLL_NANOS);
+return;
+}
         if (source == null) {
             state = State.FAILED;
             return;

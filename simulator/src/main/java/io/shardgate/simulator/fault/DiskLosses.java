@@ -195,8 +195,13 @@ final class DiskLosses implements NetworkObserver {
         return isAllowed;
     }
 
+    /** For its shard, a damaged store counts as a lost disk. */
+    boolean canDamageStore(StorageHost host) {
+        return listOtherRecoveringNodeIds(host).findAny().isEmpty();
+    }
+
     private boolean canLoseDisk(StorageHost host) {
-        return !isMetadataRolledBack
+        return !isMetadataRolledBack && StoreFaults.listDamagedShardIdsOfPeers(cluster, host).isEmpty()
                 && !suspendedNodeIds.contains(host.getNodeId())
                 && !unmountedNodeIds.contains(host.getNodeId())
                 && listOtherRecoveringNodeIds(host).findAny().isEmpty();

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.fault;
 
+import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.MoveMessage;
@@ -24,8 +25,7 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
             listVariants(
                     ControlMessage.class,
                     DataMessage.class,
-                    MoveMessage.class,
-                    ReplicationMessage.class,
+                    MoveMessage.class, RepairMessage.class, ReplicationMessage.class,
                     ControlEntry.class));
     private static final FaultProfile FAILOVERS = new FaultProfile(
             List.of(
@@ -89,6 +89,10 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
                     FaultKind.SWITCH_PRIMARY),
             listVariants(MoveMessage.class, ControlEntry.class));
 
+    private static final FaultProfile DAMAGE = new FaultProfile(
+            List.of(FaultKind.DAMAGE_STORE, FaultKind.DAMAGE_STORE, FaultKind.DAMAGE_STORE, FaultKind.ALTER_STORE, FaultKind.FAIL_CHECKPOINTS),
+            List.of(RepairMessage.StoreRequest.class, RepairMessage.StoreReply.class, RepairMessage.StoreRelease.class, ControlEntry.ScrubEntry.class));
+
     static FaultProfile createRandom(SeededRandom random, int groupCount) {
         FaultProfile base =
                 random.nextBoolean(0.4) ? EVERYTHING : groupCount == 1 || random.nextBoolean(0.25) ? FAILOVERS : MOVES;
@@ -99,7 +103,15 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
         for (long count = random.nextLogUniform(2, base.kinds.size()); count > 0; count--) {
             kinds.add(random.chooseElement(base.kinds));
         }
-        return new FaultProfile(kinds, base.messageTypes);
+        List<Class<?>> messageTypes = new ArrayList<>(base.messageTypes);
+        if (random.nextBoolean(0.25)) {
+            // Damage matters most where it coincides with the faults of another profile.
+            for (int count = kinds.size(); count > 0; count--) {
+                kinds.add(random.chooseElement(DAMAGE.kinds));
+            }
+            messageTypes.addAll(DAMAGE.messageTypes);
+        }
+        return new FaultProfile(kinds, messageTypes);
     }
 
     private static List<Class<?>> listVariants(Class<?>... sealedTypes) {

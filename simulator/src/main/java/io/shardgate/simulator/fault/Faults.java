@@ -33,6 +33,7 @@ final class Faults {
     private final SeededRandom random;
     private final ActiveFaults activeFaults;
     private final DiskLosses diskLosses;
+private final StoreFaults storeFaults;
     private final IdentityFaults identityFaults;
     /** Request IDs tolerate one wrong clock in each group. */
     private final Map<Integer, StorageHost> wrongClockHostsByGroupId = new HashMap<>();
@@ -43,6 +44,7 @@ final class Faults {
         this.random = cluster.getContext().random();
         this.activeFaults = activeFaults;
         this.diskLosses = diskLosses;
+this.storeFaults = new StoreFaults(cluster);
         this.identityFaults = new IdentityFaults(cluster, activeFaults, diskLosses);
     }
 
@@ -169,6 +171,16 @@ final class Faults {
             case STALE_NAME -> identityFaults.misdirectName(faultyHost);
             case CORRUPT_DISK -> {
                 return diskLosses.corruptDisk(faultyHost);
+            }
+            case DAMAGE_STORE -> {
+                return diskLosses.canDamageStore(faultyHost) && storeFaults.damageStore(faultyHost);
+            }
+            case ALTER_STORE -> {
+                return storeFaults.alterStore(faultyHost);
+            }
+            case FAIL_CHECKPOINTS -> {
+                faultyHost.setCheckpointFailureProbability(0.8);
+                activeFaults.scheduleEnd(() -> faultyHost.setCheckpointFailureProbability(0));
             }
             case REPLACE_MEMBER -> {
                 return diskLosses.replaceMember(faultyHost);

@@ -78,12 +78,8 @@ final class Quarantines {
 
     private boolean isReplaced(Quarantine quarantine) {
         StoreId storeId = quarantine.storeId();
-        ShardState shard = storeId == null ? null : data.state().findShard(storeId.shardId());
-        return shard != null
-                && shard.getPhase().hasStore()
-                && shard.getStoreId().equals(storeId)
-                && !shard.isDamaged()
-                && !quarantine.hasDifferentContent();
+        ShardState shard = storeId == null ? null : data.state().findShardOf(storeId);
+        return shard != null && !shard.isDamaged() && !quarantine.hasDifferentContent();
     }
 
     private void deleteQuarantine(Quarantine quarantine) {

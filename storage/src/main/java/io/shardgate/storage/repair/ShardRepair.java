@@ -49,9 +49,7 @@ final class ShardRepair {
 
     /** Returns false once a move, a forced recovery or a snapshot has replaced what this repair was started for. */
     boolean isCurrent() {
-        return shard.equals(data.state().findShard(shard.getShardId()))
-                && shard.getPhase().hasStore()
-                && shard.getStoreId().equals(target.storeId())
+        return shard.equals(data.state().findShardOf(target.storeId()))
                 && data.state().getRecoveryTerm() == target.recoveryTerm();
     }
 

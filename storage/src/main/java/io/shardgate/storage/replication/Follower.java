@@ -2,6 +2,7 @@ package io.shardgate.storage.replication;
 
 import static io.shardgate.storage.NodeContext.MILLISECOND;
 
+import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
@@ -10,7 +11,6 @@ import io.shardgate.core.message.ReplicationMessage.ReadIndexRefusal;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
 import io.shardgate.core.message.ReplicationMessage.ReadLoadReport;
-import io.shardgate.core.message.ReplicationMessage.SnapshotShardReply;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.storage.NodeContext;
@@ -67,6 +67,10 @@ public final class Follower implements Role {
         return primary.getSilenceNanos();
     }
 
+    public void handleStoreReply(StoreReply reply) {
+        session.handleStoreReply(reply);
+    }
+
     public void reportReadLoad(List<Integer> shardIds, List<Long> readCounts) {
         primary.sendMessage(new ReadLoadReport(getRoute().term(), shardIds, readCounts));
     }
@@ -97,7 +101,7 @@ public final class Follower implements Role {
                 session.handleAnnouncement(announcement);
             }
             case FollowReply reply -> session.handleFollowReply(reply);
-            case SnapshotShardReply reply -> session.handleShardReply(reply);
+
             default -> {}
         }
     }

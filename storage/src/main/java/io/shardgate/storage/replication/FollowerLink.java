@@ -14,8 +14,6 @@ import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexRefusal;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
-import io.shardgate.core.message.ReplicationMessage.SnapshotShardReply;
-import io.shardgate.core.message.ReplicationMessage.SnapshotShardRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
@@ -157,13 +155,7 @@ final class FollowerLink {
             pendingReadBatchId = Math.max(pendingReadBatchId, request.batchId());
         } else if (message instanceof FollowRequest request && request.incarnation() == member.incarnation()) {
             startSession(request);
-        } else if (message instanceof SnapshotShardRequest request
-                && request.sessionId() == sessionId
-                && snapshot != null) {
-            snapshot.exportShard(
-                    request.shardId(),
-                    checkpoint -> peer.sendMessage(
-                            new SnapshotShardReply(request.term(), sessionId, request.shardId(), checkpoint)));
+
         } else {
             return false;
         }
@@ -177,7 +169,7 @@ final class FollowerLink {
     }
 
     void handleTick() {
-        if (snapshot != null && getSilenceNanos() > SNAPSHOT_TIMEOUT_NANOS) {
+        if (snapshot != null && (getSilenceNanos() > SNAPSHOT_TIMEOUT_NANOS || !snapshot.checkStores())) {
             endSession();
         }
         // The heartbeat goes first: an announcement after a long silence would make the follower end a valid session.

@@ -2,14 +2,13 @@ package io.shardgate.storage.replication;
 
 import static io.shardgate.storage.NodeContext.MILLISECOND;
 
+import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
-import io.shardgate.core.message.ReplicationMessage.SnapshotShardReply;
-import io.shardgate.core.message.ReplicationMessage.SnapshotShardRequest;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.NodeContext;
@@ -174,9 +173,9 @@ final class FollowerSession {
         }
     }
 
-    void handleShardReply(SnapshotShardReply reply) {
-        if (reply.sessionId() == sessionId && installer != null) {
-            installer.handleShardReply(reply);
+    void handleStoreReply(StoreReply reply) {
+        if (installer != null) {
+            installer.handleStoreReply(reply);
         }
     }
 
@@ -274,12 +273,7 @@ final class FollowerSession {
         transitionTo(State.INSTALLING_SNAPSHOT);
         // The snapshot may skip a readmission. The next session tells the exclusion at its index.
         excludedPosition = Membership.NO_POSITION;
-        installer = new SnapshotInstaller(
-                context,
-                data,
-                snapshot,
-                shardId -> primary.sendMessage(new SnapshotShardRequest(term, sessionId, shardId)),
-                this::finishSnapshot);
+        installer = new SnapshotInstaller(context, data, snapshot, this::finishSnapshot);
     }
 
     private void finishSnapshot() {
@@ -359,7 +353,7 @@ final class FollowerSession {
             return;
         }
         // Listing a blank member's disk retires the former one, which may hold the only intact copy of a shard.
-        boolean lacksStore = data.member().isBlank() && data.state().hasDamagedShard();
+        boolean lacksStore = data.member().isBlank() && !data.state().hasEveryStore();
         if (getDurableMatchIndex() >= verificationIndex && !lacksStore) {
             LOGGER.info("Verified at index={}", verificationIndex);
             data.member().markVerified();

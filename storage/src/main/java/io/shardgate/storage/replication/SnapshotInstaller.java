@@ -2,73 +2,62 @@ package io.shardgate.storage.replication;
 
 import static io.shardgate.storage.NodeContext.MILLISECOND;
 
-import io.shardgate.core.message.ReplicationMessage.SnapshotShardReply;
+import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.repair.StoreFetcher;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.GroupSnapshot;
 import io.shardgate.storage.state.MemberData;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a follower to the primary's snapshot. It replaces the stores one at a time, which is harmless under the old
+ * Brings a follower to the primary's snapshot. It replaces the stores one at a time, each from either peer, which is harmless under the old
  * state because a store may be ahead of the log. Saving the snapshot's state is the atomic installation.
  */
 final class SnapshotInstaller {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
     private static final long POLL_INTERVAL_NANOS = 10 * MILLISECOND;
-    private static final long REQUEST_INTERVAL_NANOS = 100 * MILLISECOND;
-    private static final long COPY_BYTES_PER_SECOND = 100_000_000;
 
-    private final NodeContext context;
+    
     private final MemberData data;
     private final GroupSnapshot snapshot;
     private final ArrayDeque<GroupSnapshot.Shard> remainingShards;
-    private final Consumer<Integer> shardRequester;
+    private final StoreFetcher fetcher;
     private final Runnable completion;
     private final CoalescedTask pollTask;
-    private @Nullable CheckpointCopy copy;
-    private long nextRequestNanos;
+
     private boolean isWaitingForDisk;
     private boolean isCancelled;
 
-    SnapshotInstaller(
-            NodeContext context,
-            MemberData data,
-            GroupSnapshot snapshot,
-            Consumer<Integer> shardRequester,
-            Runnable completion) {
-        this.context = context;
+    SnapshotInstaller(NodeContext context, MemberData data, GroupSnapshot snapshot, Runnable completion) {
+
+        
         this.data = data;
         this.snapshot = snapshot;
         this.remainingShards = new ArrayDeque<>(snapshot.listStoredShards());
-        this.shardRequester = shardRequester;
+        this.fetcher = new StoreFetcher(context, data.member());
         this.completion = completion;
         this.pollTask = new CoalescedTask(context.environment(), this::advanceInstallation);
-        this.nextRequestNanos = context.getNanoTime();
+
         LOGGER.info("Installing a snapshot at index={} with {} shards", snapshot.index(), remainingShards.size());
         data.compactor().setSuspended(true);
         pollTask.scheduleRun(0);
     }
 
-    void handleShardReply(SnapshotShardReply reply) {
-        GroupSnapshot.Shard shard = remainingShards.peek();
-        if (shard != null && shard.route().shardId() == reply.shardId() && copy == null && !isWaitingForDisk) {
-            copy = context.disk().startCopy(reply.checkpoint(), COPY_BYTES_PER_SECOND);
-        }
+    void handleStoreReply(StoreReply reply) {
+        fetcher.handleReply(reply);
     }
 
     void cancelInstallation() {
         isCancelled = true;
         data.compactor().setSuspended(false);
-        cancelCopy();
+        fetcher.cancelFetch();
     }
 
     private void advanceInstallation() {
@@ -81,7 +70,11 @@ final class SnapshotInstaller {
             return;
         }
         if (shard == null) {
-            if (!data.compactor().isSaving()) {
+            // A store may have been damaged since its turn. The log that could repair it is about to be discarded.
+            snapshot.listStoredShards().stream()
+                    .filter(stored -> !data.replicas().hasReplica(stored.getStoreId(), stored.sequence()))
+                    .forEach(remainingShards::add);
+            if (remainingShards.isEmpty() && !data.compactor().isSaving()) {
                 installState();
             }
         } else if (!data.replicas().isBusy(shard.getStoreId())) {
@@ -92,31 +85,25 @@ final class SnapshotInstaller {
     private void advanceShard(GroupSnapshot.Shard shard) {
         ShardReplica replica = data.replicas().findReplica(shard.getStoreId());
         if (replica != null && replica.getCommittedSequence() >= shard.sequence()) {
-            cancelCopy();
+            fetcher.cancelFetch();
             isWaitingForDisk = true;
             replica.persistWrites(this::finishShard);
         } else if (shard.sequence() == 0) {
             isWaitingForDisk = true;
             data.state().createStore(shard.getStoreId(), this::resumeInstallation);
-        } else if (copy == null) {
-            if (context.getNanoTime() - nextRequestNanos >= 0) {
-                nextRequestNanos = context.getNanoTime() + REQUEST_INTERVAL_NANOS;
-                shardRequester.accept(shard.route().shardId());
+        } else {
+            CheckpointCopy copy = fetcher.pollCopy(
+                    new StoreFetcher.Target(shard.getStoreId(), shard.sequence(), snapshot.recoveryTerm()),
+                    StoreFetcher.COPY_BYTES_PER_SECOND);
+            if (copy != null) {
+                isWaitingForDisk = true;
+                data.state().replaceStore(shard.getStoreId(), copy, this::resumeInstallation);
             }
-        } else if (copy.getState() == CheckpointCopy.State.FAILED) {
-            cancelCopy();
-        } else if (copy.getState() == CheckpointCopy.State.COMPLETED) {
-            CheckpointCopy completedCopy = copy;
-            copy = null;
-            isWaitingForDisk = true;
-            // The next step checks the sequence, which a reply delayed from an earlier export could fall short of.
-            data.state().replaceStore(shard.getStoreId(), completedCopy, this::resumeInstallation);
         }
     }
 
     private void finishShard() {
         remainingShards.remove();
-        nextRequestNanos = context.getNanoTime();
         resumeInstallation();
     }
 
@@ -141,12 +128,5 @@ final class SnapshotInstaller {
         }
         data.state().restoreSnapshot(snapshot);
         completion.run();
-    }
-
-    private void cancelCopy() {
-        if (copy != null) {
-            copy.cancelCopy();
-            copy = null;
-        }
     }
 }

@@ -1,32 +1,27 @@
 package io.shardgate.storage.replication;
 
-import io.shardgate.core.topology.CheckpointLocation;
-import io.shardgate.storage.shard.ReplicaSet;
+import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.GroupSnapshot;
+import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
+import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** A snapshot that the primary offers to one follower. It keeps the stores open, and exports one at a time. */
+/** A snapshot that the primary offers to one follower. It keeps the stores open, even if their shards move away meanwhile. */
 final class SnapshotSource {
-    private final ReplicaSet replicas;
+    private final GroupState currentState;
     private final GroupSnapshot state;
-    private final TreeMap<Integer, ShardReplica> replicasByShardId = new TreeMap<>();
-    private int exportedShardId = -1;
-    private @Nullable CheckpointLocation checkpoint;
-    private boolean isExporting;
-    private boolean isClosed;
+    private final TreeMap<StoreId, ShardReplica> retainedReplicas = new TreeMap<>();
 
     SnapshotSource(MemberData data) {
-        this.replicas = data.replicas();
-        this.state = data.state().createSnapshot(data.state().getCommitIndex() + 1);
-        for (ShardState shard : data.state().listShards()) {
-            if (shard.getPhase().hasStore() && !shard.isDamaged()) {
+        this.currentState = data.state();
+        this.state = currentState.createSnapshot(currentState.getCommitIndex() + 1);
+        for (ShardState shard : currentState.listShards()) {
+            if (shard.getPhase().hasStore()) {
                 shard.getReplica().retainStore();
-                replicasByShardId.put(shard.getShardId(), shard.getReplica());
+                retainedReplicas.put(shard.getStoreId(), shard.getReplica());
             }
         }
     }
@@ -35,41 +30,24 @@ final class SnapshotSource {
         return GroupSnapshot.CODEC.encodeRecord(state);
     }
 
-    /** Calls {@code callback} with the shard's checkpoint, unless an export is running. */
-    void exportShard(int shardId, Consumer<CheckpointLocation> callback) {
-        ShardReplica replica = replicasByShardId.get(shardId);
-        if (replica == null || isExporting) {
-            return;
-        } else if (shardId == exportedShardId && checkpoint != null) {
-            callback.accept(checkpoint);
-            return;
+    /**
+     * Releases the damaged stores, so that they can be repaired. Returns false if the group no longer has the shard of one,
+     * because the other member then deletes that store too.
+     */
+    boolean checkStores() {
+        for (ShardReplica replica : List.copyOf(retainedReplicas.values())) {
+            if (replica.isDamaged()) {
+                retainedReplicas.remove(replica.getStoreId());
+                replica.releaseStore();
+            }
         }
-        deleteCheckpoint();
-        isExporting = true;
-        exportedShardId = shardId;
-        replica.createCheckpoint(
-                created -> {
-                    isExporting = false;
-                    checkpoint = created;
-                    if (isClosed) {
-                        deleteCheckpoint();
-                    } else {
-                        callback.accept(created);
-                    }
-                },
-                _ -> isExporting = false);
+        return state.listStoredShards().stream()
+                .map(GroupSnapshot.Shard::getStoreId)
+                .allMatch(
+                        storeId -> retainedReplicas.containsKey(storeId) || currentState.findShardOf(storeId) != null);
     }
 
     void closeSource() {
-        isClosed = true;
-        deleteCheckpoint();
-        replicasByShardId.values().forEach(ShardReplica::releaseStore);
-    }
-
-    private void deleteCheckpoint() {
-        if (checkpoint != null) {
-            replicas.deleteCheckpoint(checkpoint);
-            checkpoint = null;
-        }
+        retainedReplicas.values().forEach(ShardReplica::releaseStore);
     }
 }

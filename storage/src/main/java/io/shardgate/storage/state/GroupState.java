@@ -83,6 +83,12 @@ public final class GroupState {
         return shardId >= 0 && shardId < shardsById.length ? shardsById[shardId] : null;
     }
 
+    /** Returns the shard whose rows are in {@code storeId}, if any. */
+    public @Nullable ShardState findShardOf(StoreId storeId) {
+        ShardState shard = findShard(storeId.shardId());
+        return shard != null && shard.phase.hasStore() && shard.getStoreId().equals(storeId) ? shard : null;
+    }
+
     public List<ShardState> listShards() {
         return shards;
     }
@@ -90,6 +96,11 @@ public final class GroupState {
     /** Returns the shards of which this member needs a store, and has no intact one. */
     public List<ShardState> listDamagedShards() {
         return shards.stream().filter(ShardState::isDamaged).toList();
+    }
+
+    /** Returns false also while a committed entry, which may need a further store, has yet to take effect. */
+    public boolean hasEveryStore() {
+        return commitIndex == knownCommitIndex && !hasDamagedShard();
     }
 
     public boolean hasDamagedShard() {

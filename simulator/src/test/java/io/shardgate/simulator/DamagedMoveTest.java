@@ -1,0 +1,100 @@
+package io.shardgate.simulator;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.core.admin.MoveStatus;
+import io.shardgate.simulator.runtime.Fault;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.shardgate.storage.ScrubSettings;
+import io.shardgate.core.message.MoveMessage.ImportStatus;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import io.shardgate.simulator.runtime.Envelope;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.DamageScenario.findStoreId;
+import io.shardgate.core.topology.MoveProgress.Phase;
+
+/** Moves of shard 0 from group 0 to group 1 that meet damaged stores or failed checkpoints. */
+class DamagedMoveTest {
+    private final Scenario scenario = DamageScenario.createScenario(2, 1, ScrubSettings.DEFAULT);
+    private final DamageScenario damage = new DamageScenario(scenario);
+    private boolean isTargetDamaged;
+
+    @BeforeEach
+    void depositGold() {
+        damage.submitDeposits(5);
+    }
+
+    @Test
+    void moveReplacesASenderWhoseFileIsDamaged() {
+        StorageHost sender = scenario.getAsyncFollower(0);
+        sender.damageStore(findStoreId(sender, 0));
+        Fault repairHold = damage.holdCopies(sender, 0);
+
+        scenario.completeMove(0, 1);
+
+        damage.waitForProblem("on " + sender + " may be deleted");
+        repairHold.endFault();
+        sender.getImage().deleteQuarantine(sender.getImage().listQuarantines().getFirst().name());
+        checkGold();
+        scenario.cluster.waitUntilResolved(() -> damage.listProblems().stream().findFirst());
+    }
+
+    @Test
+    void moveUsesThePrimaryIfNoFollowerCanCreateACheckpoint() {
+        scenario.getSyncFollower(0).setCheckpointFailureProbability(1);
+        scenario.getAsyncFollower(0).setCheckpointFailureProbability(1);
+
+        scenario.completeMove(0, 1);
+
+        checkGold();
+    }
+
+    @Test
+    void moveAbortsIfNoMemberCanCreateACheckpoint() {
+        scenario.cluster.getGroupHosts(0).forEach(host -> host.setCheckpointFailureProbability(1));
+
+        assertAborted(scenario.startMove(0, 1), "no source member can create a checkpoint");
+
+        assertThat(scenario.cluster.getGroupHosts(0)).allMatch(host -> host.isVerified() && host.getStatus().storeHealth() == null);
+        checkGold();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveAbortsIfATargetMemberStaysDamaged(boolean isPrimary) {
+        StorageHost target = isPrimary ? scenario.getPrimary(1) : scenario.getAsyncFollower(1);
+        Predicate<Envelope> isImportReport = envelope -> envelope.message() instanceof ImportStatus status
+                && status.committedSequence() >= 0 && status.blockingReason().isEmpty();
+        List<Envelope> handoffs = scenario.recordMessages(hasType(ControlEntry.Handoff.class));
+        Fault earlyReportHold = scenario.network.holdMessages(isImportReport.and(_ -> !isTargetDamaged));
+        List<Envelope> importReports = scenario.recordMessages(isImportReport);
+        long moveId = scenario.startMove(0, 1);
+        scenario.awaitFirst(importReports);
+        scenario.runForMillis(100);
+
+        Fault repairHold = damage.damageShardAndHoldRepair(target, 0);
+        isTargetDamaged = true;
+
+        assertAborted(moveId, "a target member's copy is damaged");
+        assertThat(handoffs).isEmpty();
+        earlyReportHold.endFault();
+        repairHold.endFault();
+        checkGold();
+    }
+
+    private void assertAborted(long moveId, String expectedReason) {
+        MoveStatus move = scenario.awaitMove(moveId);
+        assertThat(move.phase()).isEqualTo(Phase.ABORTED);
+        assertThat(move.reason()).contains(expectedReason);
+    }
+
+    private void checkGold() {
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(500);
+        scenario.checkRecovery();
+    }
+}

@@ -1,0 +1,260 @@
+package io.shardgate.simulator;
+
+import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.core.message.ReplicationMessage.FollowReply;
+import io.shardgate.storage.ScrubSettings;
+import org.junit.jupiter.api.Test;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.core.message.Message;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.workload.Player;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.DataMessage.DataReply;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import io.shardgate.core.message.RepairMessage.StoreReply;
+import io.shardgate.simulator.runtime.Envelope;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.Scenario.hasSender;
+import static io.shardgate.simulator.Scenario.hasReceiver;
+import static io.shardgate.simulator.DamageScenario.findStoreId;
+import static io.shardgate.simulator.DamageScenario.isDamaged;
+
+/** The repair of single shards in one group, and the rules that keep acknowledged writes meanwhile. */
+class RepairTest {
+    private final Scenario scenario = DamageScenario.createScenario(1, 2, ScrubSettings.DEFAULT);
+    private final DamageScenario damage = new DamageScenario(scenario);
+    private final StorageHost primary = scenario.getPrimary(0);
+    private final StorageHost syncFollower = scenario.getSyncFollower(0);
+    private final StorageHost asyncFollower = scenario.getAsyncFollower(0);
+
+    @Test
+    void damagedFollowerRefusesOnlyThatShardAndStillAcknowledges() {
+        damage.submitDeposits(1);
+        Fault firstHold = damage.damageShardAndHoldRepair(syncFollower, 1);
+        assertThat(scenario.awaitFirst(scenario.probeFreshRead(syncFollower))).isInstanceOf(DataReply.class);
+        Fault secondHold = damage.damageShardAndHoldRepair(syncFollower, 0);
+        assertRefusedAsDamaged(scenario.probeFreshRead(syncFollower));
+
+        asyncFollower.killProcess();
+        damage.submitDeposits(30);
+        firstHold.endFault();
+        secondHold.endFault();
+        scenario.runUntil(() -> syncFollower.getStatus().storeHealth() == null);
+
+        assertThat(scenario.awaitFirst(scenario.probeRead(syncFollower, scenario.getTokenSequence()))).isInstanceOf(DataReply.class);
+        scenario.checkRecovery();
+        assertThat(syncFollower.getImage().listQuarantines()).isEmpty();
+        assertThat(syncFollower.getImageVersion()).isZero();
+        assertThat(damage.listProblems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesDuringTheCopyAreReplayedFromTheLog(boolean isRestartedAfterCopy) {
+        damage.submitDeposits(1);
+        List<Envelope> checkpoints = scenario.recordMessages(envelope -> envelope.message() instanceof StoreReply reply && reply.checkpoint() != null);
+        Fault repairHold = damage.damageShardAndHoldRepair(asyncFollower, 0);
+        Fault copyStall = asyncFollower.stallCopies();
+        repairHold.endFault();
+        scenario.awaitFirst(checkpoints);
+        damage.submitDeposits(50);
+        Fault laterCopyHold = damage.holdCopies(asyncFollower, 0);
+
+        copyStall.endFault();
+        scenario.runUntil(() -> asyncFollower.getImage().listStores().size() == 2);
+        if (isRestartedAfterCopy) {
+            asyncFollower.killProcess();
+            asyncFollower.startProcess();
+        }
+
+        scenario.runUntil(() -> !isDamaged(asyncFollower, 0));
+        laterCopyHold.endFault();
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void damageSurvivesARestart() {
+        damage.submitDeposits(30);
+        Fault repairHold = damage.damageShardAndHoldRepair(asyncFollower, 0);
+
+        asyncFollower.killProcess();
+        asyncFollower.startProcess();
+        scenario.runUntil(asyncFollower::isVerified);
+
+        assertRefusedAsDamaged(scenario.probeRead(asyncFollower, 1));
+        repairHold.endFault();
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void damagedPrimarySwitchesOverToTheIntactFollower() {
+        damage.submitDeposits(1);
+        Fault followerHold = damage.damageShardAndHoldRepair(syncFollower, 1);
+        Fault primaryHold = damage.damageShardAndHoldRepair(primary, 0);
+
+        assertThat(scenario.awaitFailover(primary)).isEqualTo(asyncFollower);
+        scenario.submitDeposit();
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
+        assertThat(scenario.cluster.fetchStatus().groups().getFirst().isHealthy()).isFalse();
+        followerHold.endFault();
+        primaryHold.endFault();
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void failoverPrefersTheIntactFollower() {
+        damage.submitDeposits(1);
+        Fault repairHold = damage.damageShardAndHoldRepair(syncFollower, 0);
+        List<Envelope> appointments = scenario.recordMessages(hasType(Appoint.class));
+
+        primary.killProcess();
+
+        assertThat(scenario.awaitFirst(appointments).receiver()).isEqualTo(asyncFollower);
+        repairHold.endFault();
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void rebuildThatMeetsDamageOnThePrimaryLosesNothing() {
+        damage.submitDeposits(30);
+        primary.damageStore(findStoreId(primary, 0));
+
+        asyncFollower.replaceImage(new DiskImage());
+        asyncFollower.startProcess();
+        scenario.runUntil(() -> !asyncFollower.getStatus().isBlank());
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
+        scenario.checkRecovery();
+        assertThat(primary.getImageVersion()).isZero();
+    }
+
+    @Test
+    void snapshotTakesEachStoreFromTheMemberThatHasIt() {
+        scenario.completeWrite(scenario.createDeposit(getPlayerOfOtherShard()));
+        damage.submitDeposits(30);
+        asyncFollower.replaceImage(new DiskImage());
+        Fault followerHold = damage.damageShardAndHoldRepair(syncFollower, 1);
+        Fault primaryHold = damage.damageShardAndHoldRepair(primary, 0);
+
+        asyncFollower.startProcess();
+        scenario.runUntil(() -> !asyncFollower.getStatus().isBlank());
+
+        assertThat(asyncFollower.getImage().listStores()).hasSize(2);
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
+        assertThat(scenario.readGold(getPlayerOfOtherShard())).isEqualTo(100);
+        followerHold.endFault();
+        primaryHold.endFault();
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void snapshotWaitsForAStoreThatWasDamagedAfterItsCopy() {
+        scenario.completeWrite(scenario.createDeposit(getPlayerOfOtherShard()));
+        damage.submitDeposits(30);
+        Fault secondStoreHold = damage.holdCopies(asyncFollower, 1);
+        asyncFollower.replaceImage(new DiskImage());
+        asyncFollower.startProcess();
+        scenario.runUntilSent(envelope -> envelope.message() instanceof StoreRequest request && request.shardId() == 1);
+
+        Fault firstStoreHold = damage.damageShardAndHoldRepair(asyncFollower, 0);
+        secondStoreHold.endFault();
+        scenario.runForMillis(5_000);
+
+        assertThat(asyncFollower.getStatus().lastIndex()).isZero();
+        firstStoreHold.endFault();
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void blankMemberWithADamagedStoreStaysBlank() {
+        damage.submitDeposits(30);
+        Fault sessionHold = scenario.network.holdMessages(envelope -> envelope.message() instanceof FollowReply reply
+                && reply.snapshot() == null && envelope.receiver().equals(asyncFollower));
+        asyncFollower.replaceImage(new DiskImage());
+        asyncFollower.startProcess();
+        scenario.runUntil(() -> asyncFollower.getStatus().commitIndex() > 0);
+
+        Fault repairHold = damage.damageShardAndHoldRepair(asyncFollower, 0);
+        sessionHold.endFault();
+        scenario.runForMillis(5_000);
+
+        assertThat(asyncFollower.getStatus().isBlank()).isTrue();
+        repairHold.endFault();
+        scenario.runUntil(() -> !asyncFollower.getStatus().isBlank());
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void logOfTheDamagedFollowerAndStoreOfTheLaggingOneSurviveThePrimary() {
+        damage.submitDeposits(1);
+        Fault lag = scenario.network.holdMessages(hasSender(primary).and(hasReceiver(asyncFollower)));
+        Fault repairHold = damage.damageShardAndHoldRepair(syncFollower, 0);
+        damage.submitDeposits(60);
+
+        primary.replaceImage(new DiskImage());
+        repairHold.endFault();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(6_100);
+        lag.endFault();
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void primaryRefusesWritesThatItsFollowersCouldNotRebuild() {
+        Fault lag = damage.holdReplication(asyncFollower);
+        damage.submitDeposits(60);
+        Fault repairHold = damage.damageShardAndHoldRepair(syncFollower, 0);
+
+        assertRefusedAsDamaged(scenario.probeWrite(primary, 1, primary.getStatus().term()));
+        scenario.completeWrite(scenario.createDeposit(getPlayerOfOtherShard()));
+
+        repairHold.endFault();
+        scenario.submitDeposit();
+        lag.endFault();
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void copyThatTheLogDoesNotContinueIsNotInstalled() {
+        Fault lag = damage.holdReplication(asyncFollower);
+        damage.submitDeposits(60);
+        Fault primaryCopyHold = scenario.network.holdMessages(hasType(StoreRequest.class).and(hasReceiver(primary)));
+
+        damage.damageShard(syncFollower, 0);
+        scenario.runForMillis(5_000);
+
+        assertRefusedAsDamaged(scenario.probeRead(syncFollower, 1));
+        assertThat(syncFollower.getImage().listQuarantines()).hasSize(1);
+        primaryCopyHold.endFault();
+        lag.endFault();
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void shardWithoutAnIntactCopyKeepsItsFilesAndStopsNoOtherShard() {
+        damage.submitDeposits(30);
+        List<StorageHost> hosts = List.of(primary, syncFollower, asyncFollower);
+        hosts.stream().map(host -> damage.damageShardAndHoldRepair(host, 0)).toList().forEach(Fault::endFault);
+        scenario.runForMillis(20_000);
+
+        assertThat(hosts).allSatisfy(host -> assertThat(host.getImage().listQuarantines()).hasSize(1));
+        assertThat(damage.listProblems()).anyMatch(problem -> problem.startsWith("shard 0 has no intact copy"))
+                .filteredOn(problem -> problem.startsWith("quarantine-")).hasSize(3).allMatch(problem -> problem.contains("must be kept"));
+        scenario.completeWrite(scenario.createDeposit(getPlayerOfOtherShard()));
+        assertThat(scenario.readGold(getPlayerOfOtherShard())).isEqualTo(100);
+    }
+
+    private Player getPlayerOfOtherShard() {
+        return scenario.players.getShardPlayers(1).getFirst();
+    }
+
+    private void assertRefusedAsDamaged(List<Message> answers) {
+        assertThat(scenario.awaitFirst(answers)).isInstanceOfSatisfying(DataRefusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(RefusalReason.DAMAGED));
+    }
+}

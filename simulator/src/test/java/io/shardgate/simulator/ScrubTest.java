@@ -1,0 +1,117 @@
+package io.shardgate.simulator;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.simulator.runtime.SimulatedMetrics;
+import io.shardgate.simulator.runtime.Fault;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.shardgate.storage.ScrubSettings;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.core.runtime.WorkerLane;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.DamageScenario.findStoreId;
+
+/** The scrub finds the damage that no request meets, and replicas whose content differs. */
+class ScrubTest {
+    private static final int INTERVAL_MILLIS = 2_000;
+
+    /** At this rate a step reads one row, so that a scrub lasts for seconds. */
+    private final Scenario scenario = DamageScenario.createScenario(1, 1, new ScrubSettings(INTERVAL_MILLIS, 1_000));
+
+    private final DamageScenario damage = new DamageScenario(scenario);
+    private final StorageHost primary = scenario.getPrimary(0);
+    private final StorageHost follower = scenario.getAsyncFollower(0);
+
+    @BeforeEach
+    void depositGold() {
+        damage.submitDeposits(30);
+    }
+
+    @Test
+    void damagedFileThatNoRequestReadsIsRepaired() {
+        follower.damageStore(findStoreId(follower, 0));
+
+        scenario.runUntil(() -> countEvents("shardgate_shard_repairs_total") == 1);
+
+        assertThat(follower.getImage().hasUndetectedDamage()).isFalse();
+        scenario.checkRecovery();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outvotedStoreIsReplacedAndKept(boolean isPrimary) {
+        StorageHost host = isPrimary ? primary : follower;
+        host.alterStore(findStoreId(host, 0), 0);
+
+        damage.waitForProblem("on " + host + " can hold writes that no other copy has");
+        scenario.runForMillis(20_000);
+
+        assertThat(scenario.cluster.getGroupHosts(0)).allSatisfy(member -> {
+            assertThat(member.getImage().listAlteredStores()).isEmpty();
+            assertThat(member.getImage().listQuarantines()).hasSize(member.equals(host) ? 1 : 0);
+        });
+        assertThat(readGauge(host, "shardgate_divergent_quarantines")).isEqualTo(1);
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void threeDifferentDigestsOnlyRaiseAnAlert() {
+        primary.alterStore(findStoreId(primary, 0), 0);
+        follower.alterStore(findStoreId(follower, 0), 1);
+
+        damage.waitForProblem("shard 0 has different content on each member");
+        scenario.runForMillis(10_000);
+
+        assertThat(scenario.cluster.getGroupHosts(0)).allSatisfy(member -> {
+            assertThat(member.getImage().listQuarantines()).isEmpty();
+            assertThat(readGauge(member, "shardgate_mismatched_shards")).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void writesAreAppliedDuringAScrubAndItsDigestsAreEqual() {
+        scenario.runUntilSent(hasType(ControlEntry.ScrubBegin.class));
+        List<Envelope> ends = scenario.recordMessages(hasType(ControlEntry.ScrubEnd.class));
+        Fault snapshotDelay = follower.getProcess().stallLane(WorkerLane.APPLY);
+        for (int index = 0; index < 20; index++) {
+            scenario.submitDeposit();
+        }
+        snapshotDelay.endFault();
+
+        scenario.runUntil(() -> scenario.cluster.getGroupHosts(0).stream()
+                .allMatch(host -> host.getDisk().getAppliedSequences().containsValue(scenario.getTokenSequence())));
+        assertThat(ends).isEmpty();
+
+        scenario.awaitFirst(ends);
+        scenario.runForMillis(500);
+        assertThat(readGauge(follower, "shardgate_scrub_age_seconds")).isLessThan(1);
+        assertThat(damage.listProblems()).isEmpty();
+    }
+
+    @Test
+    void scrubAgeGrowsWhileAMemberIsDownAndSurvivesItsRestart() {
+        scenario.runUntilSent(hasType(ControlEntry.ScrubEnd.class));
+        damage.submitDeposits(5);
+        follower.killProcess();
+        scenario.runForMillis(20_000);
+
+        follower.startProcess();
+
+        assertThat(readGauge(follower, "shardgate_scrub_age_seconds")).isGreaterThan(20);
+        scenario.runUntil(() -> readGauge(follower, "shardgate_scrub_age_seconds") < 1);
+    }
+
+    private long countEvents(String name) {
+        return scenario.context.coverage().getCounts().getOrDefault(name, 0L);
+    }
+
+    private static double readGauge(StorageHost host, String name) {
+        return ((SimulatedMetrics) host.getProcess().getMetrics()).readGauge(name);
+    }
+}
