@@ -123,7 +123,8 @@ final class FenceAttempt {
                 .flatMap(node -> Stream.ofNullable(findReply(node)))
                 .toList();
         Comparator<FenceReply> fitness = Comparator.comparing((FenceReply reply) -> !isAvoided(reply))
-                .thenComparing(this::isIntact).thenComparing(FenceReply::isVerified)
+                .thenComparing(this::isIntact)
+                .thenComparing(FenceReply::isVerified)
                 .thenComparing(AppointmentRule.LOG_ORDER);
         FenceReply best = AppointmentRule.listEligible(current, group).stream()
                 .max(Comparator.comparing(this::isPreferred).thenComparing(fitness))
@@ -133,7 +134,9 @@ final class FenceAttempt {
         }
         waitDeadlineMillis = Math.min(waitDeadlineMillis, context.getMillis() + preference.waitMillis());
         boolean couldImprove = group.isRecovering()
-                || isAvoided(best) || !isIntact(best) || (!preference.preferredNodeId().isEmpty() && !isPreferred(best));
+                || isAvoided(best)
+                || !isIntact(best)
+                || (!preference.preferredNodeId().isEmpty() && !isPreferred(best));
         if (couldImprove && current.size() < activeNodes.size() && context.getMillis() < waitDeadlineMillis) {
             return;
         }

@@ -188,7 +188,10 @@ final class Group {
             } else if (!node.isVerified()) {
                 problems.add(nodeId + (node.heartbeat.isBlank() ? " is blank" : " is not verified"));
             } else if (node.isDamaged()) {
-                node.getStoreHealth().damagedStores().forEach(store -> problems.add(nodeId + " is repairing shard " + store.shardId() + ": " + store.reason()));
+                node.getStoreHealth()
+                        .damagedStores()
+                        .forEach(store -> problems.add(
+                                nodeId + " is repairing shard " + store.shardId() + ": " + store.reason()));
             } else if (isExcluded(node)) {
                 problems.add(nodeId + " is excluded from commits until it has caught up");
             } else if (!isCurrentMember(node)) {
@@ -199,10 +202,10 @@ final class Group {
     }
 
     private boolean isIntactMember(Node node) {
-return isCurrentMember(node) && !node.isDamaged();
-}
+        return isCurrentMember(node) && !node.isDamaged();
+    }
 
-private boolean isCurrentMember(Node node) {
+    private boolean isCurrentMember(Node node) {
         return !isRebuilding() && node.isVerified() && node.heartbeat.term() == getAllocatedTerm() && !isExcluded(node);
     }
 

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.FailureDetector.Failure;
@@ -14,6 +13,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -182,11 +182,14 @@ final class GroupSupervisor {
                 .map(Node::getId)
                 .toList();
         return Stream.of(route.syncFollower().nodeId(), route.asyncFollower().nodeId())
-                .filter(fitIds::contains).sorted(Comparator.comparing(this::isDamaged)).toList();
+                .filter(fitIds::contains)
+                .sorted(Comparator.comparing(this::isDamaged))
+                .toList();
     }
 
     private boolean isDamaged(String nodeId) {
-        return !group.listNodes(node -> node.getId().equals(nodeId) && node.isDamaged()).isEmpty();
+        return !group.listNodes(node -> node.getId().equals(nodeId) && node.isDamaged())
+                .isEmpty();
     }
 
     void evaluateGroup() {
@@ -221,14 +224,19 @@ final class GroupSupervisor {
             } else if (primary.heartbeat.isShuttingDown() && !isSwitching()) {
                 listSuccessorIds().stream().findFirst().ifPresent(nodeId -> startSwitchover(0, nodeId));
             } else if (primary.isDamaged() && !isSwitching()) {
-                listSuccessorIds().stream().filter(nodeId -> !isDamaged(nodeId) && hasCaughtUp(nodeId, primary)).findFirst().ifPresent(nodeId -> startSwitchover(0, nodeId));
+                listSuccessorIds().stream()
+                        .filter(nodeId -> !isDamaged(nodeId) && hasCaughtUp(nodeId, primary))
+                        .findFirst()
+                        .ifPresent(nodeId -> startSwitchover(0, nodeId));
             }
         }
     }
 
     /** Each attempt to switch over holds the writes of all shards, so none is made to a follower that is far behind. */
     private boolean hasCaughtUp(String nodeId, Node primary) {
-        return !group.listNodes(node -> node.getId().equals(nodeId) && node.heartbeat.commitIndex() >= primary.heartbeat.commitIndex()).isEmpty();
+        return !group.listNodes(node ->
+                        node.getId().equals(nodeId) && node.heartbeat.commitIndex() >= primary.heartbeat.commitIndex())
+                .isEmpty();
     }
 
     private boolean hasCurrentMemberIds(Node node) {

@@ -1,14 +1,14 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.core.topology.StoreHealth;
-import java.util.Objects;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.InjectLag;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The storage process that holds a node ID, as its latest heartbeat describes it. */

@@ -13,7 +13,7 @@ record StoreProblems(ClusterState state) {
         Set<String> problems = new LinkedHashSet<>();
         for (Node node : state.nodes.values()) {
             StoreHealth health = node.getStoreHealth();
-if (!node.isRunning()) {
+            if (!node.isRunning()) {
                 continue;
             }
             for (DamagedStore store : health.damagedStores()) {

@@ -1,32 +1,38 @@
 package io.shardgate.simulator;
 
-import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasReceiver;
+import static io.shardgate.simulator.Scenario.hasSender;
 
-import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.simulator.runtime.TimingSettings;
-import io.shardgate.simulator.cluster.StorageLimits;
-import io.shardgate.simulator.runtime.Fault;
-import java.util.Optional;
+import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.core.message.ReplicationMessage;
+import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.cluster.StorageLimits;
+import io.shardgate.simulator.disk.DiskSettings;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.TimingSettings;
 import io.shardgate.storage.ScrubSettings;
 import io.shardgate.storage.disk.StoreId;
-import io.shardgate.core.topology.StoreHealth;
-import io.shardgate.core.message.RepairMessage.StoreRequest;
 import java.util.List;
-import io.shardgate.core.message.ReplicationMessage;
-import io.shardgate.simulator.disk.DiskSettings;
+import java.util.Optional;
 
 /** Damages the stores of a {@link Scenario}, and controls their repair. */
 record DamageScenario(Scenario scenario) {
     /** Creates a cluster whose members keep the log of about ten writes. */
     static Scenario createScenario(int groupCount, int shardCount, ScrubSettings scrub) {
         StorageLimits limits = new StorageLimits(3_600_000, 1 << 24, 1 << 20, 1_000, 2_000, 4_000, scrub);
-        return new Scenario(1, ClusterSettings.createDefault(groupCount, 2, shardCount).withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits));
+        return new Scenario(
+                1,
+                ClusterSettings.createDefault(groupCount, 2, shardCount)
+                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits));
     }
 
     static StoreId findStoreId(StorageHost host, int shardId) {
-        return host.getImage().listStores().stream().filter(storeId -> storeId.shardId() == shardId).findFirst().orElseThrow();
+        return host.getImage().listStores().stream()
+                .filter(storeId -> storeId.shardId() == shardId)
+                .findFirst()
+                .orElseThrow();
     }
 
     static boolean isDamaged(StorageHost host, int shardId) {
@@ -51,12 +57,14 @@ record DamageScenario(Scenario scenario) {
     }
 
     Fault holdCopies(StorageHost receiver, int shardId) {
-        return scenario.network.holdMessages(hasSender(receiver).and(envelope -> envelope.message() instanceof StoreRequest request && request.shardId() == shardId));
+        return scenario.network.holdMessages(hasSender(receiver)
+                .and(envelope -> envelope.message() instanceof StoreRequest request && request.shardId() == shardId));
     }
 
     /** Keeps the log of {@code follower} where it is. Its other messages still arrive. */
     Fault holdReplication(StorageHost follower) {
-        return scenario.network.holdMessages(hasReceiver(follower).and(envelope -> envelope.message() instanceof ReplicationMessage));
+        return scenario.network.holdMessages(
+                hasReceiver(follower).and(envelope -> envelope.message() instanceof ReplicationMessage));
     }
 
     /** Deposits 100 gold {@code count} times, and lets the members discard what they can of their logs. */
@@ -72,6 +80,7 @@ record DamageScenario(Scenario scenario) {
     }
 
     void waitForProblem(String expectedText) {
-        scenario.cluster.waitUntilResolved(() -> Optional.of(listProblems().toString()).filter(problems -> !problems.contains(expectedText)));
+        scenario.cluster.waitUntilResolved(
+                () -> Optional.of(listProblems().toString()).filter(problems -> !problems.contains(expectedText)));
     }
 }

@@ -1,22 +1,23 @@
 package io.shardgate.simulator;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.storage.log.ControlEntry;
+import static io.shardgate.simulator.DamageScenario.findStoreId;
+import static io.shardgate.simulator.Scenario.hasType;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.core.admin.MoveStatus;
-import io.shardgate.simulator.runtime.Fault;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.shardgate.storage.ScrubSettings;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
+import io.shardgate.core.topology.MoveProgress.Phase;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.storage.ScrubSettings;
+import io.shardgate.storage.log.ControlEntry;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
-import io.shardgate.simulator.runtime.Envelope;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.shardgate.simulator.Scenario.hasType;
-import static io.shardgate.simulator.DamageScenario.findStoreId;
-import io.shardgate.core.topology.MoveProgress.Phase;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves of shard 0 from group 0 to group 1 that meet damaged stores or failed checkpoints. */
 class DamagedMoveTest {
@@ -39,7 +40,8 @@ class DamagedMoveTest {
 
         damage.waitForProblem("on " + sender + " may be deleted");
         repairHold.endFault();
-        sender.getImage().deleteQuarantine(sender.getImage().listQuarantines().getFirst().name());
+        sender.getImage()
+                .deleteQuarantine(sender.getImage().listQuarantines().getFirst().name());
         checkGold();
         scenario.cluster.waitUntilResolved(() -> damage.listProblems().stream().findFirst());
     }
@@ -60,7 +62,8 @@ class DamagedMoveTest {
 
         assertAborted(scenario.startMove(0, 1), "no source member can create a checkpoint");
 
-        assertThat(scenario.cluster.getGroupHosts(0)).allMatch(host -> host.isVerified() && host.getStatus().storeHealth() == null);
+        assertThat(scenario.cluster.getGroupHosts(0))
+                .allMatch(host -> host.isVerified() && host.getStatus().storeHealth() == null);
         checkGold();
     }
 
@@ -69,7 +72,8 @@ class DamagedMoveTest {
     void moveAbortsIfATargetMemberStaysDamaged(boolean isPrimary) {
         StorageHost target = isPrimary ? scenario.getPrimary(1) : scenario.getAsyncFollower(1);
         Predicate<Envelope> isImportReport = envelope -> envelope.message() instanceof ImportStatus status
-                && status.committedSequence() >= 0 && status.blockingReason().isEmpty();
+                && status.committedSequence() >= 0
+                && status.blockingReason().isEmpty();
         List<Envelope> handoffs = scenario.recordMessages(hasType(ControlEntry.Handoff.class));
         Fault earlyReportHold = scenario.network.holdMessages(isImportReport.and(_ -> !isTargetDamaged));
         List<Envelope> importReports = scenario.recordMessages(isImportReport);

@@ -1,29 +1,30 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.message.DataMessage.DataRefusal;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.core.message.ReplicationMessage.FollowReply;
-import io.shardgate.storage.ScrubSettings;
-import org.junit.jupiter.api.Test;
-import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.core.message.Message;
-import io.shardgate.simulator.disk.DiskImage;
-import io.shardgate.simulator.workload.Player;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.shardgate.core.message.DataMessage.RefusalReason;
-import io.shardgate.core.message.RepairMessage.StoreRequest;
-import io.shardgate.core.message.ControlMessage.Appoint;
-import io.shardgate.core.message.DataMessage.DataReply;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import io.shardgate.core.message.RepairMessage.StoreReply;
-import io.shardgate.simulator.runtime.Envelope;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.shardgate.simulator.Scenario.hasType;
-import static io.shardgate.simulator.Scenario.hasSender;
-import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.DamageScenario.findStoreId;
 import static io.shardgate.simulator.DamageScenario.isDamaged;
+import static io.shardgate.simulator.Scenario.hasReceiver;
+import static io.shardgate.simulator.Scenario.hasSender;
+import static io.shardgate.simulator.Scenario.hasType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RepairMessage.StoreReply;
+import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.core.message.ReplicationMessage.FollowReply;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.workload.Player;
+import io.shardgate.storage.ScrubSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The repair of single shards in one group, and the rules that keep acknowledged writes meanwhile. */
 class RepairTest {
@@ -47,7 +48,8 @@ class RepairTest {
         secondHold.endFault();
         scenario.runUntil(() -> syncFollower.getStatus().storeHealth() == null);
 
-        assertThat(scenario.awaitFirst(scenario.probeRead(syncFollower, scenario.getTokenSequence()))).isInstanceOf(DataReply.class);
+        assertThat(scenario.awaitFirst(scenario.probeRead(syncFollower, scenario.getTokenSequence())))
+                .isInstanceOf(DataReply.class);
         scenario.checkRecovery();
         assertThat(syncFollower.getImage().listQuarantines()).isEmpty();
         assertThat(syncFollower.getImageVersion()).isZero();
@@ -58,7 +60,8 @@ class RepairTest {
     @ValueSource(booleans = {false, true})
     void writesDuringTheCopyAreReplayedFromTheLog(boolean isRestartedAfterCopy) {
         damage.submitDeposits(1);
-        List<Envelope> checkpoints = scenario.recordMessages(envelope -> envelope.message() instanceof StoreReply reply && reply.checkpoint() != null);
+        List<Envelope> checkpoints = scenario.recordMessages(
+                envelope -> envelope.message() instanceof StoreReply reply && reply.checkpoint() != null);
         Fault repairHold = damage.damageShardAndHoldRepair(asyncFollower, 0);
         Fault copyStall = asyncFollower.stallCopies();
         repairHold.endFault();
@@ -101,7 +104,8 @@ class RepairTest {
         assertThat(scenario.awaitFailover(primary)).isEqualTo(asyncFollower);
         scenario.submitDeposit();
         assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
-        assertThat(scenario.cluster.fetchStatus().groups().getFirst().isHealthy()).isFalse();
+        assertThat(scenario.cluster.fetchStatus().groups().getFirst().isHealthy())
+                .isFalse();
         followerHold.endFault();
         primaryHold.endFault();
         scenario.checkRecovery();
@@ -175,7 +179,8 @@ class RepairTest {
     void blankMemberWithADamagedStoreStaysBlank() {
         damage.submitDeposits(30);
         Fault sessionHold = scenario.network.holdMessages(envelope -> envelope.message() instanceof FollowReply reply
-                && reply.snapshot() == null && envelope.receiver().equals(asyncFollower));
+                && reply.snapshot() == null
+                && envelope.receiver().equals(asyncFollower));
         asyncFollower.replaceImage(new DiskImage());
         asyncFollower.startProcess();
         scenario.runUntil(() -> asyncFollower.getStatus().commitIndex() > 0);
@@ -211,7 +216,8 @@ class RepairTest {
         damage.submitDeposits(60);
         Fault repairHold = damage.damageShardAndHoldRepair(syncFollower, 0);
 
-        assertRefusedAsDamaged(scenario.probeWrite(primary, 1, primary.getStatus().term()));
+        assertRefusedAsDamaged(
+                scenario.probeWrite(primary, 1, primary.getStatus().term()));
         scenario.completeWrite(scenario.createDeposit(getPlayerOfOtherShard()));
 
         repairHold.endFault();
@@ -224,7 +230,8 @@ class RepairTest {
     void copyThatTheLogDoesNotContinueIsNotInstalled() {
         Fault lag = damage.holdReplication(asyncFollower);
         damage.submitDeposits(60);
-        Fault primaryCopyHold = scenario.network.holdMessages(hasType(StoreRequest.class).and(hasReceiver(primary)));
+        Fault primaryCopyHold =
+                scenario.network.holdMessages(hasType(StoreRequest.class).and(hasReceiver(primary)));
 
         damage.damageShard(syncFollower, 0);
         scenario.runForMillis(5_000);
@@ -240,12 +247,20 @@ class RepairTest {
     void shardWithoutAnIntactCopyKeepsItsFilesAndStopsNoOtherShard() {
         damage.submitDeposits(30);
         List<StorageHost> hosts = List.of(primary, syncFollower, asyncFollower);
-        hosts.stream().map(host -> damage.damageShardAndHoldRepair(host, 0)).toList().forEach(Fault::endFault);
+        hosts.stream()
+                .map(host -> damage.damageShardAndHoldRepair(host, 0))
+                .toList()
+                .forEach(Fault::endFault);
         scenario.runForMillis(20_000);
 
-        assertThat(hosts).allSatisfy(host -> assertThat(host.getImage().listQuarantines()).hasSize(1));
-        assertThat(damage.listProblems()).anyMatch(problem -> problem.startsWith("shard 0 has no intact copy"))
-                .filteredOn(problem -> problem.startsWith("quarantine-")).hasSize(3).allMatch(problem -> problem.contains("must be kept"));
+        assertThat(hosts)
+                .allSatisfy(
+                        host -> assertThat(host.getImage().listQuarantines()).hasSize(1));
+        assertThat(damage.listProblems())
+                .anyMatch(problem -> problem.startsWith("shard 0 has no intact copy"))
+                .filteredOn(problem -> problem.startsWith("quarantine-"))
+                .hasSize(3)
+                .allMatch(problem -> problem.contains("must be kept"));
         scenario.completeWrite(scenario.createDeposit(getPlayerOfOtherShard()));
         assertThat(scenario.readGold(getPlayerOfOtherShard())).isEqualTo(100);
     }
@@ -255,6 +270,9 @@ class RepairTest {
     }
 
     private void assertRefusedAsDamaged(List<Message> answers) {
-        assertThat(scenario.awaitFirst(answers)).isInstanceOfSatisfying(DataRefusal.class, refusal -> assertThat(refusal.reason()).isEqualTo(RefusalReason.DAMAGED));
+        assertThat(scenario.awaitFirst(answers))
+                .isInstanceOfSatisfying(
+                        DataRefusal.class,
+                        refusal -> assertThat(refusal.reason()).isEqualTo(RefusalReason.DAMAGED));
     }
 }

@@ -1,20 +1,21 @@
 package io.shardgate.simulator;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
+import static io.shardgate.simulator.DamageScenario.findStoreId;
+import static io.shardgate.simulator.Scenario.hasType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.storage.log.ControlEntry;
-import io.shardgate.simulator.runtime.SimulatedMetrics;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
-import org.junit.jupiter.params.provider.ValueSource;
+import io.shardgate.simulator.runtime.SimulatedMetrics;
 import io.shardgate.storage.ScrubSettings;
+import io.shardgate.storage.log.ControlEntry;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import io.shardgate.simulator.runtime.Envelope;
-import io.shardgate.core.runtime.WorkerLane;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.shardgate.simulator.Scenario.hasType;
-import static io.shardgate.simulator.DamageScenario.findStoreId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scrub finds the damage that no request meets, and replicas whose content differs. */
 class ScrubTest {

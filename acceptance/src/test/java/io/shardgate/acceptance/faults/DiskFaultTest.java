@@ -55,7 +55,7 @@ class DiskFaultTest {
                 DataDirectory.corruptFile(file, length -> length / 3);
             }
             cluster.startNode(followerId);
-            waitForQuarantine(followerDirectory.path());
+            ShardRepairTest.waitForRepair(cluster, followerId);
             switchPrimary(cluster, load, targetId, followerId);
 
             String primaryId = cluster.getMemberId(targetId, "syncFollower");

@@ -2,7 +2,6 @@ package io.shardgate.core.message;
 
 import io.shardgate.core.clock.ClockReading;
 import io.shardgate.core.codec.Tag;
-import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
 import java.util.List;
@@ -101,8 +100,6 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(1) long term,
             @Tag(2) long sessionId,
             @Tag(3) long batchId) implements ReplicationMessage {}
-
-    
 
     /** Follower to primary: the reads answered for each shard since the last report. */
     @Tag(19)

@@ -1,8 +1,8 @@
 package io.shardgate.simulator.disk;
 
-import io.shardgate.simulator.runtime.Fault;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.Network;
@@ -21,7 +21,7 @@ public abstract class DiskHost extends Host {
     double copyFailureProbability;
     double checkpointFailureProbability;
     boolean areCopiesStalled;
-boolean isCorrupt;
+    boolean isCorrupt;
     private @Nullable SimulatedDisk disk;
     private int imageVersion;
     private boolean isHistoryDiscardable;

@@ -68,9 +68,9 @@ final class SimulatedCopy implements CheckpointCopy {
         if (state != State.RUNNING) {
             return;
         } else if (disk.host.areCopiesStalled) {
-scheduleStep(STALL_POLL_NANOS);
-return;
-}
+            scheduleStep(STALL_POLL_NANOS);
+            return;
+        }
         if (source == null) {
             state = State.FAILED;
             return;

@@ -201,7 +201,8 @@ final class DiskLosses implements NetworkObserver {
     }
 
     private boolean canLoseDisk(StorageHost host) {
-        return !isMetadataRolledBack && StoreFaults.listDamagedShardIdsOfPeers(cluster, host).isEmpty()
+        return !isMetadataRolledBack
+                && StoreFaults.listDamagedShardIdsOfPeers(cluster, host).isEmpty()
                 && !suspendedNodeIds.contains(host.getNodeId())
                 && !unmountedNodeIds.contains(host.getNodeId())
                 && listOtherRecoveringNodeIds(host).findAny().isEmpty();

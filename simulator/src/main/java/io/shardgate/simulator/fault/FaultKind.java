@@ -50,11 +50,11 @@ public enum FaultKind {
     /** On some hosts, the faulty host's name resolves to another storage node. */
     STALE_NAME,
     CORRUPT_DISK,
-/** One file of one store gets a wrong checksum. */
-DAMAGE_STORE,
-/** One store gets other content than its replicas, with valid checksums. */
-ALTER_STORE,
-FAIL_CHECKPOINTS,
+    /** One file of one store gets a wrong checksum. */
+    DAMAGE_STORE,
+    /** One store gets other content than its replicas, with valid checksums. */
+    ALTER_STORE,
+    FAIL_CHECKPOINTS,
     LAG,
     OVERLOAD,
     DEPOSE_COORDINATOR,

@@ -1,9 +1,9 @@
 package io.shardgate.simulator.fault;
 
-import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.MoveMessage;
+import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.storage.log.ControlEntry;
@@ -25,7 +25,9 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
             listVariants(
                     ControlMessage.class,
                     DataMessage.class,
-                    MoveMessage.class, RepairMessage.class, ReplicationMessage.class,
+                    MoveMessage.class,
+                    RepairMessage.class,
+                    ReplicationMessage.class,
                     ControlEntry.class));
     private static final FaultProfile FAILOVERS = new FaultProfile(
             List.of(
@@ -90,8 +92,17 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
             listVariants(MoveMessage.class, ControlEntry.class));
 
     private static final FaultProfile DAMAGE = new FaultProfile(
-            List.of(FaultKind.DAMAGE_STORE, FaultKind.DAMAGE_STORE, FaultKind.DAMAGE_STORE, FaultKind.ALTER_STORE, FaultKind.FAIL_CHECKPOINTS),
-            List.of(RepairMessage.StoreRequest.class, RepairMessage.StoreReply.class, RepairMessage.StoreRelease.class, ControlEntry.ScrubEntry.class));
+            List.of(
+                    FaultKind.DAMAGE_STORE,
+                    FaultKind.DAMAGE_STORE,
+                    FaultKind.DAMAGE_STORE,
+                    FaultKind.ALTER_STORE,
+                    FaultKind.FAIL_CHECKPOINTS),
+            List.of(
+                    RepairMessage.StoreRequest.class,
+                    RepairMessage.StoreReply.class,
+                    RepairMessage.StoreRelease.class,
+                    ControlEntry.ScrubEntry.class));
 
     static FaultProfile createRandom(SeededRandom random, int groupCount) {
         FaultProfile base =

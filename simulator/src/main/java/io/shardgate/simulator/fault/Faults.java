@@ -33,7 +33,7 @@ final class Faults {
     private final SeededRandom random;
     private final ActiveFaults activeFaults;
     private final DiskLosses diskLosses;
-private final StoreFaults storeFaults;
+    private final StoreFaults storeFaults;
     private final IdentityFaults identityFaults;
     /** Request IDs tolerate one wrong clock in each group. */
     private final Map<Integer, StorageHost> wrongClockHostsByGroupId = new HashMap<>();
@@ -44,7 +44,7 @@ private final StoreFaults storeFaults;
         this.random = cluster.getContext().random();
         this.activeFaults = activeFaults;
         this.diskLosses = diskLosses;
-this.storeFaults = new StoreFaults(cluster);
+        this.storeFaults = new StoreFaults(cluster);
         this.identityFaults = new IdentityFaults(cluster, activeFaults, diskLosses);
     }
 

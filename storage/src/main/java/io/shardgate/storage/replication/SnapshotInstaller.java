@@ -24,7 +24,6 @@ final class SnapshotInstaller {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
     private static final long POLL_INTERVAL_NANOS = 10 * MILLISECOND;
 
-    
     private final MemberData data;
     private final GroupSnapshot snapshot;
     private final ArrayDeque<GroupSnapshot.Shard> remainingShards;
@@ -37,7 +36,6 @@ final class SnapshotInstaller {
 
     SnapshotInstaller(NodeContext context, MemberData data, GroupSnapshot snapshot, Runnable completion) {
 
-        
         this.data = data;
         this.snapshot = snapshot;
         this.remainingShards = new ArrayDeque<>(snapshot.listStoredShards());
