@@ -122,6 +122,7 @@ final class NodeAdmission {
                 diskGroup.getMembership().getMember(heartbeat.nodeId()).diskId();
         return wasListed && listedDiskId != heartbeat.diskId() && !diskGroup.isRecovering()
                 ? "but its diskId=" + heartbeat.diskId() + " was replaced by diskId=" + listedDiskId
+                        + ", so start the node on that disk or on a new --data-dir"
                 : "";
     }
 

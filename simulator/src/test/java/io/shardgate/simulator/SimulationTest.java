@@ -42,6 +42,9 @@ class SimulationTest {
                         "client.duplicate.REQIDEXPIRED",
                         "admin.ReplaceNode.Done",
                         "fault.OLD_DISK",
+                        "fault.DUPLICATE_ON_CLONED_DISK",
+                        "operator.mountReplacement",
+                        "network.wrongNode",
                         "fault.ROLL_BACK_METADATA");
     }
 

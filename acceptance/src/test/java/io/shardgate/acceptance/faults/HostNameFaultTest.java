@@ -53,6 +53,15 @@ class HostNameFaultTest {
     }
 
     @Test
+    void primaryLeavesAPausedProcessWhoseHostNameHasANewAddress() throws IOException {
+        StorageProcess former = cluster.getMember("asyncFollower");
+        sendSignal(former.command().getPid(), "STOP");
+        cluster.publishHostName(
+                cluster.startStorage(former.nodeId(), cluster.allocateIpAddress(), cluster.createDataDirectory()));
+        await().atMost(NAME_CHANGE_TIMEOUT).during(Duration.ofSeconds(1)).until(cluster::isHealthy);
+    }
+
+    @Test
     void replacedProcessDoesNotCommitAWriteThatTheNextFailoverLoses() throws IOException {
         StorageProcess former = cluster.getMember("asyncFollower");
         StorageProcess otherFollower = cluster.getMember("syncFollower");

@@ -41,6 +41,7 @@ final class DiskLosses implements NetworkObserver {
     /** A node ID occurs once for each fault that can still change the node's disk or process. */
     private final List<String> suspendedNodeIds = new ArrayList<>();
 
+    private final Map<String, DiskImage> replacementImagesByNodeId = new HashMap<>();
     private final Map<String, Host> lastGrantedHostsByNodeId = new HashMap<>();
     private final Set<StorageHost> replacedHosts = new HashSet<>();
     private final Map<String, List<DiskImage>> oldImagesByNodeId = new HashMap<>();
@@ -69,21 +70,28 @@ final class DiskLosses implements NetworkObserver {
                 && !suspendedNodeIds.contains(host.getNodeId())
                 && cluster.getGroupHosts(host.getGroupId()).contains(host)
                 && !host.isCorrupt()) {
+            replacementImagesByNodeId.remove(host.getNodeId());
             unmountedNodeIds.remove(host.getNodeId());
             recoveringNodeIds.remove(host.getNodeId());
         }
     }
 
-    /** An old disk may be one that was replaced since. The operator empties it when the coordinator advises that. */
+    /**
+     * A former disk is refused once its replacement is listed. The operator then mounts the replacement again if it still
+     * exists, and otherwise a new one, as the refusal advises.
+     */
     private void followAdvice(StorageHost host, JoinRefusal refusal) {
-        if (refusal.reason().contains("was replaced by")
-                && refusal.reason().contains("empty the directory")
-                && host.isRunning()
-                && host.getStatus().incarnation() == refusal.incarnation()) {
-            cluster.getContext().recordEvent("operator.emptyReplacedDisk", host);
-            host.replaceImage(new DiskImage());
-            host.startProcess();
+        if (!refusal.reason().contains("was replaced by")
+                || !host.isRunning()
+                || !cluster.getGroupHosts(host.getGroupId()).contains(host)
+                || host.getStatus().incarnation() != refusal.incarnation()) {
+            return;
         }
+        DiskImage replacement = replacementImagesByNodeId.remove(host.getNodeId());
+        cluster.getContext()
+                .recordEvent(replacement != null ? "operator.mountReplacement" : "operator.emptyReplacedDisk", host);
+        host.replaceImage(replacement != null ? replacement : new DiskImage());
+        host.startProcess();
     }
 
     void saveDiskImage(StorageHost host) {
@@ -124,6 +132,7 @@ final class DiskLosses implements NetworkObserver {
             host.replaceImage(new DiskImage());
             host.startProcess();
             activeFaults.scheduleEnd(() -> {
+                replacementImagesByNodeId.put(host.getNodeId(), host.getImage());
                 host.replaceImage(formerImage);
                 suspension.endFault();
             });

@@ -10,7 +10,6 @@ import io.shardgate.storage.log.ControlEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
  */
 record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
     private static final FaultProfile EVERYTHING = new FaultProfile(
-            List.copyOf(EnumSet.complementOf(EnumSet.range(FaultKind.UNMOUNT_DISK, FaultKind.STALE_NAME))),
+            List.of(FaultKind.values()),
             listVariants(
                     ControlMessage.class,
                     DataMessage.class,
@@ -107,7 +106,7 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
     static FaultProfile createRandom(SeededRandom random, int groupCount) {
         FaultProfile base =
                 random.nextBoolean(0.4) ? EVERYTHING : groupCount == 1 || random.nextBoolean(0.25) ? FAILOVERS : MOVES;
-        if (Boolean.getBoolean("simulator.identityFaults")) {
+        if (random.nextBoolean(0.25)) {
             base = IDENTITIES;
         }
         List<FaultKind> kinds = new ArrayList<>();

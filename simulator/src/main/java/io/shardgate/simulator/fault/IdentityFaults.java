@@ -32,9 +32,8 @@ final class IdentityFaults {
         if (!formerHost.isRunning() || !diskLosses.reserveLoss(formerHost)) {
             return false;
         }
-        if (formerHost.isVerified()) {
-            formerHost.setExitListener(() -> {});
-        } else {
+        activeFaults.retireHost(formerHost);
+        if (!formerHost.isVerified()) {
             // Its join may be granted after that of the duplicate, whose disk is then the old one.
             formerHost.setExitListener(diskLosses.suspendRecovery(formerHost)::endFault);
         }

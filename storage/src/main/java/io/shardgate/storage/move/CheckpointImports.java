@@ -124,7 +124,9 @@ public final class CheckpointImports {
 
     private void sendReply(Peer requester, StoreId storeId, long copiedBytes) {
         ShardReplica replica = data.replicas().findReplica(storeId);
-        long sequence = replica == null ? -1 : replica.getCommittedSequence();
+        // A blank member's former disk may return without the checkpoint. If both followers lacked it, neither could
+        // append MoveInBegin, and the primary could not commit a snapshot that includes it.
+        long sequence = replica == null || data.member().isBlank() ? -1 : replica.getCommittedSequence();
         requester.sendMessage(
                 new CopyReply(storeId.shardId(), storeId.moveId(), data.member().getNodeId(), sequence, copiedBytes));
     }
