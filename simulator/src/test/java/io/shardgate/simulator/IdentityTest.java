@@ -219,6 +219,21 @@ class IdentityTest {
     }
 
     @Test
+    void blankMemberIsVerifiedWhileWritesWaitForACountedFollower() {
+        syncFollower.setPaused(true);
+        asyncFollower.setPaused(true);
+        for (int writeCount = 0; writeCount < 2; writeCount++) {
+            scenario.probeWrite(primary, 1, primary.getStatus().term());
+            scenario.runForMillis(10);
+        }
+        startOnImage(asyncFollower, new DiskImage());
+        scenario.runForMillis(1_000);
+
+        assertThat(asyncFollower.isVerified()).isTrue();
+        scenario.submitDeposit();
+    }
+
+    @Test
     void volumeThatFailedToMountReturnsWithTheOnlyCopyOfAWrite() {
         submitDepositWithout(syncFollower);
         DiskImage volume = asyncFollower.getImage();

@@ -268,6 +268,8 @@ final class FollowerLink {
         retainedIndex = nextIndex;
         sentCommitIndex = 0;
         sentRoleVersion = -1;
+        // A blank follower cannot commit the submitted batch, and needs the entries after it to be verified.
+        primary.expediteFlush();
         peer.sendMessage(session);
     }
 
