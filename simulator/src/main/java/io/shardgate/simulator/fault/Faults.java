@@ -19,10 +19,8 @@ import io.shardgate.simulator.runtime.MessageFaults;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulatedProcess;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 
@@ -35,14 +33,14 @@ final class Faults {
     private final DiskLosses diskLosses;
     private final StoreFaults storeFaults;
     private final IdentityFaults identityFaults;
-    /** Request IDs tolerate one wrong clock in each group. */
-    private final Map<Integer, StorageHost> wrongClockHostsByGroupId = new HashMap<>();
+    private final WrongClocks wrongClocks;
 
     Faults(SimulatedCluster cluster, ActiveFaults activeFaults, DiskLosses diskLosses) {
         this.cluster = cluster;
         this.network = cluster.getNetwork();
         this.random = cluster.getContext().random();
         this.activeFaults = activeFaults;
+        this.wrongClocks = new WrongClocks(cluster, activeFaults);
         this.diskLosses = diskLosses;
         this.storeFaults = new StoreFaults(cluster);
         this.identityFaults = new IdentityFaults(cluster, activeFaults, diskLosses);
@@ -100,7 +98,7 @@ final class Faults {
                 cutBothWays((first, second) -> first.equals(router) && second instanceof CoordinatorHost);
             }
             case CLOCK_JUMP -> {
-                return shiftClock(faultyHost);
+                return wrongClocks.shiftClock(faultyHost);
             }
             case DEPOSE_COORDINATOR -> cluster.getMetadata().deposeLeader(random.nextLogUniform(1000, 3 * SECOND));
             case LOSE_METADATA_QUORUM -> {
@@ -209,16 +207,6 @@ final class Faults {
             }
             default -> throw new IllegalArgumentException("kind=" + kind + " is not a fault of a storage node");
         }
-        return true;
-    }
-
-    private boolean shiftClock(Host faultyHost) {
-        if (faultyHost instanceof StorageHost host
-                && !host.equals(wrongClockHostsByGroupId.computeIfAbsent(host.getGroupId(), _ -> host))) {
-            return false;
-        }
-        faultyHost.setClockOffsetMillis((random.nextBoolean() ? 1 : -1) * random.nextLogUniform(100, 100_000_000));
-        activeFaults.scheduleEnd(() -> faultyHost.setClockOffsetMillis(0));
         return true;
     }
 
