@@ -24,6 +24,7 @@ import io.shardgate.storage.ScrubSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The repair of single shards in one group, and the rules that keep acknowledged writes meanwhile. */
@@ -263,6 +264,52 @@ class RepairTest {
                 .allMatch(problem -> problem.contains("must be kept"));
         scenario.completeWrite(scenario.createDeposit(getPlayerOfOtherShard()));
         assertThat(scenario.readGold(getPlayerOfOtherShard())).isEqualTo(100);
+    }
+
+    @Test
+    void formerPrimaryIsRepairedAfterItsUncommittedWriteWasDiscarded() {
+        damage.submitDeposits(1);
+        Fault partition = scenario.network.cutLinks(
+                (sender, receiver) -> sender.equals(primary) && !(receiver instanceof ProbeHost));
+        long lastIndex = primary.getStatus().lastIndex();
+        scenario.probeWrite(primary, 1, primary.getStatus().term());
+        scenario.runUntil(() -> primary.getStatus().lastIndex() > lastIndex);
+        damage.damageShard(primary, 0);
+        scenario.awaitFailover(primary);
+
+        partition.endFault();
+
+        scenario.runUntil(() -> !isDamaged(primary, 0));
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void storeThatEndsBeforeTheLogIsRepairedAlone() {
+        damage.submitDeposits(1);
+        DiskImage oldImage = asyncFollower.getImage().createCopy();
+        damage.submitDeposits(60);
+        Fault repairHold = damage.holdCopies(asyncFollower, 0);
+
+        asyncFollower.killProcess();
+        asyncFollower.getImage().restoreStore(oldImage, findStoreId(asyncFollower, 0));
+        asyncFollower.startProcess();
+        scenario.runUntil(asyncFollower::isVerified);
+
+        assertRefusedAsDamaged(scenario.probeRead(asyncFollower, 1));
+        assertThat(isDamaged(asyncFollower, 1)).isFalse();
+        repairHold.endFault();
+        scenario.checkRecovery();
+        assertThat(asyncFollower.getImageVersion()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, false", "-1, 0, true", "0, 1, true"})
+    void storeIsServedOnlyForTheRequestedHistory(long termOffset, long recoveryTerm, boolean isRefused) {
+        long term = primary.getStatus().term() + termOffset;
+        StoreRequest request = new StoreRequest(1, syncFollower.getNodeId(), term, recoveryTerm, 0, 0, 0);
+
+        assertThat(scenario.awaitFirst(scenario.sendProbe(primary, request)))
+                .isEqualTo(new StoreReply(1, isRefused, null));
     }
 
     private Player getPlayerOfOtherShard() {

@@ -1,5 +1,7 @@
 package io.shardgate.simulator.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.StoreId;
@@ -46,6 +48,11 @@ public final class DiskImage {
         return index < firstLogIndex || index > getLastLogIndex()
                 ? null
                 : logEntries.get((int) (index - firstLogIndex));
+    }
+
+    /** Returns one store to its state in {@code oldImage}, as the loss of the end of its manifest does. */
+    public void restoreStore(DiskImage oldImage, StoreId storeId) {
+        stores.put(storeId, new Rows(requireNonNull(oldImage.stores.get(storeId))));
     }
 
     public List<Quarantine> listQuarantines() {

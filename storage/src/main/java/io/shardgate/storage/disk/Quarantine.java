@@ -12,8 +12,11 @@ public record Quarantine(String name, @Nullable StoreId storeId, String reason, 
     /** Starts the reason of a store that is readable, but differs from the group's other copies. It is part of stored data. */
     public static final String DIFFERENT_CONTENT = "different content";
 
+    /** The reason of a quarantine whose creation a crash or an I/O error interrupted. */
+    public static final String UNKNOWN_REASON = "the reason was not recorded";
+
     /** Returns whether the files may hold writes that no other copy has. */
     public boolean hasDifferentContent() {
-        return reason.startsWith(DIFFERENT_CONTENT);
+        return reason.startsWith(DIFFERENT_CONTENT) || (storeId != null && reason.equals(UNKNOWN_REASON));
     }
 }

@@ -250,7 +250,7 @@ public final class RoleManager {
             formerExcludedPosition = getExcludedPosition();
             role.endRole();
             role = null;
-            data.replicas().discardUncommittedWrites();
+            data.state().discardUncommittedWrites();
             listener.handleRoleChange();
         }
     }

@@ -35,6 +35,7 @@ final class ShardScrub {
     private final long stepBytes;
     private Phase phase = Phase.DIGESTING;
     private long digest;
+    private long unverifiedBytes;
 
     /** Starts at the sequence that {@code replica} has committed now. */
     ShardScrub(NodeContext context, ReplicaSet replicas, ShardReplica replica) {
@@ -84,7 +85,7 @@ final class ShardScrub {
                 digest = digester.finishDigest();
                 phase = Phase.VERIFYING;
             }
-            scheduleStep(() -> digestRows(snapshot));
+            scheduleStep(stepBytes, () -> digestRows(snapshot));
         });
     }
 
@@ -92,16 +93,23 @@ final class ShardScrub {
         if (isAbandoned()) {
             return;
         }
-        handle.runTask(WorkerLane.READ, store -> Optional.of(store.verifyNextFiles(stepBytes) == 0), isComplete -> {
-            if (isComplete.orElse(false) && phase == Phase.VERIFYING) {
-                phase = Phase.COMPLETED;
-            } else {
-                scheduleStep(this::verifyFiles);
-            }
-        });
+        handle.runTask(
+                WorkerLane.READ,
+                store -> Optional.of(store.verifyNextFiles(stepBytes)),
+                result -> result.ifPresent(this::continueVerification));
     }
 
-    private void scheduleStep(Runnable step) {
-        context.environment().scheduleTask(SECOND / STEPS_PER_SECOND, step);
+    /** A file without a checksum of its own is verified in one step, so a step may exceed its size. */
+    private void continueVerification(long remainingBytes) {
+        if (remainingBytes > 0) {
+            scheduleStep(Math.max(stepBytes, unverifiedBytes - remainingBytes), this::verifyFiles);
+            unverifiedBytes = remainingBytes;
+        } else if (phase == Phase.VERIFYING) {
+            phase = Phase.COMPLETED;
+        }
+    }
+
+    private void scheduleStep(long readBytes, Runnable step) {
+        context.environment().scheduleTask(readBytes / stepBytes * (SECOND / STEPS_PER_SECOND), step);
     }
 }

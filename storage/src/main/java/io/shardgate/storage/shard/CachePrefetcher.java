@@ -20,7 +20,7 @@ public final class CachePrefetcher {
     }
 
     public void addCommand(ShardReplica replica, byte[][] arguments) {
-        currentReplicaId = replica.getReplicaId();
+        currentReplicaId = replica.getCache().getReplicaId();
         RowPredictions.visitHeadKeys(arguments, headKeyVisitor);
     }
 

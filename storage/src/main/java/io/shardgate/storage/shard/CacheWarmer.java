@@ -36,7 +36,7 @@ public final class CacheWarmer {
         if (replica.getSizeBytes() <= 2 * warmer.remainingBytes) {
             warmer.loadRows(CommandEngine.createDataStartKey());
         } else {
-            replica.setHotRowLoader(new HotRowLoader(replica, isOwned));
+            replica.getCache().setHotRowLoader(new HotRowLoader(replica, isOwned));
         }
     }
 
@@ -49,7 +49,7 @@ public final class CacheWarmer {
     }
 
     private void cacheRows(BlockingReader reader, Optional<byte[]> lastKey) {
-        if (replica.cacheRows(reader, ROWS_PER_STEP, CacheAdmission.Source.PRELOAD)) {
+        if (replica.getCache().cacheReadRows(reader, ROWS_PER_STEP, CacheAdmission.Source.PRELOAD)) {
             replicas.getContext().environment().scheduleTask(0, () -> cacheRows(reader, lastKey));
             return;
         }

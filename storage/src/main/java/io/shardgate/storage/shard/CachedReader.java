@@ -40,7 +40,7 @@ final class CachedReader implements RowReader {
         RowKey rowKey = new RowKey(key);
         byte[] value = replica.getTail().findRow(rowKey, sequence, prefetchedRows);
         if (value == ShardStore.NOT_CACHED) {
-            value = replica.getAppliedRowIfCached(rowKey);
+            value = replica.getCache().getRowIfCached(rowKey);
         }
         remainingBytes -= LOOKUP_COST_BYTES + (value == null ? 0 : value.length);
         if (value == ShardStore.NOT_CACHED || remainingBytes < 0) {

@@ -138,10 +138,6 @@ public final class ReplicaSet {
         }
     }
 
-    public void discardUncommittedWrites() {
-        replicas.values().forEach(ShardReplica::discardUncommittedWrites);
-    }
-
     public void createReplica(StoreId storeId, Runnable callback) {
         openReplica(storeId, () -> context.disk().openStore(storeId), callback);
     }

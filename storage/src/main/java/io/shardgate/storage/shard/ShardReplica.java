@@ -47,7 +47,7 @@ public final class ShardReplica {
 
     private final ReplicaSet owner;
     private final StoreId storeId;
-    private final int replicaId;
+    private final ReplicaCache cache;
     private final StoreHandle handle;
     private final ArrayDeque<TailWrite> tailWrites = new ArrayDeque<>();
     /** The newest of {@link #tailWrites}. A write that is applied before any read needs it never enters the index. */
@@ -71,13 +71,12 @@ public final class ShardReplica {
 
     private boolean isRetired;
     private LostHistory lostHistory = LostHistory.NONE;
-    private @Nullable HotRowLoader hotRowLoader;
 
     ShardReplica(ReplicaSet owner, StoreId storeId, int replicaId, @Nullable ShardStore store) {
         this.owner = owner;
         this.storeId = storeId;
-        this.replicaId = replicaId;
         this.handle = new StoreHandle(getContext(), store, this::handleDamage);
+        this.cache = new ReplicaCache(owner.getRowCache(), replicaId, handle);
         tail = new TailIndex(getContext().settings().getLargeWriteRowCount());
         appliedSequence = store == null ? 0 : store.getAppliedSequence();
         committedSequence = appliedSequence;
@@ -177,7 +176,7 @@ public final class ShardReplica {
 
     /** Removes the uncommitted writes when the member stops being the primary. */
     @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes it.
-    void discardUncommittedWrites() {
+    public void discardUncommittedWrites() {
         discardCount++;
         while (!tailWrites.isEmpty() && tailWrites.getLast().write().sequence() > committedSequence) {
             TailWrite discarded = tailWrites.removeLast();
@@ -280,6 +279,7 @@ public final class ShardReplica {
     /** Runs {@code action} when the last user has released the store. */
     void retireStore(Consumer<ShardStore> action) {
         isRetired = true;
+        cache.setHotRowLoader(null);
         handle.runWhenUnused(() -> {
             clearTail();
             action.accept(handle.getStore());
@@ -347,7 +347,7 @@ public final class ShardReplica {
             releaseStore();
             return;
         } else if (endIndex < batch.changes().size()) {
-            cacheWrittenRows(batch.changes().subList(cachedCount, endIndex));
+            cache.cacheWrittenRows(batch.changes().subList(cachedCount, endIndex));
             getContext().environment().scheduleTask(0, () -> finishApply(batch, endIndex));
             return;
         }
@@ -410,39 +410,14 @@ public final class ShardReplica {
                 unindexedWrites.remove();
             }
         }
-        cacheWrittenRows(batch.changes().subList(cachedCount, batch.changes().size()));
-        if (hotRowLoader != null && !isRetired && !hotRowLoader.loadBodies(batch.changes())) {
-            hotRowLoader = null;
-        }
-    }
-
-    private void cacheWrittenRows(List<RowChange> changes) {
-        owner.getRowCache().applyChanges(replicaId, changes, isPreloading() ? Source.PRELOAD : Source.WRITE);
-    }
-
-    private boolean isPreloading() {
-        return hotRowLoader != null && hotRowLoader.isMoveRunning();
+        cache.cacheWrittenRows(
+                batch.changes().subList(cachedCount, batch.changes().size()));
+        cache.loadHotRows(batch.changes());
     }
 
     private void accountTail(int writeCount, long byteCount) {
         tailBytes += byteCount;
         owner.accountTail(writeCount, byteCount);
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    byte @Nullable [] getAppliedRowIfCached(RowKey key) {
-        byte[] value = owner.getRowCache().getRow(replicaId, key);
-        if (value == null) {
-            int largeBytes = owner.getRowCache().getLargeRowBytes(replicaId, key);
-            if (largeBytes > 0) {
-                throw new RowsNotCached(key.bytes(), null, largeBytes);
-            }
-            value = handle.getRowIfCached(key.bytes());
-            if (value != null && value != ShardStore.NOT_CACHED) {
-                owner.getRowCache().putRow(replicaId, key, value, Source.READ);
-            }
-        }
-        return value;
     }
 
     /** Keeps the store open, and at or before {@code sequence}, until {@link #closeBlockingReader}. */
@@ -452,27 +427,14 @@ public final class ShardReplica {
         return new BlockingReader(getTail(), handle.getStore(), lostHistory, sequence, maxBytes);
     }
 
-    /** Moves up to {@code maxRowCount} rows of an open reader into the row cache, and returns whether more remain. */
-    boolean cacheRows(BlockingReader reader, int maxRowCount, Source source) {
-        List<RowChange> rows = reader.listStoreRows();
-        List<RowChange> movedRows = rows.subList(Math.max(0, rows.size() - maxRowCount), rows.size());
-        owner.getRowCache().applyChanges(replicaId, movedRows, source);
-        movedRows.clear();
-        return !rows.isEmpty();
-    }
-
     void closeBlockingReader(BlockingReader reader) {
-        cacheRows(reader, Integer.MAX_VALUE, isPreloading() ? Source.PRELOAD : Source.READ);
+        cache.cacheReadRows(reader, Integer.MAX_VALUE, Source.READ);
         pinCountsBySequence.computeIfPresent(reader.getSequence(), (_, count) -> count == 1 ? null : count - 1);
         releaseStore();
     }
 
-    void setHotRowLoader(HotRowLoader loader) {
-        hotRowLoader = loader;
-    }
-
-    int getReplicaId() {
-        return replicaId;
+    ReplicaCache getCache() {
+        return cache;
     }
 
     /** Only the state machine's thread may call this; any thread may read the result. */

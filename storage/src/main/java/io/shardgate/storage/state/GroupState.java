@@ -128,6 +128,15 @@ public final class GroupState {
         changeCount++;
     }
 
+    /** Runs when the member stops being the primary. Damaged replicas are included, because they count such writes too. */
+    public void discardUncommittedWrites() {
+        for (ShardState shard : shards) {
+            if (shard.replica != null) {
+                shard.replica.discardUncommittedWrites();
+            }
+        }
+    }
+
     public long getKnownCommitIndex() {
         return knownCommitIndex;
     }
