@@ -62,7 +62,7 @@ def print_report(history_path: Path, driver_failures: list[str]) -> int:
     print(f"{sum(attempt.is_large for attempt in acknowledged):9} OK large writes")
     print(f"{sum(attempt.content_version is not None for attempt in acknowledged):9} OK content reads")
     has_data_loss = any(attempt.kind == "data_loss" for attempt in attempts)
-    violations = (check_recovery_history if has_data_loss else check_history)(settings, attempts)
+    violations = check_recovery_history(attempts) if has_data_loss else check_history(settings, attempts)
     for rule, count in Counter(violation.rule for violation in violations).items():
         print(f"VIOLATION {rule}: {count}")
         for violation in [violation for violation in violations if violation.rule == rule][:3]:

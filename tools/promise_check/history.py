@@ -64,12 +64,6 @@ class Attempt:
     content_version: int | None = None
     is_large: bool = False
     is_multiplexed: bool = False
-    # Of a data_loss: the surviving member was an isolated primary, so the lost members may have run a later term.
-    has_missed_term: bool = False
-    # Of a data_loss: the surviving member was restarted before the recovery, so it knew an older commit index.
-    has_restarted: bool = False
-    # Of a data_loss: the shards that the group owned at some time of the interval.
-    shard_ids: list[int] = field(default_factory=list)
     # Ledger: write_id to application count. Key scan: player to occurrence count.
     entries: dict[str, int] = field(default_factory=dict)
 

@@ -8,7 +8,7 @@ from dataclasses import replace
 
 from .client import RecordingClient, Session
 from .cluster import Cluster
-from .faults import ENDED_PHASES, Action, FaultDriver
+from .faults import Action, FaultDriver
 from .history import Attempt
 from .recovery_checker import MAX_REPLICATION_LAG_SECONDS
 from .workload import WORKER_COUNT, LoadSettings, Workload
@@ -23,15 +23,6 @@ class RecoveryDriver(FaultDriver):
     def list_fault_actions(self) -> list[Action]:
         return [self.force_recovery]
 
-    def list_shard_ids(self, group_id: int) -> list[int]:
-        """Includes the shards that are moving to the group."""
-        status = self.cluster.get_status()
-        if not status:
-            raise RuntimeError(f"no coordinator returned the shards of group_id={group_id}")
-        moves = [move for move in status["moves"] if move["phase"] not in ENDED_PHASES]
-        shard_ids = [shard["id"] for shard in status["shards"] if shard["group"] == group_id]
-        return shard_ids + [move["shard"] for move in moves if move["targetGroup"] == group_id]
-
     def force_recovery(self, generator: random.Random) -> None:
         """Isolates one member, lets the other two acknowledge writes, and deletes their disks."""
         nodes = generator.choice(self.cluster.groups)
@@ -39,23 +30,19 @@ class RecoveryDriver(FaultDriver):
         is_primary = survivor.node_id in self.cluster.list_primary_ids()
         self.log_event("forced recovery from a " + ("primary" if is_primary else "follower"), survivor.node_id)
         group_id = self.cluster.groups.index(nodes)
-        shard_ids = self.list_shard_ids(group_id)
         start_time = time.monotonic() - MAX_REPLICATION_LAG_SECONDS
         with self.cluster.network.cut_links(self.select_links("isolate", survivor, nodes, generator)):
             time.sleep(generator.uniform(1, 6))
             for node in lost_nodes:
                 node.kill_process()
                 shutil.rmtree(node.data_directory)
-        shard_ids += self.list_shard_ids(group_id)
-        has_restarted = generator.random() < 0.5
-        if has_restarted:
+        if generator.random() < 0.5:
             survivor.kill_process()
             self.cluster.start_node(survivor)
         for node in lost_nodes:
             self.cluster.start_node(node)
         self.cluster.run_until_success("group", "recover", f"--group={group_id}", "--accept-data-loss")
-        loss = Attempt("data_loss", "", start_time, time.monotonic(), shard_ids=sorted(set(shard_ids)))
-        self.losses.append(replace(loss, has_missed_term=is_primary, has_restarted=has_restarted))
+        self.losses.append(Attempt("data_loss", "", start_time, time.monotonic()))
         self.cluster.wait_until_recovered(nodes)
         time.sleep(MAX_REPLICATION_LAG_SECONDS + generator.uniform(1, 5))
         # A restarted member must still know the lost sequences.
