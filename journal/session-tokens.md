@@ -74,5 +74,5 @@ was found by reading.
 | The survivor had missed a term, and its uncommitted writes had the sequences of other, acknowledged ones (9 reads) | Tokens are refused from its last known commit on, and the data is kept | Dropping those writes: after a restart the known commit is old, and most of them were acknowledged |
 | The survivor lacked a `Handoff` that the coordinator had heard of, and the target had not. The source dropped the shard and aborted the import, so both deleted it | The source tells that target to activate after a lost range | Keeping the shard on the source: the target may have activated unheard |
 
-One case remains. If the target's members copied different checkpoints, and the import has not reached the newer one, the last fix
-leaves them with different rows. That needs a change of exporter, a handoff directly after the copy, its lost notice and two lost disks.
+The last two fixes left holes: kept tokens were refused, key versions were reused, and a target's members could end with different
+rows. [A later design](forced-recovery.md) replaced both.

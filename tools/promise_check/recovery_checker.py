@@ -63,7 +63,7 @@ class RecoveryChecker:
 def check_recovery_history(attempts: list[Attempt]) -> list[Violation]:
     losses = [attempt for attempt in attempts if attempt.kind == "data_loss"]
     violations: list[Violation] = []
-    for name, player_attempts in group_attempts(attempts, lambda attempt: attempt.player).items():
+    for player_attempts in group_attempts(attempts, lambda attempt: attempt.player).values():
         player = PlayerChecker(player_attempts)
         if player.ledger is None:
             violations.append(Violation("final state unreadable", player_attempts[-1:]))

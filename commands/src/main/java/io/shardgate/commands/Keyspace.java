@@ -148,7 +148,8 @@ final class Keyspace {
 
     /** Never misses a write after {@code sequence}. For an absent key it may report one that did not happen. */
     boolean isChangedAfter(byte[] key, long sequence) {
-        if (rows.getLostHistory().isSequenceLost(sequence)) {
+        // The client may have read a later write of the key, which has left no version behind.
+        if (rows.getLostHistory().hasLossAfter(sequence)) {
             return true;
         }
         KeyEntry entry = loadKey(key);

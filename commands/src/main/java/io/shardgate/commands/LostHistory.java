@@ -4,7 +4,7 @@ package io.shardgate.commands;
 public interface LostHistory {
     LostHistory NONE = new LostHistory() {
         @Override
-        public boolean isSequenceLost(long sequence) {
+        public boolean hasLossAfter(long sequence) {
             return false;
         }
 
@@ -14,8 +14,8 @@ public interface LostHistory {
         }
     };
 
-    /** Returns whether a client that saw the shard at {@code sequence} may have seen a write that is lost. */
-    boolean isSequenceLost(long sequence);
+    /** Returns whether a write at or after {@code sequence} may be lost. */
+    boolean hasLossAfter(long sequence);
 
     /** Returns the key version that clients see. It is {@code storedVersion} unless a lost write may have had that too. */
     long translateVersion(long storedVersion);

@@ -16,6 +16,7 @@ import io.shardgate.core.admin.AdminCommand.GetStatus;
 import io.shardgate.core.admin.AdminCommand.InitCluster;
 import io.shardgate.core.admin.AdminCommand.ListMoves;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
+import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.RemoveGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
@@ -50,6 +51,7 @@ final class AdminService {
     private final CoordinatorContext context;
     private final TopologyCommands topology;
     private final MaintenanceCommands maintenance;
+    private final RecoveryCommands recovery;
     private final MoveCommands moves;
     private final StatusBuilder statusBuilder;
     private final Set<OpenRequest> pollingRequests = new LinkedHashSet<>();
@@ -61,11 +63,13 @@ final class AdminService {
             CoordinatorContext context,
             TopologyCommands topology,
             MaintenanceCommands maintenance,
+            RecoveryCommands recovery,
             MoveCommands moves,
             StatusBuilder statusBuilder) {
         this.context = context;
         this.topology = topology;
         this.maintenance = maintenance;
+        this.recovery = recovery;
         this.moves = moves;
         this.statusBuilder = statusBuilder;
         this.timedPollTask = context.createCoalescedTask(this::pollAll);
@@ -157,7 +161,8 @@ final class AdminService {
             case RemoveGroup remove -> topology.removeGroup(remove);
             case ReplaceNode replace -> topology.replaceNode(replace);
             case SwitchPrimary switchover -> maintenance.switchPrimary(requestId, switchover);
-            case RecoverGroup recover -> maintenance.recoverGroup(requestId, recover);
+            case RecoverGroup recover -> recovery.recoverGroup(requestId, recover);
+            case PreviewRecovery preview -> recovery.previewRecovery(preview);
             case CheckStop check -> maintenance.checkStop(check);
             case SetLag lag -> maintenance.setLag(requestId, lag);
             case DrainGroup drain -> moves.drainGroup(drain);
@@ -176,7 +181,7 @@ final class AdminService {
     private static boolean dependsOnDiscovery(AdminCommand command) {
         return switch (command) {
             case InitCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
-            case SwitchPrimary _, RecoverGroup _, CheckStop _, MoveShard _ -> true;
+            case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;
             default -> false;
         };
     }

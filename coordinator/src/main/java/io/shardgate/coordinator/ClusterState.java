@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.core.message.ControlMessage.ForcedRecovery;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
@@ -22,6 +21,7 @@ final class ClusterState {
     final Map<String, Node> nodes = new HashMap<>();
     final NavigableMap<Integer, Group> groups = new TreeMap<>();
     final List<Shard> shards = new ArrayList<>();
+    final RecoveryRecords recoveryRecords;
     private final Map<String, Group> groupsByNodeId = new HashMap<>();
     private final CoordinatorContext context;
     private final MapPublisher publisher;
@@ -31,6 +31,7 @@ final class ClusterState {
         this.context = context;
         this.publisher = publisher;
         this.cluster = stored.cluster();
+        this.recoveryRecords = new RecoveryRecords(context.writer, stored);
         for (GroupRecord group : stored.groups()) {
             if (!isRemoved(group.groupId())) {
                 indexGroup(new Group(group, nodes, context.writer));
@@ -168,17 +169,6 @@ final class ClusterState {
         return group.shardIds.stream()
                 .filter(shardId -> shards.get(shardId).route.generation() == 1)
                 .toList();
-    }
-
-    ForcedRecovery createForcedRecovery() {
-        List<ShardRoute> shardRoutes = shards.stream()
-                .map(shard -> shard.route)
-                .filter(route -> route.generation() > 0)
-                .toList();
-        List<GroupRoute> groupRoutes = groups.values().stream()
-                .flatMap(group -> Stream.ofNullable(group.getRoute()))
-                .toList();
-        return new ForcedRecovery(shardRoutes, groupRoutes);
     }
 
     private void createShards() {

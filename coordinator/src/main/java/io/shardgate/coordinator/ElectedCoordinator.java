@@ -10,6 +10,7 @@ import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.runtime.Peer;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,7 @@ final class ElectedCoordinator {
     private final GroupSupervisors supervisors;
     private final NodeAdmission admission;
     private final MoveTracker tracker;
+    private final GroupRecoveries recoveries;
     private final Balancer balancer;
     private final StatusBuilder statusBuilder;
     private final AdminService adminService;
@@ -34,16 +36,19 @@ final class ElectedCoordinator {
         publisher = new MapPublisher(context);
         state = new ClusterState(context, publisher, stored);
         registry = new NodeRegistry(context, state);
-        supervisors = new GroupSupervisors(context, state);
-        admission = new NodeAdmission(state, registry, supervisors);
         tracker = new MoveTracker(context, state, stored.moves());
+        recoveries = new GroupRecoveries(context, state, tracker);
+        supervisors = new GroupSupervisors(context, state, recoveries);
+        admission = new NodeAdmission(state, registry, supervisors);
+
         balancer = new Balancer(context, state, tracker);
         statusBuilder = new StatusBuilder(context, state, tracker, balancer, publisher);
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
         adminService = new AdminService(
                 context,
                 new TopologyCommands(context, state, supervisors),
-                new MaintenanceCommands(state, supervisors, tracker, coordinatorIds, context.quorumSize),
+                new MaintenanceCommands(state, supervisors, coordinatorIds, context.quorumSize),
+                new RecoveryCommands(context, state, supervisors, recoveries),
                 new MoveCommands(state, tracker, scheduler, balancer),
                 statusBuilder);
         tracker.setEndListener(() -> {
@@ -61,6 +66,7 @@ final class ElectedCoordinator {
                 findSupervisor(refusal.nodeId()).ifPresent(group -> group.handleFenceRefusal(refusal));
             case SwitchoverReady ready ->
                 findSupervisor(ready.nodeId()).ifPresent(group -> group.handleSwitchoverReady(ready));
+            case Holdings holdings -> recoveries.handleHoldings(holdings);
             case FaultReply reply -> handleFaultReply(sender, reply);
             case MapSubscribe request -> publisher.handleSubscribe(sender, request);
             case AdminRequest request -> adminService.handleRequest(sender, request);

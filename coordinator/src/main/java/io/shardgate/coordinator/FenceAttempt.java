@@ -1,9 +1,14 @@
 package io.shardgate.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceReply;
+import io.shardgate.core.message.ControlMessage.ForcedRecovery;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RecoveryMessage.Appointment;
+import io.shardgate.core.topology.LogPosition;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +38,7 @@ final class FenceAttempt {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final Group group;
+    private final GroupRecovery recovery;
     private final Preference preference;
     private final Runnable continuation;
     private final Map<String, FenceReply> replies = new HashMap<>();
@@ -47,10 +53,16 @@ final class FenceAttempt {
 
     /** {@code continuation} runs whenever the attempt may be able to advance after a metadata write. */
     FenceAttempt(
-            CoordinatorContext context, ClusterState state, Group group, Preference preference, Runnable continuation) {
+            CoordinatorContext context,
+            ClusterState state,
+            Group group,
+            GroupRecovery recovery,
+            Preference preference,
+            Runnable continuation) {
         this.context = context;
         this.state = state;
         this.group = group;
+        this.recovery = recovery;
         this.preference = preference;
         this.continuation = continuation;
         this.fence = new Fence(
@@ -131,16 +143,26 @@ final class FenceAttempt {
                 .orElse(null);
         if (best == null) {
             return;
+        } else if (group.isRecovering()) {
+            advanceRecovery(current, fitness);
+            return;
         }
         waitDeadlineMillis = Math.min(waitDeadlineMillis, context.getMillis() + preference.waitMillis());
-        boolean couldImprove = group.isRecovering()
-                || isAvoided(best)
+        boolean couldImprove = isAvoided(best)
                 || !isIntact(best)
                 || (!preference.preferredNodeId().isEmpty() && !isPreferred(best));
         if (couldImprove && current.size() < activeNodes.size() && context.getMillis() < waitDeadlineMillis) {
             return;
         }
-        appointPrimary(best, chooseSyncFollower(best, current, fitness));
+        appointPrimary(best, chooseSyncFollower(best, current, fitness), null);
+    }
+
+    private void advanceRecovery(List<FenceReply> current, Comparator<FenceReply> fitness) {
+        GroupRecovery.Decision decision = recovery.advanceRecovery(fence.term(), current);
+        if (decision != null) {
+            FenceReply appointee = requireNonNull(replies.get(decision.nodeId()));
+            appointPrimary(appointee, chooseSyncFollower(appointee, current, fitness), decision.recovery());
+        }
     }
 
     /** Prefers a member that has not replied yet to one that is failing or stopping. */
@@ -156,14 +178,17 @@ final class FenceAttempt {
                 : best.nodeId();
     }
 
-    private void appointPrimary(FenceReply appointee, String syncFollowerId) {
+    private void appointPrimary(FenceReply appointee, String syncFollowerId, @Nullable ForcedRecovery forced) {
+        LogPosition logEnd =
+                forced == null ? new LogPosition(appointee.lastTerm(), appointee.lastIndex()) : forced.keptEnd();
+        state.recoveryRecords.recordAppointment(group, new Appointment(fence.term(), logEnd, forced != null));
         appointment = new Appoint(
                 appointee.incarnation(),
                 fence.term(),
                 fence.attemptId(),
                 syncFollowerId,
                 state.listInitialShardIds(group),
-                group.isRecovering() ? state.createForcedRecovery() : null);
+                forced);
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);

@@ -28,7 +28,7 @@ final class GroupSupervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupSupervisor.class);
     private static final long PLANNED_WAIT_MILLIS = 100;
     private static final long FAILOVER_WAIT_MILLIS = 500;
-    private static final long RECOVERY_WAIT_MILLIS = 5_000;
+
     private static final long SWITCHOVER_TIMEOUT_MILLIS = 1_000;
     private static final long MIN_BACKOFF_MILLIS = 125;
     private static final long MAX_BACKOFF_MILLIS = 4_000;
@@ -39,6 +39,7 @@ final class GroupSupervisor {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final Group group;
+    private final GroupRecovery recovery;
     private final FailureDetector detector;
     private final MemberListManager memberList;
     private final GroupRebuilder rebuilder;
@@ -48,7 +49,8 @@ final class GroupSupervisor {
     /** The minimum interval between terms. It doubles with each term in which no primary has served. */
     private long backoffMillis;
 
-    GroupSupervisor(CoordinatorContext context, ClusterState state, Group group) {
+    GroupSupervisor(CoordinatorContext context, ClusterState state, Group group, GroupRecovery recovery) {
+        this.recovery = recovery;
         this.context = context;
         this.state = state;
         this.group = group;
@@ -213,8 +215,9 @@ final class GroupSupervisor {
             if (canAllocateTerm()) {
                 context.metrics.failovers.accept(1);
                 String primaryId = group.getPrimaryId();
-                long waitMillis = group.isRecovering() ? RECOVERY_WAIT_MILLIS : FAILOVER_WAIT_MILLIS;
-                allocateTerm(primaryId + " " + failure.description, new Preference("", primaryId, waitMillis));
+
+                allocateTerm(
+                        primaryId + " " + failure.description, new Preference("", primaryId, FAILOVER_WAIT_MILLIS));
             }
         } else if (primary != null) {
             if (!hasCurrentMemberIds(primary) && canAllocateTerm()) {
@@ -250,9 +253,7 @@ final class GroupSupervisor {
     }
 
     private Preference createPlannedPreference() {
-        if (group.isRecovering()) {
-            return new Preference("", "", RECOVERY_WAIT_MILLIS);
-        }
+
         String nodeId = group.getRoute() == null ? group.listMemberIds().getFirst() : group.getPrimaryId();
         boolean isStopping = !group.listNodes(node -> node.getId().equals(nodeId) && node.heartbeat.isShuttingDown())
                 .isEmpty();
@@ -266,7 +267,7 @@ final class GroupSupervisor {
         allocatedAtMillis = context.getMillis();
         backoffMillis = Math.clamp(2 * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
         detector.resetDetection();
-        attempt = new FenceAttempt(context, state, group, preference, this::evaluateGroup);
+        attempt = new FenceAttempt(context, state, group, recovery, preference, this::evaluateGroup);
         attempt.awaitMetadata();
     }
 }

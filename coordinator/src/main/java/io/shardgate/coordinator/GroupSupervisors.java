@@ -7,9 +7,11 @@ import java.util.Map;
 final class GroupSupervisors {
     private final CoordinatorContext context;
     private final ClusterState state;
+    private final GroupRecoveries recoveries;
     private final Map<Integer, GroupSupervisor> supervisorsByGroupId = new HashMap<>();
 
-    GroupSupervisors(CoordinatorContext context, ClusterState state) {
+    GroupSupervisors(CoordinatorContext context, ClusterState state, GroupRecoveries recoveries) {
+        this.recoveries = recoveries;
         this.context = context;
         this.state = state;
     }
@@ -20,6 +22,6 @@ final class GroupSupervisors {
                 group.id,
                 (_, known) -> known != null && known.isSupervising(group)
                         ? known
-                        : new GroupSupervisor(context, state, group));
+                        : new GroupSupervisor(context, state, group, recoveries.getRecovery(group)));
     }
 }

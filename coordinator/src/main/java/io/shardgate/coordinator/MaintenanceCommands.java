@@ -3,7 +3,6 @@ package io.shardgate.coordinator;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shardgate.core.admin.AdminCommand.CheckStop;
-import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.SetLag;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
@@ -19,19 +18,16 @@ import java.util.function.Supplier;
 final class MaintenanceCommands {
     private final ClusterState state;
     private final GroupSupervisors supervisors;
-    private final MoveTracker tracker;
+
     private final Supplier<List<String>> coordinatorIds;
     private final int quorumSize;
 
     MaintenanceCommands(
-            ClusterState state,
-            GroupSupervisors supervisors,
-            MoveTracker tracker,
-            Supplier<List<String>> coordinatorIds,
-            int quorumSize) {
+            ClusterState state, GroupSupervisors supervisors, Supplier<List<String>> coordinatorIds, int quorumSize) {
+
         this.state = state;
         this.supervisors = supervisors;
-        this.tracker = tracker;
+
         this.coordinatorIds = coordinatorIds;
         this.quorumSize = quorumSize;
     }
@@ -58,33 +54,6 @@ final class MaintenanceCommands {
         }
         supervisor.startSwitchover(requestId, nodeId.isEmpty() ? successorIds.getFirst() : nodeId);
         return new Pending("the follower is catching up");
-    }
-
-    AdminResult recoverGroup(long requestId, RecoverGroup command) throws CommandException {
-        Group group = CommandException.requireGroup(state, command.groupId());
-        if (group.isServing() && !group.isRebuilding()) {
-            if (group.getLastRequestId() == requestId) {
-                return describePrimary(group);
-            }
-            throw new CommandException(
-                    "groupId=" + group.id + " needs no recovery: " + group.getPrimaryId() + " is its primary");
-        } else if (group.isRecovering()) {
-            group.updateRecord(stored -> stored.withLastRequestId(requestId));
-        } else if (!state.isInitialized()) {
-            throw new CommandException("the cluster is not initialized");
-        } else if (AppointmentRule.canAppoint(group)) {
-            return new Pending("groupId=" + group.id + " can appoint a primary without data loss, and is doing so");
-        } else if (group.listNodes(Node::isRunning).size() < 2) {
-            throw new CommandException("groupId=" + group.id + " needs two running members to commit; start the lost "
-                    + "ones under their node IDs with empty data directories: " + group.describeProblem());
-        } else if (state.groups.values().stream().anyMatch(other -> other.isServing() && other.shardReports == null)) {
-            return new Pending("the other groups have not reported their shards");
-        } else {
-            // The recovered log may lack writes that a target has imported, so no move may continue.
-            group.listOutgoingMoves().forEach(move -> tracker.abortMove(move, "the source group was recovered"));
-            supervisors.getSupervisor(group).startRecovery(requestId);
-        }
-        return new Pending("groupId=" + group.id + " is recovering: " + group.describeProblem());
     }
 
     AdminResult checkStop(CheckStop command) throws CommandException {
@@ -142,7 +111,7 @@ final class MaintenanceCommands {
         return requestedNanos == SetLag.UNCHANGED ? currentNanos : requestedNanos;
     }
 
-    private static Done describePrimary(Group group) {
+    static Done describePrimary(Group group) {
         return new Done(
                 group.getPrimaryId() + " is the primary of group " + group.id + " in term " + group.getAllocatedTerm());
     }

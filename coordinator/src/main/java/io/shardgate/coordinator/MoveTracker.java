@@ -73,6 +73,10 @@ final class MoveTracker {
         return moves.values();
     }
 
+    long getHighestMoveId() {
+        return highestMoveId;
+    }
+
     int countRunningMoves() {
         return moves.size() - endedMoves.size();
     }
@@ -257,10 +261,22 @@ final class MoveTracker {
     private void relayOutcome(Group source, Shard shard, ShardReport report, MovePlan plan) {
         Group target = state.groups.get(plan.target().groupId());
         if (shard.activatedGeneration > plan.generation()) {
-            source.sendToPrimary(new ActivationNotice(shard.id, plan.moveId()));
+            source.sendToPrimary(new ActivationNotice(plan.getIdentity()));
         } else if (target != null) {
-            target.sendToPrimary(new HandoffNotice(shard.id, plan.moveId(), report.sequence(), List.of()));
+            target.sendToPrimary(new HandoffNotice(plan.getIdentity(), report.sequence(), List.of()));
         }
+    }
+
+    /** Ends {@code move} according to the owner that a forced recovery has put into the shard map. */
+    void endMoveOfRecoveredSource(Move move) {
+        MovePlan plan = move.getPlan();
+        boolean hasMoved = state.shards.get(plan.shardId()).route.groupId()
+                != plan.source().groupId();
+        endMove(
+                move,
+                move.progress,
+                hasMoved ? Phase.COMPLETED : Phase.ABORTED,
+                hasMoved ? "" : "the source group was recovered");
     }
 
     /** After a forced recovery, a source may know nothing of a shard that it handed off. */

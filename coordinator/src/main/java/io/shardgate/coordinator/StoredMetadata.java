@@ -17,12 +17,23 @@ import java.util.TreeMap;
  * @param shardRoutes the routes that differ from the initial placement
  */
 record StoredMetadata(
-        ClusterRecord cluster, List<GroupRecord> groups, List<ShardRoute> shardRoutes, List<MoveRecord> moves) {
+        ClusterRecord cluster,
+        List<GroupRecord> groups,
+        List<ShardRoute> shardRoutes,
+        List<MoveRecord> moves,
+        List<RecoveryRecords.AppointmentsRecord> appointments,
+        List<RecoveryRecords.LostRangesRecord> lostRanges) {
     private static final byte FORMAT_VERSION = 2;
     private static final RecordCodec<Entry> CODEC = new RecordCodec<>(Entry.class);
 
     /** A value in the store. */
-    sealed interface Entry permits ClusterRecord, GroupRecord, ShardRecord, MoveRecord {
+    sealed interface Entry
+            permits ClusterRecord,
+                    GroupRecord,
+                    ShardRecord,
+                    MoveRecord,
+                    RecoveryRecords.AppointmentsRecord,
+                    RecoveryRecords.LostRangesRecord {
         String getKey();
     }
 
@@ -39,15 +50,19 @@ record StoredMetadata(
         List<GroupRecord> groups = new ArrayList<>();
         List<ShardRoute> shardRoutes = new ArrayList<>();
         List<MoveRecord> moves = new ArrayList<>();
+        List<RecoveryRecords.AppointmentsRecord> appointments = new ArrayList<>();
+        List<RecoveryRecords.LostRangesRecord> lostRanges = new ArrayList<>();
         for (Map.Entry<String, byte[]> pair : new TreeMap<>(contents).entrySet()) {
             switch (decodeEntry(pair.getKey(), pair.getValue())) {
                 case ClusterRecord entry -> cluster = entry;
                 case GroupRecord entry -> groups.add(entry);
                 case ShardRecord entry -> shardRoutes.add(entry.route());
                 case MoveRecord entry -> moves.add(entry);
+                case RecoveryRecords.AppointmentsRecord entry -> appointments.add(entry);
+                case RecoveryRecords.LostRangesRecord entry -> lostRanges.add(entry);
             }
         }
-        return new StoredMetadata(cluster, groups, shardRoutes, moves);
+        return new StoredMetadata(cluster, groups, shardRoutes, moves, appointments, lostRanges);
     }
 
     static byte[] encodeEntry(Entry entry) {

@@ -92,7 +92,7 @@ class AppointmentTest {
                         .listMessages(Appoint.class)
                         .getLast()
                         .recovery()
-                        .shards())
+                        .stores())
                 .hasSize(4);
         assertThat(cluster.executeCommand(new RecoverGroup(0))).isInstanceOf(Failed.class);
     }

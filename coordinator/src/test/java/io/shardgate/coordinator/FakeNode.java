@@ -15,7 +15,11 @@ import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.RecoveryMessage.Holdings;
+import io.shardgate.core.message.RecoveryMessage.HoldingsRequest;
+import io.shardgate.core.message.RecoveryMessage.StoreView;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.ShardRoute;
@@ -174,9 +178,20 @@ final class FakeNode extends RecordingPeer {
             case Appoint appoint
             when !ignoresAppointments && route == null && appoint.term() == term -> becomePrimary(appoint);
             case PrepareSwitchover prepare -> sendToCoordinator(new SwitchoverReady(groupId, term, prepare.nodeId()));
+            case HoldingsRequest request -> sendHoldings(request);
             case InjectLag lag -> sendToCoordinator(new FaultReply(lag.callId(), true));
             default -> {}
         }
+    }
+
+    private void sendHoldings(HoldingsRequest request) {
+        LogPosition logEnd = new LogPosition(lastTerm, lastIndex);
+        List<StoreView> stores = cluster.listReports(groupId).stream()
+                .filter(report -> report.isServed() && lastIndex > 0)
+                .map(report -> new StoreView(report.route().shardId(), 0, report.sequence(), report.sequence(), true))
+                .toList();
+        sendToCoordinator(new Holdings(
+                request.surveyId(), id, incarnation, term, isServing, 1, logEnd, logEnd, true, List.of(), stores));
     }
 
     private void handleFence(Fence fence) {

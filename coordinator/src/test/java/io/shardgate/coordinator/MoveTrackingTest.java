@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand.AwaitMove;
 import io.shardgate.core.admin.AdminCommand.CancelMove;
 import io.shardgate.core.admin.AdminCommand.DrainGroup;
+import io.shardgate.core.admin.AdminCommand.GetMove;
 import io.shardgate.core.admin.AdminCommand.ListMoves;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
@@ -47,13 +48,13 @@ class MoveTrackingTest {
         cluster.reportPhase(plan, Phase.SWITCHED);
         cluster.environment.reelectCoordinator();
         cluster.advanceTime(300);
-        assertThat(cluster.getNode("a1").messages).contains(new HandoffNotice(0, 1, 77, List.of()));
+        assertThat(cluster.getNode("a1").messages).contains(new HandoffNotice(plan.getIdentity(), 77, List.of()));
         assertThat(cluster.listMessages(ActivationNotice.class)).isEmpty();
         assertThat(cluster.executeCommand(new CancelMove(1))).isInstanceOf(Failed.class);
 
         cluster.activateMove(plan);
         cluster.advanceTime(300);
-        assertThat(cluster.getNode("a0").messages).contains(new ActivationNotice(0, 1));
+        assertThat(cluster.getNode("a0").messages).contains(new ActivationNotice(plan.getIdentity()));
 
         cluster.reportPhase(plan, Phase.COMPLETED);
         MoveStatus move = ((AdminResult.Move) cluster.executeCommand(new AwaitMove(1))).move();
@@ -118,7 +119,9 @@ class MoveTrackingTest {
         assertThat(cluster.executeCommand(new RecoverGroup(0))).isInstanceOf(Done.class);
         cluster.advanceTime(500);
 
-        assertThat(cluster.getNode("c0").listMessages(AbortMove.class)).isNotEmpty();
+        MoveStatus move = ((AdminResult.Move) cluster.executeCommand(new GetMove(1))).move();
+        assertThat(move.phase()).isEqualTo(Phase.ABORTED);
+        assertThat(move.reason()).isEqualTo("the source group was recovered");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.fault.FaultInjector;
 import io.shardgate.simulator.fault.RandomMoves;
+import io.shardgate.simulator.recovery.RecoverySimulation;
 import io.shardgate.simulator.runtime.Scheduler;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
@@ -47,7 +48,7 @@ public final class Simulation {
         SimulationContext context = new SimulationContext(seed, traceOutput);
         Throwable failure = null;
         try {
-            runPhases(context);
+            runPhases(context, seed);
         } catch (AssertionError | RuntimeException | StackOverflowError e) {
             failure = e;
         }
@@ -61,12 +62,20 @@ public final class Simulation {
                 context.coverage().getCounts());
     }
 
-    private static void runPhases(SimulationContext context) {
+    static boolean hasForcedRecoveries(long seed) {
+        return Math.floorMod(seed, 10) == 3;
+    }
+
+    private static void runPhases(SimulationContext context, long seed) {
         SeededRandom random = context.random();
         SimulatedCluster cluster = new SimulatedCluster(context, ClusterSettings.createRandom(random));
         context.writeTrace(cluster.getSettings()::toString);
         Checkers checkers = Checkers.attachTo(cluster);
         cluster.getNetwork().addObserver(new MessageCoverage(context.coverage()));
+        if (hasForcedRecoveries(seed)) {
+            new RecoverySimulation(cluster).runPhases();
+            return;
+        }
         Players players = new Players(cluster, random.nextInt(1, 4));
         Workload workload = new Workload(cluster, players);
         StaleRouter staleRouter = new StaleRouter(cluster, players, checkers.shards());

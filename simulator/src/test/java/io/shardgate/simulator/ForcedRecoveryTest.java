@@ -1,11 +1,9 @@
 package io.shardgate.simulator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
-import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.CopyReply;
@@ -21,7 +19,6 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,11 +27,10 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two members lose their disks while the third is behind, and an operator accepts the loss. */
-class ForcedRecoveryTest {
-    private final Scenario scenario = new Scenario(2, 2);
-    private final String key = scenario.player.getProfileKey() + ":counter";
-
-    private int requestCount;
+class ForcedRecoveryTest extends RecoveryFixture {
+    ForcedRecoveryTest() {
+        super(2, 2);
+    }
 
     @Test
     void tokenOfLostHistoryIsRefusedAndNoSequenceIsReused() {
@@ -78,34 +74,6 @@ class ForcedRecoveryTest {
     }
 
     @Test
-    void tokenOfLaterTermIsRefusedAtASequenceOfTheSurvivorsUncommittedWrite() {
-        String keptToken = incrementCounter();
-        StorageHost survivor = scenario.getPrimary(0);
-        Fault partition = scenario.network.isolateHosts(
-                Set.of(survivor, scenario.cluster.getRouters().getLast()));
-        RouterConnection.sendSingleCommand(
-                scenario.cluster.getRouters().getLast(), List.of("INCRBY", key, "100"), _ -> {});
-        scenario.awaitFailover(survivor);
-        scenario.runForMillis(3_000);
-        String lostToken = incrementCounter();
-        assertThat(getSequence(lostToken)).isEqualTo(getSequence(keptToken) + 1);
-
-        recoverFrom(survivor, () -> {
-            scenario.checkers.shards().forgetRows(0, getSequence(lostToken));
-            partition.endFault();
-        });
-
-        assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
-        Reply reply = readCounter(keptToken);
-        assertThat(reply.getElement(1).getText()).isEqualTo("101");
-        assertThat(readCounter(reply.getElement(0).getText()).getElement(1).getText())
-                .isEqualTo("101");
-        scenario.cluster.getGroupHosts(0).forEach(Host::cutPower);
-        scenario.checkRecovery();
-        assertThat(readCounter(SessionToken.NEW).getElement(1).getText()).isEqualTo("101");
-    }
-
-    @Test
     void sourceThatLostItsHandoffDropsTheShard() {
         scenario.submitDeposit();
         StorageHost survivor = scenario.getAsyncFollower(0);
@@ -125,7 +93,7 @@ class ForcedRecoveryTest {
     }
 
     @Test
-    void targetSkipsTheLostWritesThatFollowedTheHandoff() {
+    void sourceTakesBackAHandoffWhoseLastWritesAreLost() {
         String keptToken = incrementCounter();
         StorageHost source = scenario.getPrimary(0);
         StorageHost survivor = scenario.getAsyncFollower(0);
@@ -144,18 +112,19 @@ class ForcedRecoveryTest {
             targetLag.endFault();
         });
 
-        assertThat(scenario.awaitMove(1).phase()).isEqualTo(MoveProgress.Phase.COMPLETED);
+        assertThat(scenario.awaitMove(1).phase()).isEqualTo(MoveProgress.Phase.ABORTED);
+        assertThat(scenario.fetchShard(0).groupId()).isZero();
         assertThat(readCounter(keptToken).getElement(1).getText()).isEqualTo("1");
         assertThat(getSequence(incrementCounter())).isGreaterThan(getSequence(lostToken));
         assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
-        scenario.cluster.getGroupHosts(1).forEach(Host::cutPower);
+        scenario.cluster.listStorageHosts().forEach(Host::cutPower);
         scenario.checkRecovery();
         assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
         assertThat(readCounter(SessionToken.NEW).getElement(1).getText()).isEqualTo("2");
     }
 
     @Test
-    void targetActivatesAfterTheSourceHasLostAHandoffThatOnlyTheCoordinatorHeardOf() {
+    void sourceTakesBackAHandoffThatOnlyTheCoordinatorHeardOf() {
         String keptToken = incrementCounter();
         StorageHost source = scenario.getPrimary(0);
         StorageHost survivor = scenario.getAsyncFollower(0);
@@ -176,12 +145,13 @@ class ForcedRecoveryTest {
 
         assertThat(readCounter(keptToken).getElement(1).getText()).isEqualTo("1");
         assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
-        assertThat(scenario.awaitMove(1).phase()).isEqualTo(MoveProgress.Phase.COMPLETED);
+        assertThat(scenario.awaitMove(1).phase()).isEqualTo(MoveProgress.Phase.ABORTED);
+        assertThat(scenario.fetchShard(0).groupId()).isZero();
         scenario.checkRecovery();
     }
 
     @Test
-    void targetThatLostWholeMoveServesTheShardEmpty() {
+    void targetThatLostWholeMoveServesTheShardEmptyOnceItIsAbandoned() {
         StorageHost survivor = scenario.getAsyncFollower(1);
         scenario.runForMillis(100);
         DiskImage imageBeforeMove = survivor.getImage().createCopy();
@@ -189,8 +159,10 @@ class ForcedRecoveryTest {
         scenario.completeMove(0, 1);
         String lostToken = incrementCounter();
         survivor.replaceImage(imageBeforeMove);
+        loseOtherDisks(survivor, () -> {});
 
-        recoverFrom(survivor, () -> {});
+        assertThat(runRefusedRecovery(new RecoverGroup(1))).endsWith("--abandon-shard 0");
+        runRecovery(new RecoverGroup(1, List.of(), List.of(0)));
 
         assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
         assertThat(readCounter(SessionToken.NEW).getElement(1).isNull()).isTrue();
@@ -226,57 +198,17 @@ class ForcedRecoveryTest {
         if (isSurvivorBehind) {
             survivor.replaceImage(imageBeforeMove);
         }
+        loseOtherDisks(survivor, () -> {});
 
-        recoverFrom(survivor, () -> {});
+        // Only in this case has the source deleted the last copy.
+        boolean isShardLost = step == MoveStep.CLEAN_UP && groupId == 1 && isSurvivorBehind;
+        runRecovery(new RecoverGroup(groupId, List.of(), isShardLost ? List.of(0) : List.of()));
+
+        assertThat(readCounter(keptToken).isError()).isEqualTo(isShardLost);
 
         scenario.checkRecovery();
         assertThat(getSequence(incrementCounter())).isGreaterThan(getSequence(keptToken));
         scenario.completeMove(0, 1 - scenario.fetchShard(0).groupId());
         scenario.checkRecovery();
-    }
-
-    private Fault stopReplicationTo(StorageHost follower) {
-        scenario.runForMillis(100);
-        return scenario.network.dropMessages(
-                Scenario.hasReceiver(follower).and(envelope -> envelope.sender() instanceof StorageHost));
-    }
-
-    private void recoverFrom(StorageHost survivor, Fault lag) {
-        int groupId = survivor.getGroupId();
-        List<StorageHost> members = scenario.cluster.getGroupHosts(groupId);
-        members.stream().filter(host -> !host.equals(survivor)).forEach(host -> host.replaceImage(new DiskImage()));
-        List<Envelope> appointments = scenario.recordMessages(Scenario.hasType(Appoint.class));
-        lag.endFault();
-        members.forEach(StorageHost::startProcess);
-        scenario.runForMillis(10_000);
-        // A survivor that was cut off may never have learned that its term ended, so only the coordinator can tell.
-        assertThat(scenario.cluster.fetchStatus().groups().get(groupId).isServing())
-                .as("a group with two blank members serves")
-                .isFalse();
-        assertThat(appointments).isEmpty();
-
-        for (StorageHost member : members) {
-            member.allowDiscardedHistory();
-            member.setExitListener(
-                    () -> scenario.context.scheduler().scheduleAction(Durations.SECOND / 10, member::startProcess));
-        }
-        scenario.checkers.replication().acceptDataLoss(groupId);
-        scenario.cluster.runCommand(new AdminCommand.RecoverGroup(groupId), AdminResult.Done.class);
-        scenario.runForMillis(500);
-    }
-
-    /** Returns the token of the write. */
-    private String incrementCounter() {
-        return scenario.runCommand("SESSION", "NEW", "REQID", "increment-" + requestCount++, "INCR", key)
-                .getElement(0)
-                .getText();
-    }
-
-    private Reply readCounter(String token) {
-        return scenario.runCommand("SESSION", token, "GET", key);
-    }
-
-    private static long getSequence(String token) {
-        return SessionToken.parseToken(token.getBytes(UTF_8)).getSequence(0);
     }
 }

@@ -29,6 +29,8 @@ class SimulationTest {
                 .contains(
                         "move.handoff",
                         "move.abort",
+                        "recovery.lostWrite",
+                        "message.FetchStore",
                         "disk.TRUNCATE_LOG",
                         "disk.DISCARD_LOG",
                         "disk.corruptionDetected",

@@ -26,15 +26,18 @@ import io.shardgate.core.message.MoveMessage.ExportRequest;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.RecoveryMessage;
 import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.move.CheckpointExports;
 import io.shardgate.storage.move.CheckpointImports;
 import io.shardgate.storage.move.MoveManager;
 import io.shardgate.storage.move.MoveMetrics;
+import io.shardgate.storage.recovery.RecoveryService;
 import io.shardgate.storage.repair.RepairService;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
@@ -66,6 +69,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final CoordinatorLink coordinator;
     private final RepairService repairs;
     private final Scrubber scrubber;
+    private final RecoveryService recovery;
     private final StatusReporter reporter;
     private final MoveMetrics moveMetrics;
     private final Peer self;
@@ -87,6 +91,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.coordinator = new CoordinatorLink(context, this::createHeartbeat);
         this.repairs = new RepairService(context, data, () -> coordinator.requestHeartbeat(false));
         this.scrubber = new Scrubber(context, data, repairs.getPeerReports());
+        this.recovery = new RecoveryService(context, data, roles);
         this.reporter = new StatusReporter(context, data, roles);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
         this.self = new Peer() {
@@ -137,12 +142,16 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                 roles.handleMessage(sender, replication);
                 continueSwitchover();
             }
-            case RepairMessage repair -> {
-                repairs.handleMessage(sender, repair);
-                if (repair instanceof StoreReply reply && roles.getRole() instanceof Follower follower) {
+            case StoreReply reply -> {
+                repairs.handleMessage(sender, reply);
+                recovery.handleStoreReply(reply);
+                if (roles.getRole() instanceof Follower follower) {
                     follower.handleStoreReply(reply);
                 }
             }
+            case RepairMessage repair -> repairs.handleMessage(sender, repair);
+            case RecoveryMessage request -> recovery.handleMessage(sender, request);
+            case MoveMessage move when !isForThisGroup(move) -> {}
             case ExportRequest request -> exports.handleRequest(sender, request);
             case CopyRequest request -> imports.handleRequest(sender, request);
             case MoveMessage move when moves != null -> moves.handleMessage(sender, move);
@@ -153,6 +162,11 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case ControlMessage control -> handleControlMessage(sender, control);
             default -> {}
         }
+    }
+
+    private boolean isForThisGroup(MoveMessage message) {
+        Membership membership = data.member().getMembership();
+        return membership != null && message.isAddressedTo(data.member().getGroupId(), membership.groupIdentity());
     }
 
     private void sendRoute(Peer receiver) {
@@ -236,6 +250,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         }
         requests.handleTick();
         repairs.handleTick();
+        recovery.handleTick();
         scrubber.handleTick(roles.findServingPrimary());
         exports.updateExports();
         data.replicas().startApply();

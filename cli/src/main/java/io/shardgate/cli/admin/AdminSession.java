@@ -48,7 +48,9 @@ public final class AdminSession implements AutoCloseable {
 
     public <R extends AdminResult> R executeCommand(AdminCommand command, Class<R> resultType) {
         var request = new AdminMessage.AdminRequest(ThreadLocalRandom.current().nextLong() | 1, command);
-        boolean copiesData = command instanceof AdminCommand.DrainGroup || command instanceof AdminCommand.ReplaceNode;
+        boolean copiesData = command instanceof AdminCommand.DrainGroup
+                || command instanceof AdminCommand.ReplaceNode
+                || command instanceof AdminCommand.RecoverGroup;
         Duration pendingTimeout = Objects.requireNonNullElse(timeout, copiesData ? NO_TIMEOUT : PENDING_TIMEOUT);
         Deadline deadline = new Deadline(pendingTimeout);
         AdminResult result = callElectedCoordinator(request);

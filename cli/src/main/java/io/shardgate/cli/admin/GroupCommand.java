@@ -4,7 +4,10 @@ import io.shardgate.cli.CommandException;
 import io.shardgate.cli.text.Output;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.RecoveryPreview;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -70,11 +73,39 @@ public final class GroupCommand {
             @Mixin GroupOption group,
             @Option(names = "--accept-data-loss", description = "Confirm that acknowledged writes may be lost.")
                     boolean acceptsDataLoss,
+            @Option(names = "--dry-run", description = "Only show what each member holds, and what would be kept.")
+                    boolean isDryRun,
+            @Option(
+                            names = "--abandon-member",
+                            paramLabel = "NODE_ID",
+                            split = ",",
+                            description = "Recover without these absent members, whose disks may hold more writes.")
+                    @Nullable
+                    List<String> memberIds,
+            @Option(
+                            names = "--abandon-shard",
+                            paramLabel = "SHARD",
+                            split = ",",
+                            description = "Serve these shards empty, because no intact copy exists.")
+                    @Nullable
+                    List<Integer> shardIds,
             @Mixin AdminOptions admin) {
-        if (!acceptsDataLoss) {
+        if (!acceptsDataLoss && !isDryRun) {
             throw new CommandException("recovering group " + group.id
-                    + " may lose acknowledged writes; start its missing members, or pass --accept-data-loss");
+                    + " may lose acknowledged writes; start its missing members, or pass --accept-data-loss. "
+                    + "--dry-run shows what would be kept");
         }
-        admin.executeAndPrint(new AdminCommand.RecoverGroup(group.id));
+        RecoveryPreview preview = admin.executeCommand(
+                        new AdminCommand.PreviewRecovery(group.id), AdminResult.Recovery.class)
+                .preview();
+        if (isDryRun) {
+            admin.printResult(RecoveryReport.formatJson(preview), RecoveryReport.formatText(preview));
+            return;
+        }
+        System.err.println(RecoveryReport.formatText(preview) + "\n");
+        admin.executeAndPrint(new AdminCommand.RecoverGroup(
+                group.id,
+                Objects.requireNonNullElse(memberIds, List.of()),
+                Objects.requireNonNullElse(shardIds, List.of())));
     }
 }

@@ -2,6 +2,8 @@ package io.shardgate.core.admin;
 
 import io.shardgate.core.codec.Tag;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** An administrative command. Its result is {@link AdminResult.Done} unless stated otherwise. */
 public sealed interface AdminCommand {
@@ -41,9 +43,41 @@ public sealed interface AdminCommand {
     @Tag(7)
     record SwitchPrimary(@Tag(1) int groupId, @Tag(2) String nodeId) implements AdminCommand {}
 
-    /** Appoints the most advanced running member, accepting data loss. Pending until it serves. */
+    /**
+     * Forces a primary on a group, keeping the most that any running node holds of each shard. Pending until it serves.
+     *
+     * @param abandonedMemberIds exactly the members that are absent
+     * @param abandonedShardIds exactly the shards without an intact copy, which become empty
+     */
     @Tag(8)
-    record RecoverGroup(@Tag(1) int groupId) implements AdminCommand {}
+    record RecoverGroup(
+            @Tag(1) int groupId,
+            @Tag(2) List<String> abandonedMemberIds,
+            @Tag(3) List<Integer> abandonedShardIds) implements AdminCommand {
+        public RecoverGroup(int groupId) {
+            this(groupId, List.of(), List.of());
+        }
+
+        /** Returns the command-line options for what {@code preview} gives up and this command does not name. */
+        public List<String> listMissingOptions(RecoveryPreview preview) {
+            return Stream.concat(
+                            formatOption("--abandon-member", preview.absentMemberIds(), abandonedMemberIds),
+                            formatOption("--abandon-shard", preview.listShardIdsWithoutCopy(), abandonedShardIds))
+                    .toList();
+        }
+
+        private static <T> Stream<String> formatOption(String name, List<T> requiredValues, List<T> givenValues) {
+            String values = requiredValues.stream()
+                    .filter(value -> !givenValues.contains(value))
+                    .map(String::valueOf)
+                    .collect(Collectors.joining(","));
+            return values.isEmpty() ? Stream.empty() : Stream.of(name + " " + values);
+        }
+    }
+
+    /** Returns {@link AdminResult.Recovery}, and changes nothing. */
+    @Tag(30)
+    record PreviewRecovery(@Tag(1) int groupId) implements AdminCommand {}
 
     /** Replaces a member with a node that has an empty disk. Pending until that node is verified. */
     @Tag(9)

@@ -1,7 +1,9 @@
 package io.shardgate.core.message;
 
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
@@ -175,11 +177,25 @@ public sealed interface ControlMessage extends Message {
             implements ControlMessage {}
 
     /**
-     * The coordinator's shard map at a forced recovery. The group drops each shard that the map places elsewhere at a
-     * higher generation, and creates empty each shard that the map places in the group and that it does not hold.
+     * The outcome of a forced recovery, which the appointee logs. It ends every move of the group.
+     *
+     * @param droppedRoutes the owners of the other shards of which a member may have state or files
+     * @param keptEnd the appointee's log is the group's history up to this entry
+     * @param stores one for each shard that the group owns afterwards
+     * @param highestMoveId no copy for a move up to this one is needed any longer
      */
     record ForcedRecovery(
-            @Tag(1) List<ShardRoute> shards, @Tag(2) List<GroupRoute> groups) {}
+            @Tag(6) List<ShardRoute> droppedRoutes,
+            @Tag(2) List<GroupRoute> groups,
+            @Tag(3) LogPosition keptEnd,
+            @Tag(4) List<RecoveredStore> stores,
+            @Tag(5) long highestMoveId) {}
+
+    /** The last of {@code lostRanges} is new. If it starts at sequence 1, the store is created empty. */
+    record RecoveredStore(
+            @Tag(1) ShardRoute route,
+            @Tag(2) long storeMoveId,
+            @Tag(3) List<SequenceRange> lostRanges) {}
 
     /** Asks the primary to hold writes, for at most 250 ms, and to answer when {@code nodeId} has its whole log. */
     @Tag(80)

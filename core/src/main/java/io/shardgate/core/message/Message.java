@@ -7,6 +7,7 @@ public sealed interface Message
                 DataMessage,
                 MapMessage,
                 MoveMessage,
+                RecoveryMessage,
                 RepairMessage,
                 ReplicationMessage,
                 TransferMessage {}

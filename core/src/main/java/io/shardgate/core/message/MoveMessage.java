@@ -3,40 +3,57 @@ package io.shardgate.core.message;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.MoveIdentity;
 import io.shardgate.core.topology.MovePlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Messages of a move. Each follows from its sender's committed state and names the move. */
 public sealed interface MoveMessage extends Message {
-    int shardId();
+    MoveIdentity move();
 
-    long moveId();
+    default int shardId() {
+        return move().shardId();
+    }
+
+    default long moveId() {
+        return move().moveId();
+    }
+
+    /** Returns whether this message is meant for the group. An outdated address can deliver it to any other. */
+    default boolean isAddressedTo(int groupId, long groupIdentity) {
+        MoveIdentity move = move();
+        boolean isForSource = this instanceof ExportRequest
+                || this instanceof ExportReply
+                || this instanceof ExportFailure
+                || this instanceof ImportStatus
+                || this instanceof ActivationNotice;
+        return isForSource
+                ? groupId == move.sourceGroupId() && groupIdentity == move.sourceGroupIdentity()
+                : groupId == move.targetGroupId() && groupIdentity == move.targetGroupIdentity();
+    }
 
     /** Source primary to a source member: create a checkpoint at or after the move's pin. */
     @Tag(40)
-    record ExportRequest(@Tag(1) int shardId, @Tag(2) long moveId) implements MoveMessage {}
+    record ExportRequest(@Tag(15) MoveIdentity move) implements MoveMessage {}
 
     @Tag(41)
     record ExportReply(
-            @Tag(1) int shardId,
-            @Tag(2) long moveId,
+            @Tag(15) MoveIdentity move,
             @Tag(3) String nodeId,
             @Tag(4) CheckpointLocation checkpoint) implements MoveMessage {}
 
     /** The member cannot serve a checkpoint for this move, or no longer. */
     @Tag(59)
     record ExportFailure(
-            @Tag(1) int shardId,
-            @Tag(2) long moveId,
+            @Tag(15) MoveIdentity move,
             @Tag(3) String nodeId,
             @Tag(4) String reason) implements MoveMessage {}
 
     /** Source primary to the target members, repeated until the target imports. */
     @Tag(42)
     record MoveOffer(
-            @Tag(1) int shardId,
-            @Tag(2) long moveId,
+            @Tag(15) MoveIdentity move,
             @Tag(3) MovePlan plan,
             @Tag(4) List<SequenceRange> lostRanges,
             @Tag(5) @Nullable CheckpointLocation checkpoint)
@@ -45,21 +62,17 @@ public sealed interface MoveMessage extends Message {
     /** Target primary to a target member: copy the checkpoint, unless the member holds one of this move. */
     @Tag(43)
     record CopyRequest(
-            @Tag(1) int shardId,
-            @Tag(2) long moveId,
+            @Tag(15) MoveIdentity move,
             @Tag(3) CheckpointLocation checkpoint,
-            @Tag(4) long bytesPerSecond)
-            implements MoveMessage {}
+            @Tag(4) long bytesPerSecond) implements MoveMessage {}
 
     /** {@code sequence} is that of the member's durable checkpoint, or -1 while it has none. */
     @Tag(44)
     record CopyReply(
-            @Tag(1) int shardId,
-            @Tag(2) long moveId,
+            @Tag(15) MoveIdentity move,
             @Tag(3) String nodeId,
             @Tag(4) long sequence,
-            @Tag(5) long copiedBytes)
-            implements MoveMessage {}
+            @Tag(5) long copiedBytes) implements MoveMessage {}
 
     /**
      * Target primary to the source, repeated until it learns the outcome.
@@ -70,8 +83,7 @@ public sealed interface MoveMessage extends Message {
      */
     @Tag(45)
     record ImportStatus(
-            @Tag(1) int shardId,
-            @Tag(2) long moveId,
+            @Tag(15) MoveIdentity move,
             @Tag(3) GroupRoute target,
             @Tag(4) long copiedBytes,
             @Tag(5) long committedSequence,
@@ -84,8 +96,7 @@ public sealed interface MoveMessage extends Message {
     /** Source primary to the target primary: the committed writes that follow {@code previousSequence}. */
     @Tag(46)
     record ChangeBatch(
-            @Tag(1) int shardId,
-            @Tag(2) long moveId,
+            @Tag(15) MoveIdentity move,
             @Tag(3) long streamId,
             @Tag(4) long previousSequence,
             @Tag(5) List<byte[]> writes)
@@ -98,18 +109,17 @@ public sealed interface MoveMessage extends Message {
      */
     @Tag(47)
     record HandoffNotice(
-            @Tag(1) int shardId,
-            @Tag(2) long moveId,
+            @Tag(15) MoveIdentity move,
             @Tag(3) long sequence,
             @Tag(4) List<byte[]> finalWrites) implements MoveMessage {}
 
-    /** Source primary to the target: the move has ended, and no handoff of it awaits activation. */
+    /** Source primary to the target: the move has ended, and no handoff of it awaits activation. During a forced recovery of the source, the coordinator sends it. */
     @Tag(48)
-    record AbortNotice(@Tag(1) int shardId, @Tag(2) long moveId) implements MoveMessage {}
+    record AbortNotice(@Tag(15) MoveIdentity move) implements MoveMessage {}
 
     /** Target primary or coordinator to the source: the activation has committed. */
     @Tag(49)
-    record ActivationNotice(@Tag(1) int shardId, @Tag(2) long moveId) implements MoveMessage {}
+    record ActivationNotice(@Tag(15) MoveIdentity move) implements MoveMessage {}
 
     /**
      * The sequences from {@code first} to {@code last}, inclusive, which a forced recovery skipped.
@@ -120,11 +130,5 @@ public sealed interface MoveMessage extends Message {
     record SequenceRange(
             @Tag(1) long firstRefused,
             @Tag(2) long first,
-            @Tag(3) long last) {
-        /** The term separates recoveries of one group. The clock covers a shard whose sequence is unknown. */
-        public static SequenceRange createLostRange(long firstRefused, long first, long term, long wallClockMillis) {
-            return new SequenceRange(
-                    firstRefused, first, Math.max(first + (term << 32), (wallClockMillis / 1000) << 21) - 1);
-        }
-    }
+            @Tag(3) long last) {}
 }

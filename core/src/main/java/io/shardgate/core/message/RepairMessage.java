@@ -41,7 +41,10 @@ public sealed interface RepairMessage extends Message {
             @Tag(5) int shardId,
             @Tag(6) long storeMoveId,
             @Tag(7) long minSequence)
-            implements RepairMessage {}
+            implements RepairMessage {
+        /** As {@code recoveryTerm}: a forced recovery of any group has chosen this very store. */
+        public static final long ANY_HISTORY = -1;
+    }
 
     /** {@code checkpoint} is absent while it is being created, and in a refusal. */
     @Tag(202)

@@ -4,6 +4,7 @@ import io.shardgate.core.clock.ClockReading;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.RecoveryPoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(2) long clusterId,
             @Tag(3) GroupRoute route,
             @Tag(4) Membership membership,
-            @Tag(5) long recoveryTerm)
+            @Tag(10) List<RecoveryPoint> recoveries)
             implements ReplicationMessage {}
 
     /**

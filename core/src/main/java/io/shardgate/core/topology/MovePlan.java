@@ -18,4 +18,16 @@ public record MovePlan(
         @Tag(5) GroupRoute target,
         @Tag(6) long maxFreezeNanos,
         @Tag(7) long copyBytesPerSecond,
-        @Tag(8) long catchUpBytesPerSecond) {}
+        @Tag(8) long catchUpBytesPerSecond) {
+    public MoveIdentity getIdentity() {
+        return new MoveIdentity(
+                shardId,
+                moveId,
+                generation,
+                source.groupId(),
+                source.groupIdentity(),
+                source.term(),
+                target.groupId(),
+                target.groupIdentity());
+    }
+}

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.check;
 
+import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
@@ -53,11 +54,18 @@ public final class ReplicationChecker implements NetworkObserver {
     /** The processes that a coordinator has listed together with their own disks. */
     private final Map<Voter, Integer> listedPositions = new HashMap<>();
 
-    /** Forgets the committed log of a group, because a forced recovery may replace it. */
-    public void acceptDataLoss(int groupId) {
-        GroupHistory history = getHistory(groupId);
-        history.committedEntries.clear();
-        history.firstCheckedTerm = history.lastCommitTerm + 1;
+    /** Forgets the committed log of a group when a forced recovery may replace it. */
+    @Override
+    public void handleDelivery(Envelope envelope) {
+        if (envelope.message() instanceof Appoint appoint
+                && appoint.recovery() != null
+                && envelope.receiver() instanceof StorageHost host) {
+            GroupHistory history = getHistory(host.getGroupId());
+            if (appoint.term() > history.firstCheckedTerm) {
+                history.committedEntries.clear();
+                history.firstCheckedTerm = appoint.term();
+            }
+        }
     }
 
     @Override

@@ -24,7 +24,6 @@ public abstract class DiskHost extends Host {
     boolean isCorrupt;
     private @Nullable SimulatedDisk disk;
     private int imageVersion;
-    private boolean isHistoryDiscardable;
 
     protected DiskHost(Network network, String nodeId, DiskSettings diskSettings, List<DiskObserver> diskObservers) {
         super(network, nodeId);
@@ -43,9 +42,7 @@ public abstract class DiskHost extends Host {
         disk = null;
         if (closedDisk != null) {
             closedDisk.handleProcessExit();
-            if (failure != null
-                    && !closedDisk.hasInjectedFailure()
-                    && !(isHistoryDiscardable && failure instanceof CorruptionException)) {
+            if (failure != null && !closedDisk.hasInjectedFailure()) {
                 throw new InvariantViolation("NoUnexpectedException", this + " threw " + failure, failure);
             }
         }
@@ -118,11 +115,6 @@ public abstract class DiskHost extends Host {
     /** Makes a later read throw CorruptionException. The host then restarts with an empty disk. */
     public final void setCorrupt(boolean isNowCorrupt) {
         isCorrupt = isNowCorrupt;
-    }
-
-    /** Lets the node declare its own data corrupt, as it does if a forced recovery discarded its history. */
-    public final void allowDiscardedHistory() {
-        isHistoryDiscardable = true;
     }
 
     public final boolean isCorrupt() {

@@ -85,6 +85,10 @@ public final class DiskImage {
                 .toList();
     }
 
+    public long getStoreSequence(StoreId storeId) {
+        return requireNonNull(stores.get(storeId)).getSequence();
+    }
+
     public List<StoreId> listStores() {
         return new ArrayList<>(stores.keySet());
     }

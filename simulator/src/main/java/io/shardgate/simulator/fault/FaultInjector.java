@@ -15,6 +15,7 @@ import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Decides when faults happen. Each seed enables a random subset of the kinds. A fault starts at a random time, directly
@@ -40,6 +41,15 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
 
     /** {@code faultListener} runs after the start of each fault. */
     public FaultInjector(SimulatedCluster cluster, Runnable faultListener) {
+        this(
+                cluster,
+                faultListener,
+                random ->
+                        FaultProfile.createRandom(random, cluster.getSettings().groupCount()));
+    }
+
+    private FaultInjector(
+            SimulatedCluster cluster, Runnable faultListener, Function<SeededRandom, FaultProfile> profileFactory) {
         this.cluster = cluster;
         this.context = cluster.getContext();
         this.random = context.random();
@@ -49,9 +59,13 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
         faults = new Faults(cluster, activeFaults, diskLosses);
         meanIntervalNanos = random.nextLogUniform(60 * MILLISECOND, 600 * MILLISECOND);
         followUpProbability = random.nextDouble(0.6);
-        profile = FaultProfile.createRandom(random, cluster.getSettings().groupCount());
+        profile = profileFactory.apply(random);
         cluster.getHosts().forEach(activeFaults::superviseHost);
         cluster.getNetwork().addObserver(diskLosses);
+    }
+
+    public static FaultInjector createWithoutDataLoss(SimulatedCluster cluster) {
+        return new FaultInjector(cluster, () -> {}, FaultProfile::createWithoutDataLoss);
     }
 
     public void startInjection() {

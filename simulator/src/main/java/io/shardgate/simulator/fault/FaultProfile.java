@@ -3,6 +3,7 @@ package io.shardgate.simulator.fault;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.MoveMessage;
+import io.shardgate.core.message.RecoveryMessage;
 import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.simulator.runtime.SeededRandom;
@@ -72,6 +73,26 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
                     FaultKind.STALE_NAME),
             FAILOVERS.messageTypes);
 
+    private static final List<FaultKind> TRANSIENT_KINDS = List.of(
+            FaultKind.KILL,
+            FaultKind.CUT_POWER,
+            FaultKind.PAUSE,
+            FaultKind.ISOLATE,
+            FaultKind.ISOLATE_WITH_ROUTER,
+            FaultKind.ISOLATE_GROUP,
+            FaultKind.CUT_SOME_LINKS,
+            FaultKind.DELAY_LINKS,
+            FaultKind.HOLD_MESSAGES,
+            FaultKind.REPLAY_MESSAGES,
+            FaultKind.UNRELIABLE_NETWORK,
+            FaultKind.STALE_ROUTER,
+            FaultKind.SLOW_DISK,
+            FaultKind.STALL_LANE,
+            FaultKind.FAIL_COPIES,
+            FaultKind.LAG,
+            FaultKind.SWITCH_PRIMARY,
+            FaultKind.DEPOSE_COORDINATOR);
+
     private static final FaultProfile MOVES = new FaultProfile(
             List.of(
                     FaultKind.KILL,
@@ -102,6 +123,18 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
                     RepairMessage.StoreReply.class,
                     RepairMessage.StoreRelease.class,
                     ControlEntry.ScrubEntry.class));
+
+    /** Chooses among the faults that leave every disk, clock and member list as it is. */
+    static FaultProfile createWithoutDataLoss(SeededRandom random) {
+        List<FaultKind> kinds = Stream.generate(() -> random.chooseElement(TRANSIENT_KINDS))
+                .limit(random.nextInt(1, 5))
+                .toList();
+        return new FaultProfile(
+                kinds,
+                random.nextBoolean()
+                        ? MOVES.messageTypes
+                        : listVariants(ControlMessage.class, RecoveryMessage.class, ReplicationMessage.class));
+    }
 
     static FaultProfile createRandom(SeededRandom random, int groupCount) {
         FaultProfile base =

@@ -9,6 +9,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.storage.replication.DiscardedHistoryException;
 import io.shardgate.storage.state.SupersededException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -116,6 +117,9 @@ public final class SimulatedProcess implements Environment {
             host.runAndMeasure(event);
         } catch (ProcessStopped _) {
             context.coverage().countEvent("process.stoppedInsideDiskCall");
+        } catch (DiscardedHistoryException _) {
+            context.recordEvent("process.discardedHistory", host);
+            host.killProcess();
         } catch (SupersededException _) {
             context.recordEvent("process.superseded", host);
             host.killProcess();

@@ -60,15 +60,22 @@ public sealed interface ControlEntry {
     /** The first entry of a term that began with a forced recovery. */
     @Tag(3)
     record RecoveryBegin(
-            @Tag(1) List<RecoveredShard> keptShards, @Tag(2) List<DroppedShard> droppedShards)
+            @Tag(1) List<RecoveredShard> keptShards,
+            @Tag(2) List<DroppedShard> droppedShards,
+            @Tag(3) long highestMoveId)
             implements ControlEntry {}
 
-    /** A shard that continues in the store of {@code storeMoveId}, or its handoff, after the sequences that may be lost. */
+    /**
+     * A shard that continues in the store of {@code storeMoveId}, after the sequences that may be lost.
+     *
+     * @param allLostRanges those of that store's history, which end with {@code lostRange}; empty in an entry of format 1
+     */
     record RecoveredShard(
             @Tag(1) int shardId,
             @Tag(2) long generation,
             @Tag(3) long storeMoveId,
-            @Tag(4) SequenceRange lostRange) {}
+            @Tag(4) SequenceRange lostRange,
+            @Tag(5) List<SequenceRange> allLostRanges) {}
 
     record DroppedShard(
             @Tag(1) ShardRoute route, @Tag(2) @Nullable GroupRoute owner) {}

@@ -135,7 +135,7 @@ final class ChangeStream {
 
     /** Lets the target notice lost batches. */
     void sendHeartbeat() {
-        target.sendMessage(new ChangeBatch(plan.shardId(), plan.moveId(), streamId, sentSequence, List.of()));
+        target.sendMessage(new ChangeBatch(plan.getIdentity(), streamId, sentSequence, List.of()));
     }
 
     void closeStream() {
@@ -165,7 +165,7 @@ final class ChangeStream {
             writes.add(readyWrites.remove());
             byteCount += writes.getLast().length;
         }
-        target.sendMessage(new ChangeBatch(plan.shardId(), plan.moveId(), streamId, sentSequence, writes));
+        target.sendMessage(new ChangeBatch(plan.getIdentity(), streamId, sentSequence, writes));
         sentSequence += writes.size();
         unacknowledgedBatches.add(new SentBatch(sentSequence, writes, byteCount, shard.getSequence()));
         unacknowledgedBytes += byteCount;

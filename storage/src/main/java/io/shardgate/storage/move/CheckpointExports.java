@@ -5,6 +5,7 @@ import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.ExportRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.core.topology.MoveIdentity;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The checkpoints that this member serves for moves out of its group, on its primary's request. */
 public final class CheckpointExports {
     private static final class Export {
+        final MoveIdentity move;
         Peer requester;
 
         @Nullable
@@ -28,7 +30,8 @@ public final class CheckpointExports {
         @Nullable
         String failure;
 
-        Export(Peer requester) {
+        Export(MoveIdentity move, Peer requester) {
+            this.move = move;
             this.requester = requester;
         }
     }
@@ -46,9 +49,9 @@ public final class CheckpointExports {
         if (shard != null && request.moveId() <= shard.getHighestMoveId() && !isExporting(move)) {
             return;
         }
-        Export export = exportsByMove.computeIfAbsent(move, _ -> new Export(sender));
+        Export export = exportsByMove.computeIfAbsent(move, _ -> new Export(request.move(), sender));
         export.requester = sender;
-        sendReply(move, export);
+        sendReply(export);
         updateExports();
     }
 
@@ -87,7 +90,7 @@ public final class CheckpointExports {
                         checkpoint -> {
                             if (export.equals(exportsByMove.get(move))) {
                                 export.checkpoint = checkpoint;
-                                sendReply(move, export);
+                                sendReply(export);
                             } else {
                                 data.replicas().deleteCheckpoint(checkpoint);
                             }
@@ -95,16 +98,16 @@ public final class CheckpointExports {
                         reason -> export.failure = reason);
     }
 
-    private void sendReply(StoreId move, Export export) {
+    private void sendReply(Export export) {
         String failure = export.failure != null || export.replica == null
                 ? export.failure
                 : export.replica.getHandle().getDamage();
         if (failure != null) {
-            export.requester.sendMessage(new ExportFailure(
-                    move.shardId(), move.moveId(), data.member().getNodeId(), failure));
+            export.requester.sendMessage(
+                    new ExportFailure(export.move, data.member().getNodeId(), failure));
         } else if (export.checkpoint != null) {
             export.requester.sendMessage(
-                    new ExportReply(move.shardId(), move.moveId(), data.member().getNodeId(), export.checkpoint));
+                    new ExportReply(export.move, data.member().getNodeId(), export.checkpoint));
         }
     }
 

@@ -8,6 +8,7 @@ import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.core.topology.MoveIdentity;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.StoreId;
@@ -25,14 +26,16 @@ public final class CheckpointImports {
     private static final long RETRY_DELAY_NANOS = 200 * MILLISECOND;
 
     private static final class Import {
+        final MoveIdentity move;
         final CheckpointLocation checkpoint;
         final CheckpointCopy copy;
         final long startNanos;
         Peer requester;
         long requestedNanos;
 
-        Import(CheckpointLocation checkpoint, CheckpointCopy copy, Peer requester, long startNanos) {
-            this.checkpoint = checkpoint;
+        Import(CopyRequest request, CheckpointCopy copy, Peer requester, long startNanos) {
+            this.move = request.move();
+            this.checkpoint = request.checkpoint();
             this.copy = copy;
             this.requester = requester;
             this.startNanos = startNanos;
@@ -55,7 +58,7 @@ public final class CheckpointImports {
         if (!isExpected(storeId)) {
             return;
         } else if (isPresent(storeId)) {
-            sendReply(sender, storeId, request.checkpoint().byteCount());
+            sendReply(sender, request.move(), request.checkpoint().byteCount());
             return;
         }
         Import running = imports.get(storeId);
@@ -64,13 +67,13 @@ public final class CheckpointImports {
                 running.copy.cancelCopy();
             }
             CheckpointCopy copy = context.disk().startCopy(request.checkpoint(), request.bytesPerSecond());
-            running = new Import(request.checkpoint(), copy, sender, context.getNanoTime());
+            running = new Import(request, copy, sender, context.getNanoTime());
             imports.put(storeId, running);
             pollTask.scheduleRun(POLL_INTERVAL_NANOS);
         }
         running.requester = sender;
         running.requestedNanos = context.getNanoTime();
-        sendReply(sender, storeId, running.copy.getCopiedBytes());
+        sendReply(sender, request.move(), running.copy.getCopiedBytes());
     }
 
     private void pollImports() {
@@ -98,7 +101,7 @@ public final class CheckpointImports {
                 }
                 // The move may have been aborted meanwhile.
                 data.compactor().requestSave();
-                sendReply(running.requester, storeId, running.checkpoint.byteCount());
+                sendReply(running.requester, running.move, running.checkpoint.byteCount());
             });
             return true;
         }
@@ -122,12 +125,12 @@ public final class CheckpointImports {
         return data.replicas().findReplica(storeId) != null || data.replicas().isBusy(storeId);
     }
 
-    private void sendReply(Peer requester, StoreId storeId, long copiedBytes) {
+    private void sendReply(Peer requester, MoveIdentity move, long copiedBytes) {
+        StoreId storeId = new StoreId(move.shardId(), move.moveId());
         ShardReplica replica = data.replicas().findReplica(storeId);
         // A blank member's former disk may return without the checkpoint. If both followers lacked it, neither could
         // append MoveInBegin, and the primary could not commit a snapshot that includes it.
         long sequence = replica == null || data.member().isBlank() ? -1 : replica.getCommittedSequence();
-        requester.sendMessage(
-                new CopyReply(storeId.shardId(), storeId.moveId(), data.member().getNodeId(), sequence, copiedBytes));
+        requester.sendMessage(new CopyReply(move, data.member().getNodeId(), sequence, copiedBytes));
     }
 }

@@ -30,7 +30,7 @@ final class CheckpointSelector {
 
     CheckpointSelector(MoveContext context, MovePlan plan) {
         this.context = context;
-        this.request = new ExportRequest(plan.shardId(), plan.moveId());
+        this.request = new ExportRequest(plan.getIdentity());
     }
 
     @Nullable

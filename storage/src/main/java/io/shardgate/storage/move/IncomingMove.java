@@ -3,6 +3,7 @@ package io.shardgate.storage.move;
 import static io.shardgate.storage.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.ActivationNotice;
 import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.CopyReply;
@@ -81,6 +82,10 @@ final class IncomingMove {
         this.source = new RemoteGroup(context, plan.source());
         this.steps = new MoveSteps<>(context.node(), plan, isImporting() ? Step.IMPORTING : Step.COPYING);
         this.streamId = context.primary().getRoute().term() << 24;
+    }
+
+    boolean isNamedBy(MoveMessage message) {
+        return plan.getIdentity().equals(message.move());
     }
 
     long getMoveId() {
@@ -193,7 +198,7 @@ final class IncomingMove {
     /** Runs when the move's last entry has committed. */
     void finishMove() {
         if (shard.getPhase() == ShardPhase.OWNED) {
-            source.sendMessage(new ActivationNotice(plan.shardId(), plan.moveId()));
+            source.sendMessage(new ActivationNotice(plan.getIdentity()));
         }
     }
 
@@ -201,7 +206,7 @@ final class IncomingMove {
         if (checkpoint == null || steps.getStep() != Step.COPYING) {
             return;
         }
-        CopyRequest request = new CopyRequest(plan.shardId(), plan.moveId(), checkpoint, plan.copyBytesPerSecond());
+        CopyRequest request = new CopyRequest(plan.getIdentity(), checkpoint, plan.copyBytesPerSecond());
         for (Member member : context.primary().getRoute().listMembers()) {
             copiesByNodeId.computeIfAbsent(member.nodeId(), _ -> {
                 MemberCopy copy = new MemberCopy();
@@ -230,8 +235,7 @@ final class IncomingMove {
             }
         }
         source.sendMessage(new ImportStatus(
-                plan.shardId(),
-                plan.moveId(),
+                plan.getIdentity(),
                 context.primary().getRoute(),
                 copiedBytes,
                 reportedSequence,

@@ -12,10 +12,10 @@ import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
-import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.MoveIdentity;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.MoveState;
@@ -24,7 +24,6 @@ import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.MoveInPrepare;
 import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutBegin;
-import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.request.RequestHandler;
 import io.shardgate.storage.request.ShardAccess;
@@ -34,7 +33,6 @@ import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +160,7 @@ public final class MoveManager implements ShardAccess {
     public void handleMessage(Peer sender, MoveMessage message) {
         OutgoingMove outgoing = findOutgoing(message.shardId(), message.moveId());
         IncomingMove incoming = incomingMoves.get(message.shardId());
-        if (outgoing != null) {
+        if (outgoing != null && outgoing.isNamedBy(message)) {
             switch (message) {
                 case ImportStatus status -> outgoing.handleImportStatus(sender, status);
                 case ExportFailure failure -> outgoing.handleExportFailure(failure);
@@ -170,7 +168,7 @@ public final class MoveManager implements ShardAccess {
                 case ActivationNotice _ -> outgoing.handleActivation();
                 default -> {}
             }
-        } else if (incoming != null && incoming.getMoveId() == message.moveId()) {
+        } else if (incoming != null && incoming.isNamedBy(message)) {
             switch (message) {
                 case ChangeBatch batch -> incoming.handleChanges(sender, batch);
                 case MoveOffer offer -> incoming.handleOffer(sender, offer);
@@ -191,51 +189,24 @@ public final class MoveManager implements ShardAccess {
 
     private void handleMessageWithoutMove(Peer sender, MoveMessage message) {
         ShardState shard = state.findShard(message.shardId());
-        boolean hasEnded = shard != null && message.moveId() <= shard.getHighestMoveId();
+        MoveIdentity move = message.move();
+        long generation = shard == null ? 0 : shard.getRoute().generation();
+        // A forced recovery ends every move that was planned before it, also those that the group has forgotten.
+        boolean hasEnded = (shard != null && message.moveId() <= shard.getHighestMoveId())
+                || move.sourceTerm() < state.getRecoveryTerm();
         switch (message) {
             case MoveOffer offer
-            when offer.plan().target().groupId() == context.data().member().getGroupId()
+            when generation <= move.generation()
                     && (shard == null || !shard.getPhase().isOwner()) ->
                 appendFirstEntry(offer.shardId(), offer.moveId(), new MoveInPrepare(offer.plan(), offer.lostRanges()));
-            case ImportStatus status when isHandoffLost(shard, status) -> sender.sendMessage(createGapNotice(status));
             // A handoff stays an outgoing move until its activation has committed, so this one cannot be awaiting it.
-            case ImportStatus status
-            when hasEnded -> sender.sendMessage(new AbortNotice(status.shardId(), status.moveId()));
-            // Only a forced recovery loses a MoveOutBegin that is known to the target.
-            case ImportStatus status -> preventMove(status.shardId(), status.moveId(), null);
-            // The target of a committed handoff never aborts, so an ended move was activated.
-            case HandoffNotice notice
-            when hasEnded -> sender.sendMessage(new ActivationNotice(notice.shardId(), notice.moveId()));
+            case ImportStatus _ when hasEnded -> sender.sendMessage(new AbortNotice(move));
+            case HandoffNotice _ when generation > move.generation() -> sender.sendMessage(new ActivationNotice(move));
             default -> {}
         }
     }
 
-    /**
-     * Returns whether a forced recovery has dropped a shard whose new owner still imports it. An outdated status also
-     * passes; its move has then ended on the target, which ignores the notice.
-     */
-    private boolean isHandoffLost(@Nullable ShardState shard, ImportStatus status) {
-        return state.getRecoveryTerm() > 0
-                && shard != null
-                && shard.getPhase() == ShardPhase.ABSENT
-                && shard.getRoute().groupId() == status.target().groupId()
-                && status.committedSequence() >= 0;
-    }
-
-    /** Makes the target activate with the writes that it has. An abort would leave the shard without an owner. */
-    private HandoffNotice createGapNotice(ImportStatus status) {
-        long first = status.appendedSequence() + 1;
-        ShardWrite gapEnd = ShardWrite.createGapEnd(
-                status.shardId(),
-                SequenceRange.createLostRange(
-                        first,
-                        first,
-                        state.getRecoveryTerm(),
-                        context.node().environment().getWallClockMillis()));
-        return new HandoffNotice(status.shardId(), status.moveId(), gapEnd.sequence(), List.of(gapEnd.encodePayload()));
-    }
-
-    private void preventMove(int shardId, long moveId, @Nullable MoveState move) {
+    private void preventMove(int shardId, long moveId, MoveState move) {
         ShardState shard = state.findShard(shardId);
         if (shard != null && shard.getPhase() == ShardPhase.OWNED) {
             appendFirstEntry(shardId, moveId, new MoveOutAbort(shardId, moveId, move));

@@ -4,6 +4,7 @@ import static io.shardgate.storage.NodeContext.MILLISECOND;
 import static io.shardgate.storage.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
@@ -100,6 +101,10 @@ final class OutgoingMove {
         this.progressNanos = context.getNanoTime();
         this.targetUnblockedNanos = progressNanos;
         this.freezeStartNanos = progressNanos;
+    }
+
+    boolean isNamedBy(MoveMessage message) {
+        return plan.getIdentity().equals(message.move());
     }
 
     long getMoveId() {
@@ -235,7 +240,7 @@ final class OutgoingMove {
     /** Runs when the move's last entry has committed. */
     void finishMove() {
         if (shard.getPhase() == ShardPhase.OWNED) {
-            target.sendMessage(new AbortNotice(plan.shardId(), plan.moveId()));
+            target.sendMessage(new AbortNotice(plan.getIdentity()));
         }
         stopMove();
     }
@@ -272,8 +277,8 @@ final class OutgoingMove {
         if (status != null) {
             checkpointSelector.requestCheckpoint();
         }
-        target.sendMessage(new MoveOffer(
-                plan.shardId(), plan.moveId(), plan, shard.getLostRanges(), checkpointSelector.getCheckpoint()));
+        target.sendMessage(
+                new MoveOffer(plan.getIdentity(), plan, shard.getLostRanges(), checkpointSelector.getCheckpoint()));
     }
 
     /**
@@ -289,7 +294,7 @@ final class OutgoingMove {
                 finalWrites.add(payload);
             }
         }
-        target.sendMessage(new HandoffNotice(plan.shardId(), plan.moveId(), shard.getFinalSequence(), finalWrites));
+        target.sendMessage(new HandoffNotice(plan.getIdentity(), shard.getFinalSequence(), finalWrites));
     }
 
     /** Progress is a new maximum of copied bytes, a new minimum of the backlog, or a drain faster than the writes. */

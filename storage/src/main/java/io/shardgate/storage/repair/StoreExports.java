@@ -96,6 +96,9 @@ final class StoreExports {
 
     /** A deposed primary must not get a store that is ahead of its log, because its next write would leave a gap there. */
     private boolean hasRequestedHistory(StoreRequest request) {
+        if (request.recoveryTerm() == StoreRequest.ANY_HISTORY) {
+            return true;
+        }
         Membership membership = data.member().getMembership();
         return membership != null
                 && membership.hasMember(request.nodeId())

@@ -13,6 +13,7 @@ import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.state.LocalMember;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Copies one store at a time from whichever other member has it intact. Its owner polls it. */
@@ -36,6 +37,7 @@ public final class StoreFetcher {
 
     private final NodeContext context;
     private final LocalMember member;
+    private final Supplier<List<Member>> peerSupplier;
     private @Nullable Attempt attempt;
     private @Nullable CheckpointCopy copy;
     private int peerIndex;
@@ -46,6 +48,12 @@ public final class StoreFetcher {
     private long heardNanos;
 
     public StoreFetcher(NodeContext context, LocalMember member) {
+        this(context, member, () -> PeerReports.listPeers(member));
+    }
+
+    /** Copies from the nodes that {@code peerSupplier} names, which may be of any group. */
+    public StoreFetcher(NodeContext context, LocalMember member, Supplier<List<Member>> peerSupplier) {
+        this.peerSupplier = peerSupplier;
         this.context = context;
         this.member = member;
         this.nextRequestNanos = context.getNanoTime();
@@ -117,7 +125,7 @@ public final class StoreFetcher {
     }
 
     private Attempt createAttempt(Target target, long bytesPerSecond) {
-        List<Member> peers = PeerReports.listPeers(member);
+        List<Member> peers = peerSupplier.get();
         Member peer = peers.get(Math.floorMod(peerIndex, peers.size()));
         StoreRequest request = new StoreRequest(
                 context.environment().getRandom().nextLong(),

@@ -182,7 +182,7 @@ final class FollowerLink {
                     data.member().getClusterId(),
                     primary.getRoute(),
                     requireNonNull(data.member().getMembership()),
-                    data.state().getRecoveryTerm()));
+                    data.state().listRecoveries()));
         }
     }
 

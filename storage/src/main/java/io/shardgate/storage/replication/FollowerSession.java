@@ -10,9 +10,10 @@ import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
 import io.shardgate.core.runtime.CoalescedTask;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.RecoveryPoint;
 import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
@@ -71,7 +72,7 @@ final class FollowerSession {
     /** 0 unless the primary has accepted the session. */
     private long sessionId;
 
-    private long recoveryTerm;
+    private List<RecoveryPoint> recoveries;
     private boolean needsSnapshot;
     private @Nullable SnapshotInstaller installer;
 
@@ -98,7 +99,7 @@ final class FollowerSession {
         this.listener = listener;
         this.primary = primary;
         this.term = announcement.term();
-        this.recoveryTerm = announcement.recoveryTerm();
+        this.recoveries = announcement.recoveries();
         this.submitTask = new CoalescedTask(context.environment(), this::submitLog);
         this.delayInjector = new AppendDelayInjector(context, this::appendEntries);
     }
@@ -136,7 +137,9 @@ final class FollowerSession {
     }
 
     void handleAnnouncement(PrimaryAnnouncement announcement) {
-        recoveryTerm = Math.max(recoveryTerm, announcement.recoveryTerm());
+        if (announcement.recoveries().size() > recoveries.size()) {
+            recoveries = announcement.recoveries();
+        }
         if (state == State.REQUESTING) {
             sendFollowRequest();
         } else {
@@ -151,10 +154,11 @@ final class FollowerSession {
         byte[] snapshot = reply.snapshot();
         // A member that asked for the snapshot has matched this primary's log before.
         boolean replacesEntries = !needsSnapshot && log.getLastIndex() > (snapshot == null ? reply.matchIndex() : 0);
-        if (replacesEntries && recoveryTerm > log.getLastTerm()) {
-            throw new CorruptionException("the forced recovery of term=" + recoveryTerm
-                    + " discarded this member's history up to lastIndex=" + log.getLastIndex());
-        } else if (reply.matchIndex() < data.state().getKnownCommitIndex()) {
+        if (replacesEntries) {
+            DiscardedHistoryException.checkLogIsKept(
+                    recoveries, new LogPosition(log.getLastTerm(), log.getLastIndex()));
+        }
+        if (reply.matchIndex() < data.state().getKnownCommitIndex()) {
             LOGGER.error(
                     "Not following {}: its log matches to index={}, and this member has committed index={}",
                     primary.getRoute().primary().nodeId(),

@@ -46,7 +46,7 @@ public final class Primary implements Role {
     private final Listener listener;
     private final PrimaryMetrics metrics;
     private final GroupClock groupClock;
-    private final @Nullable RecoveryPlanner recoveryPlanner;
+    private final @Nullable RecoveredLog recoveredLog;
 
     private final long term;
     private final List<Integer> initialShardIds;
@@ -85,7 +85,7 @@ public final class Primary implements Role {
         this.term = appointment.term();
         this.initialShardIds = appointment.initialShardIds();
         ForcedRecovery recovery = appointment.recovery();
-        this.recoveryPlanner = recovery == null ? null : new RecoveryPlanner(context, data, recovery);
+        this.recoveredLog = recovery == null ? null : new RecoveredLog(data, recovery);
 
         this.flushTask = new CoalescedTask(context.environment(), this::flushBatch);
         this.lagCheckTask = new CoalescedTask(context.environment(), this::checkLag);
@@ -269,7 +269,7 @@ public final class Primary implements Role {
         if (termBeginIndex == Long.MAX_VALUE) {
             beginTerm();
         }
-        if (isAnnounced()) {
+        if (termBeginIndex != Long.MAX_VALUE) {
             links.forEach(FollowerLink::handleTick);
         }
         if (isServing()) {
@@ -289,26 +289,11 @@ public final class Primary implements Role {
     }
 
     private void beginTerm() {
-        if (state.isChangingStores()) {
+        if (state.isChangingStores() || (recoveredLog != null && !recoveredLog.advanceRecovery())) {
             return;
         }
-        if (recoveryPlanner != null) {
-            // The operator has declared this member's whole log to be the group's history.
-            state.advanceCommit(log.getLastIndex());
-            if (state.getCommitIndex() < log.getLastIndex()) {
-                return;
-            }
-        }
         accountedIndex = log.getLastIndex();
-        termBeginIndex = appendControlEntry(
-                recoveryPlanner != null
-                        ? recoveryPlanner.planRecovery()
-                        : new TermBegin(accountedIndex == 0 ? initialShardIds : List.of()));
-    }
-
-    /** After a forced recovery the term is announced only when the announcement can include the recovery. */
-    private boolean isAnnounced() {
-        return recoveryPlanner == null ? termBeginIndex != Long.MAX_VALUE : isServing();
+        termBeginIndex = appendControlEntry(new TermBegin(accountedIndex == 0 ? initialShardIds : List.of()));
     }
 
     private void flushBatch() {
@@ -346,9 +331,7 @@ public final class Primary implements Role {
     private void advanceCommit() {
         long followerIndex = Math.max(getCountedIndex(firstLink), getCountedIndex(secondLink));
         long index = Math.min(log.getDurableIndex(), followerIndex);
-        if (recoveryPlanner != null) {
-            index = Math.max(index, Math.min(log.getDurableIndex(), termBeginIndex));
-        }
+
         if (index < termBeginIndex || index <= state.getCommitIndex()) {
             return;
         }

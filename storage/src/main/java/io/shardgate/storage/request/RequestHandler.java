@@ -333,8 +333,9 @@ public final class RequestHandler {
         return role != null && !(role instanceof Follower follower && follower.isPrimaryDisconnected());
     }
 
+    /** A copied store may be ahead of the log, but only the log tells whether a forced recovery has skipped the token. */
     private static boolean hasReachedToken(ShardState shard, DataRequest request) {
-        return shard.getReplica().getCommittedSequence() >= request.tokenSequence();
+        return shard.getSequence() >= request.tokenSequence();
     }
 
     /** Returns whether the node knows another owner, of a generation at least as new as the router's. */

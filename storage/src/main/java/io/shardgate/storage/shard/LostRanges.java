@@ -22,8 +22,8 @@ public record LostRanges(List<SequenceRange> ranges) implements LostHistory {
     }
 
     @Override
-    public boolean isSequenceLost(long sequence) {
-        return isSequenceLost(ranges, sequence);
+    public boolean hasLossAfter(long sequence) {
+        return !ranges.isEmpty() && sequence <= ranges.getLast().last();
     }
 
     /** Maps the versions from {@code firstRefused} to the end of the skipped range, which no history has reached. */

@@ -105,6 +105,10 @@ public final class ReplicaSet {
         return busyStoreIds.contains(storeId);
     }
 
+    public boolean hasBusyStore() {
+        return !busyStoreIds.isEmpty();
+    }
+
     public boolean isTailAbove(double fractionOfLimit) {
         return tailBytes > context.settings().tailBytes() * fractionOfLimit;
     }

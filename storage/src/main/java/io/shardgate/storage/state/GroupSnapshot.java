@@ -5,8 +5,10 @@ import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.ReplicationMessage.TermStart;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
+import io.shardgate.core.topology.RecoveryPoint;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.TermHistory;
@@ -19,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replayIndex the first log index whose write may be missing from a store
  * @param recoveryTerm the term of the last forced recovery, or 0
+ * @param recoveries oldest first; format 1 did not record them
  */
 public record GroupSnapshot(
         @Tag(1) long index,
         @Tag(2) List<TermStart> termStarts,
         @Tag(3) long replayIndex,
         @Tag(4) long recoveryTerm,
-        @Tag(5) List<Shard> shards) {
+        @Tag(5) List<Shard> shards,
+        @Tag(10) List<RecoveryPoint> recoveries) {
     public static final RecordCodec<GroupSnapshot> CODEC = new RecordCodec<>(GroupSnapshot.class);
     public static final String FILE_NAME = "group";
 
@@ -46,6 +50,13 @@ public record GroupSnapshot(
         public StoreId getStoreId() {
             return new StoreId(route.shardId(), storeMoveId);
         }
+    }
+
+    /** A recovery of format 1 counts as one that kept nothing, because the end of its log is unknown. */
+    public List<RecoveryPoint> listAllRecoveries() {
+        return recoveries.isEmpty() && recoveryTerm > 0
+                ? List.of(new RecoveryPoint(recoveryTerm, new LogPosition(0, 0)))
+                : recoveries;
     }
 
     public long getTerm() {

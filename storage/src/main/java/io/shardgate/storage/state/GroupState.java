@@ -3,13 +3,13 @@ package io.shardgate.storage.state;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
-import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.core.topology.LogPosition;
+import io.shardgate.core.topology.RecoveryPoint;
 import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
-import io.shardgate.storage.log.ControlEntry.DroppedShard;
 import io.shardgate.storage.log.ControlEntry.MoveEntry;
 import io.shardgate.storage.log.ControlEntry.NoOperation;
 import io.shardgate.storage.log.ControlEntry.RecoveredShard;
@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state that results from a member's committed log: its shards, and the writes in their replicas. */
@@ -53,7 +54,7 @@ public final class GroupState {
     private long commitIndex;
 
     private long knownCommitIndex;
-    private long recoveryTerm;
+    private List<RecoveryPoint> recoveries = List.of();
     private long changeCount;
     private boolean isAdvancing;
     private int pendingStoreCount;
@@ -71,7 +72,11 @@ public final class GroupState {
     }
 
     public long getRecoveryTerm() {
-        return recoveryTerm;
+        return recoveries.isEmpty() ? 0 : recoveries.getLast().term();
+    }
+
+    public List<RecoveryPoint> listRecoveries() {
+        return recoveries;
     }
 
     /** Returns a number that increases with each change that may leave a store unused. */
@@ -113,8 +118,9 @@ public final class GroupState {
                 commitIndex,
                 log.getTerms().listStarts(commitIndex),
                 replayIndex,
-                recoveryTerm,
-                shards.stream().map(ShardState::createSnapshot).toList());
+                getRecoveryTerm(),
+                shards.stream().map(ShardState::createSnapshot).toList(),
+                recoveries);
     }
 
     /** Replaces the state. A shard whose store the node lacks is damaged. */
@@ -124,7 +130,7 @@ public final class GroupState {
         snapshot.shards().forEach(saved -> attachReplica(addShard(new ShardState(saved))));
         commitIndex = snapshot.index();
         knownCommitIndex = commitIndex;
-        recoveryTerm = snapshot.recoveryTerm();
+        recoveries = snapshot.listAllRecoveries();
         changeCount++;
     }
 
@@ -220,13 +226,11 @@ public final class GroupState {
     }
 
     private void commitControlEntry(ControlEntry control, long term) {
+        ShardTransitions.applyControlEntry(control, commitIndex, member.getGroupId(), this::changeShard);
         switch (control) {
-            case TermBegin entry -> entry.createdShardIds().forEach(this::createShard);
-            case NoOperation _, CommitSetChange _ -> {}
+            case TermBegin _, NoOperation _, CommitSetChange _, MoveEntry _ -> {}
             case RecoveryBegin entry -> commitRecovery(entry, term);
             case ControlEntry.ScrubEntry entry -> commitScrubEntry(entry);
-            case MoveEntry entry ->
-                changeShard(entry.shardId(), shard -> ShardTransitions.applyEntry(shard, entry, commitIndex));
         }
     }
 
@@ -238,21 +242,14 @@ public final class GroupState {
         listener.handleScrubEntry(shard, entry);
     }
 
-    private void createShard(int shardId) {
-        changeShard(shardId, shard -> {
-            shard.route = new ShardRoute(shardId, 1, member.getGroupId());
-            shard.phase = ShardPhase.OWNED;
-        });
-    }
-
     private void commitRecovery(RecoveryBegin entry, long term) {
-        recoveryTerm = term;
+        LogPosition keptEnd = new LogPosition(log.getTerms().getTerm(commitIndex - 1), commitIndex - 1);
+        recoveries = Stream.concat(recoveries.stream(), Stream.of(new RecoveryPoint(term, keptEnd)))
+                .toList();
         changeCount++;
-        for (DroppedShard dropped : entry.droppedShards()) {
-            changeShard(dropped.route().shardId(), shard -> ShardTransitions.dropRecovered(shard, dropped));
-        }
+
         for (RecoveredShard kept : entry.keptShards()) {
-            changeShard(kept.shardId(), shard -> ShardTransitions.keepRecoveredShard(shard, kept, member.getGroupId()));
+
             ShardReplica replica = getShard(kept.shardId()).getReplica();
             replica.skipLostRange(kept.lostRange(), commitIndex);
             if (replica.getCommittedSequence() <= kept.lostRange().last()) {
@@ -287,7 +284,7 @@ public final class GroupState {
     private void changeShard(int shardId, Consumer<ShardState> transition) {
         ShardState shard = findShard(shardId);
         if (shard == null) {
-            shard = addShard(new ShardState(new ShardRoute(shardId, 0, -1)));
+            shard = addShard(ShardState.createUnknown(shardId));
         }
         transition.accept(shard);
         if (!shard.phase.hasStore()) {

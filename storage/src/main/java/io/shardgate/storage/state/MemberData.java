@@ -21,7 +21,7 @@ public record MemberData(
         LocalMember member = new LocalMember(context);
         byte[] content = context.disk().readStateFile(GroupSnapshot.FILE_NAME);
         GroupSnapshot saved = content == null
-                ? new GroupSnapshot(0, List.of(), 1, 0, List.of())
+                ? new GroupSnapshot(0, List.of(), 1, 0, List.of(), List.of())
                 : GroupSnapshot.CODEC.decodeRecord(content);
         LogStore store = openLog(context.disk(), saved);
         if (member.getClusterId() == 0 && store.getLastIndex() > 0) {

@@ -50,7 +50,7 @@ public final class ShardState {
     private long readCount;
     private long writeCount;
 
-    ShardState(ShardRoute route) {
+    private ShardState(ShardRoute route) {
         this.route = route;
     }
 
@@ -67,6 +67,10 @@ public final class ShardState {
         finalWrites.addAll(saved.finalWrites());
         lastMove = saved.lastMove();
         scrubResult = Objects.requireNonNullElse(saved.scrubResult(), ScrubResult.NONE);
+    }
+
+    static ShardState createUnknown(int shardId) {
+        return new ShardState(new ShardRoute(shardId, 0, -1));
     }
 
     GroupSnapshot.Shard createSnapshot() {

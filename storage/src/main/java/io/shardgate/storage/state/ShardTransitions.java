@@ -7,6 +7,7 @@ import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.MoveState.Stage;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.DroppedShard;
 import io.shardgate.storage.log.ControlEntry.Handoff;
@@ -18,9 +19,13 @@ import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutBegin;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import io.shardgate.storage.log.ControlEntry.RecoveredShard;
+import io.shardgate.storage.log.ControlEntry.RecoveryBegin;
+import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The effect of each committed entry on the state of its shard. */
 final class ShardTransitions {
@@ -39,7 +44,31 @@ final class ShardTransitions {
         shard.sequence = sequence;
     }
 
-    static void applyEntry(ShardState shard, MoveEntry moveEntry, long index) {
+    /** Passes each shard that {@code control} changes, with its transition, to {@code shardChanger}, which must run that. */
+    static void applyControlEntry(
+            ControlEntry control, long index, int groupId, BiConsumer<Integer, Consumer<ShardState>> shardChanger) {
+        if (control instanceof MoveEntry entry) {
+            shardChanger.accept(entry.shardId(), shard -> applyEntry(shard, entry, index));
+        } else if (control instanceof TermBegin entry) {
+            for (int shardId : entry.createdShardIds()) {
+                shardChanger.accept(shardId, shard -> {
+                    shard.route = new ShardRoute(shardId, 1, groupId);
+                    shard.phase = ShardPhase.OWNED;
+                });
+            }
+        } else if (control instanceof RecoveryBegin entry) {
+            for (DroppedShard dropped : entry.droppedShards()) {
+                shardChanger.accept(
+                        dropped.route().shardId(), shard -> dropRecovered(shard, dropped, entry.highestMoveId()));
+            }
+            for (RecoveredShard kept : entry.keptShards()) {
+                shardChanger.accept(
+                        kept.shardId(), shard -> keepRecoveredShard(shard, kept, groupId, entry.highestMoveId()));
+            }
+        }
+    }
+
+    private static void applyEntry(ShardState shard, MoveEntry moveEntry, long index) {
         switch (moveEntry) {
             case MoveOutBegin entry -> beginMoveOut(shard, entry.plan(), index);
             case Handoff entry -> applyHandoff(shard, entry);
@@ -135,18 +164,17 @@ final class ShardTransitions {
         }
     }
 
-    static void keepRecoveredShard(ShardState shard, RecoveredShard entry, int groupId) {
+    private static void keepRecoveredShard(ShardState shard, RecoveredShard entry, int groupId, long highestMoveId) {
         addLostRange(shard, entry.lostRange());
-        if (shard.phase == ShardPhase.HANDED_OFF && shard.route.generation() == entry.generation()) {
-            // The handoff stands, but writes that followed it may be lost. A target that has not activated skips them
-            // too.
+        if (!entry.allLostRanges().isEmpty()) {
+            shard.lostRanges = entry.allLostRanges();
+        } else if (shard.phase == ShardPhase.HANDED_OFF && shard.route.generation() == entry.generation()) {
+            // An entry of format 1 lets the handoff stand, and makes the target skip the lost sequences.
             shard.finalWrites.add(
                     ShardWrite.createGapEnd(entry.shardId(), entry.lostRange()).encodePayload());
             return;
-        } else if (shard.phase == ShardPhase.EXPORTING) {
-            shard.lastMove = MoveState.createAborted(requireNonNull(shard.plan), "the source group was recovered");
         }
-        endMove(shard, ShardPhase.OWNED);
+        endRecoveredMoves(shard, ShardPhase.OWNED, highestMoveId);
         shard.route = new ShardRoute(entry.shardId(), entry.generation(), groupId);
         shard.owner = null;
         shard.storeMoveId = entry.storeMoveId();
@@ -159,10 +187,17 @@ final class ShardTransitions {
         shard.lostRanges = lostRanges;
     }
 
-    static void dropRecovered(ShardState shard, DroppedShard entry) {
-        endMove(shard, ShardPhase.ABSENT);
+    private static void dropRecovered(ShardState shard, DroppedShard entry, long highestMoveId) {
+        endRecoveredMoves(shard, ShardPhase.ABSENT, highestMoveId);
         shard.route = entry.route();
         shard.owner = entry.owner();
+    }
+
+    /** The coordinator has recorded the outcome of each move, which the kept log may not know. */
+    private static void endRecoveredMoves(ShardState shard, ShardPhase nextPhase, long highestMoveId) {
+        endMove(shard, nextPhase);
+        shard.lastMove = null;
+        shard.highestMoveId = Math.max(shard.highestMoveId, highestMoveId);
     }
 
     private static void endMove(ShardState shard, ShardPhase nextPhase) {

@@ -1,0 +1,156 @@
+package io.shardgate.coordinator;
+
+import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.AdminResult.Pending;
+import io.shardgate.core.admin.RecoveryPreview;
+import io.shardgate.core.topology.GroupRoute;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The commands that preview and start a forced recovery. Each may be executed any number of times. */
+final class RecoveryCommands {
+    private static final Pending SURVEY_PENDING = new Pending("the storage nodes are reporting what they hold");
+
+    /** Lets a member restart during a recovery without failing the command. */
+    private static final long BLOCKED_TIMEOUT_MILLIS = 30_000;
+
+    private final CoordinatorContext context;
+    private final ClusterState state;
+    private final GroupSupervisors supervisors;
+    private final GroupRecoveries recoveries;
+    private final Map<Integer, Long> blockedSinceMillisByGroupId = new HashMap<>();
+
+    RecoveryCommands(
+            CoordinatorContext context, ClusterState state, GroupSupervisors supervisors, GroupRecoveries recoveries) {
+        this.context = context;
+        this.state = state;
+        this.supervisors = supervisors;
+        this.recoveries = recoveries;
+    }
+
+    AdminResult previewRecovery(PreviewRecovery command) throws CommandException {
+        GroupRecovery recovery = recoveries.getRecovery(requireGroup(command.groupId()));
+        RecoveryPreview preview = recovery.findPreview();
+        recovery.discardPreview();
+        return preview == null ? SURVEY_PENDING : new AdminResult.Recovery(preview);
+    }
+
+    AdminResult recoverGroup(long requestId, RecoverGroup command) throws CommandException {
+        Group group = requireGroup(command.groupId());
+        GroupRecovery recovery = recoveries.getRecovery(group);
+        if (group.getLastRequestId() == requestId) {
+            recovery.setConsent(command);
+            return describeProgress(group, command);
+        } else if (!group.isServing() && !group.isRecovering() && AppointmentRule.canAppoint(group)) {
+            return new Pending("groupId=" + group.id + " can appoint a primary without data loss, and is doing so");
+        }
+        RecoveryPreview preview = recovery.findPreview();
+        if (preview == null) {
+            return SURVEY_PENDING;
+        }
+        recovery.discardPreview();
+        checkCommand(group, command, preview);
+        recovery.setConsent(command);
+        blockedSinceMillisByGroupId.remove(group.id);
+        if (group.isRecovering()) {
+            group.updateRecord(stored -> stored.withLastRequestId(requestId));
+        } else {
+            supervisors.getSupervisor(group).startRecovery(requestId);
+        }
+        return new Pending("groupId=" + group.id + " is recovering");
+    }
+
+    private Group requireGroup(int groupId) throws CommandException {
+        Group group = CommandException.requireGroup(state, groupId);
+        if (!state.isInitialized()) {
+            throw new CommandException("the cluster is not initialized");
+        }
+        return group;
+    }
+
+    /** The command must name exactly what is given up, so that a stale or mistyped one discards nothing else. */
+    private static void checkCommand(Group group, RecoverGroup command, RecoveryPreview preview)
+            throws CommandException {
+        List<Integer> shardIdsWithoutCopy = preview.listShardIdsWithoutCopy();
+        List<String> runningIds =
+                group.listNodes(Node::isRunning).stream().map(Node::getId).toList();
+        if (group.isLive()
+                && !group.isRebuilding()
+                && preview.shards().stream().allMatch(shard -> isServable(group, shard))) {
+            throw new CommandException("groupId=" + group.id + " needs no recovery: " + group.getPrimaryId()
+                    + " is its primary, and each of its shards has an intact copy");
+        } else if (runningIds.size() < 2) {
+            throw new CommandException("groupId=" + group.id + " needs two running members to commit; start the lost "
+                    + "ones under their node IDs with empty data directories: " + group.describeProblem());
+        } else if (!preview.absentMemberIds().containsAll(command.abandonedMemberIds())) {
+            throw new CommandException("--abandon-member names " + command.abandonedMemberIds()
+                    + ", but the absent members of groupId=" + group.id + " are " + preview.absentMemberIds());
+        } else if (!shardIdsWithoutCopy.containsAll(command.abandonedShardIds())) {
+            throw new CommandException("--abandon-shard names " + command.abandonedShardIds()
+                    + ", but the shards of groupId=" + group.id + " without an intact copy are " + shardIdsWithoutCopy);
+        }
+        // A replaced disk, for example, is admitted only once the recovery has begun. Every later plan is checked
+        // again.
+        List<String> unnamedIds = preview.absentMemberIds().stream()
+                .filter(nodeId -> !command.abandonedMemberIds().contains(nodeId))
+                .toList();
+        boolean awaitsAdmission = !unnamedIds.isEmpty() && runningIds.containsAll(unnamedIds);
+        if (!awaitsAdmission && !command.listMissingOptions(preview).isEmpty()) {
+            throw new CommandException(
+                    "groupId=" + group.id + " was not recovered: " + describeRefusal(command, preview));
+        }
+    }
+
+    /** Returns whether the group has the shard, or gets it by a repair or a move. */
+    private static boolean isServable(Group group, RecoveryPreview.ShardOutcome shard) {
+        return !shard.holderId().isEmpty()
+                && !group.listNodes(node -> node.isActive()
+                                && (node.heartbeat.storeHealth() == null
+                                        || !node.heartbeat.storeHealth().isDamaged(shard.shardId())))
+                        .isEmpty();
+    }
+
+    private AdminResult describeProgress(Group group, RecoverGroup command) throws CommandException {
+        if (group.isServing()) {
+            return MaintenanceCommands.describePrimary(group);
+        }
+        GroupRoute route = group.getRoute();
+        if (!group.isRecovering() || (route != null && route.term() == group.getAllocatedTerm())) {
+            return new Pending(
+                    "a follower is copying the data of " + group.getPrimaryId() + ": " + group.describeProblem());
+        }
+        RecoveryPreview preview = recoveries.getRecovery(group).findPreview();
+        if (preview == null) {
+            return SURVEY_PENDING;
+        } else if (command.listMissingOptions(preview).isEmpty()) {
+            blockedSinceMillisByGroupId.remove(group.id);
+            return new Pending("groupId=" + group.id + " is recovering: "
+                    + preview.waitReasons().stream().findFirst().orElseGet(group::describeProblem));
+        }
+        String reason = "the recovery of groupId=" + group.id + " has begun and cannot continue: "
+                + describeRefusal(command, preview);
+        if (context.getMillis() - blockedSinceMillisByGroupId.computeIfAbsent(group.id, _ -> context.getMillis())
+                > BLOCKED_TIMEOUT_MILLIS) {
+            throw new CommandException(reason);
+        }
+        return new Pending(reason);
+    }
+
+    private static String describeRefusal(RecoverGroup command, RecoveryPreview preview) {
+        List<String> causes = new ArrayList<>();
+        if (!preview.absentMemberIds().isEmpty()) {
+            causes.add("the absent members " + preview.absentMemberIds() + " may hold writes that the others lack");
+        }
+        if (!preview.listShardIdsWithoutCopy().isEmpty()) {
+            causes.add("no running node has an intact copy of the shards " + preview.listShardIdsWithoutCopy()
+                    + ", which would become empty");
+        }
+        return String.join(", and ", causes)
+                + ". Start every node whose disk still exists. To give that data up instead, add "
+                + String.join(" ", command.listMissingOptions(preview));
+    }
+}

@@ -1,0 +1,113 @@
+package io.shardgate.core.message;
+
+import io.shardgate.core.codec.Tag;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.topology.LogPosition;
+import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.MovePlan;
+import io.shardgate.core.topology.ShardRoute;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Messages with which the coordinator finds, and gathers on one member, the data that a forced recovery can keep. */
+public sealed interface RecoveryMessage extends Message {
+    /**
+     * Coordinator to any storage node, which answers with {@link Holdings}.
+     *
+     * @param includesUncommitted the answer is to include the uncommitted entries that a forced recovery would keep
+     * @param appointments those of the node's group, oldest first; needed only for those entries
+     */
+    @Tag(220)
+    record HoldingsRequest(
+            @Tag(1) long surveyId,
+            @Tag(2) boolean includesUncommitted,
+            @Tag(3) List<Appointment> appointments) implements RecoveryMessage {}
+
+    /**
+     * What a node holds once its log has taken effect up to {@code keptEnd}.
+     *
+     * @param firstIndex the first index that the log still has
+     * @param keptEnd the log's end, without the entries that a later term is known to have replaced
+     * @param isKeptLogCertain no later term can have replaced an entry up to {@code keptEnd}
+     */
+    @Tag(221)
+    record Holdings(
+            @Tag(1) long surveyId,
+            @Tag(2) String nodeId,
+            @Tag(3) long incarnation,
+            @Tag(4) long term,
+            @Tag(5) boolean isServing,
+            @Tag(6) long firstIndex,
+            @Tag(7) LogPosition logEnd,
+            @Tag(8) LogPosition keptEnd,
+            @Tag(9) boolean isKeptLogCertain,
+            @Tag(10) List<ShardView> shards,
+            @Tag(11) List<StoreView> stores)
+            implements RecoveryMessage {}
+
+    /**
+     * Coordinator to a member that is fenced in {@code term}: copy a store of {@code holder}. It is repeated until the
+     * member's holdings show the copy, whose move ID is the negated term.
+     */
+    @Tag(222)
+    record FetchStore(
+            @Tag(1) long incarnation,
+            @Tag(2) long term,
+            @Tag(3) Member holder,
+            @Tag(4) int shardId,
+            @Tag(5) long storeMoveId,
+            @Tag(6) long sequence)
+            implements RecoveryMessage {}
+
+    /** Coordinator to a member that is fenced in {@code term}: let the log take effect, so that a copy of a store includes it. */
+    @Tag(223)
+    record CommitKeptLog(
+            @Tag(1) long incarnation,
+            @Tag(2) long term,
+            @Tag(3) long index) implements RecoveryMessage {}
+
+    /** The primary of {@code term} began with a log that ended at {@code logEnd}. */
+    record Appointment(
+            @Tag(1) long term,
+            @Tag(2) LogPosition logEnd,
+            @Tag(3) boolean isForced) {}
+
+    /** What a group does in the unfinished move of a shard. */
+    enum MoveRole {
+        @Tag(1)
+        NONE,
+        @Tag(2)
+        TARGET,
+        @Tag(3)
+        SOURCE_BEFORE_HANDOFF,
+        @Tag(4)
+        SOURCE_AFTER_HANDOFF
+    }
+
+    /**
+     * A group's state of a shard that it holds or has held.
+     *
+     * @param sequence the last one in the log, or -1 if the group has no store of the shard
+     */
+    record ShardView(
+            @Tag(1) ShardRoute route,
+            @Tag(2) MoveRole moveRole,
+            @Tag(3) @Nullable MovePlan plan,
+            @Tag(4) long storeMoveId,
+            @Tag(5) long sequence,
+            @Tag(6) boolean hasUncommittedWrites,
+            @Tag(7) List<SequenceRange> lostRanges) {}
+
+    /**
+     * An intact store, whether or not the node's log refers to it.
+     *
+     * @param sequence includes the kept entries that are not known to be committed
+     * @param isRetained the node will not delete the store, so a recovery of its group can use it without a copy
+     */
+    record StoreView(
+            @Tag(1) int shardId,
+            @Tag(2) long storeMoveId,
+            @Tag(3) long sequence,
+            @Tag(4) long committedSequence,
+            @Tag(5) boolean isRetained) {}
+}

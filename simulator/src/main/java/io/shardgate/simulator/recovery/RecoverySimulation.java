@@ -1,0 +1,280 @@
+package io.shardgate.simulator.recovery;
+
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.core.admin.ClusterStatus.GroupStatus;
+import io.shardgate.core.admin.ClusterStatus.ShardStatus;
+import io.shardgate.core.admin.RecoveryPreview;
+import io.shardgate.core.message.MoveMessage.ActivationNotice;
+import io.shardgate.core.message.MoveMessage.ChangeBatch;
+import io.shardgate.core.message.MoveMessage.CopyReply;
+import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.simulator.check.ConvergenceChecker;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.fault.FaultInjector;
+import io.shardgate.simulator.fault.RandomMoves;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.InvariantViolation;
+import io.shardgate.simulator.runtime.SeededRandom;
+import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.storage.log.ControlEntry.Activate;
+import io.shardgate.storage.log.ControlEntry.Handoff;
+import io.shardgate.storage.log.ControlEntry.MoveInBegin;
+import io.shardgate.storage.log.ControlEntry.MoveInPrepare;
+import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
+import io.shardgate.storage.log.ControlEntry.MoveOutBegin;
+import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** A run in which groups lose two or three disks at random times and move steps, and an operator recovers them. */
+public final class RecoverySimulation {
+    private static final List<Class<?>> MOVE_STEPS = List.of(
+            MoveOutBegin.class,
+            MoveInPrepare.class,
+            CopyReply.class,
+            MoveInBegin.class,
+            ChangeBatch.class,
+            Handoff.class,
+            HandoffNotice.class,
+            Activate.class,
+            ActivationNotice.class,
+            MoveOutEnd.class,
+            MoveOutAbort.class);
+
+    private final SimulationContext context;
+    private final SeededRandom random;
+    private final SimulatedCluster cluster;
+    private final LedgerWorkload workload;
+    private final SurvivingData survivingData = new SurvivingData();
+    private final Map<StorageHost, DiskImage> oldImagesByHost = new HashMap<>();
+
+    public RecoverySimulation(SimulatedCluster cluster) {
+        this.context = cluster.getContext();
+        this.random = context.random();
+        this.cluster = cluster;
+        this.workload = new LedgerWorkload(cluster);
+        cluster.getNetwork().addObserver(survivingData);
+    }
+
+    public void runPhases() {
+        cluster.createCluster();
+        cluster.waitUntilHealthy();
+        workload.startLoad();
+        for (int roundCount = random.nextInt(1, 4); roundCount > 0; roundCount--) {
+            runRound();
+        }
+        workload.stopLoad();
+        workload.writeEveryLedger();
+        if (random.nextBoolean()) {
+            cluster.listStorageHosts().forEach(Host::cutPower);
+            cluster.listStorageHosts().forEach(Host::startProcess);
+        }
+        workload.checkHistory();
+        ConvergenceChecker.waitUntilConverged(cluster);
+    }
+
+    private void runRound() {
+        List<StorageHost> survivors = chooseSurvivors();
+        List<StorageHost> absentHosts = runUntilDisksAreLost(survivors);
+
+        // Deletions that were decided before the loss must end before the disks are examined.
+        context.scheduler().runFor(3 * SECOND);
+        workload.acceptLossAfter(survivingData.findHeldSequences(
+                cluster.listStorageHosts().stream().filter(Host::isRunning).toList()));
+        Map<Integer, Long> absentSequences = survivingData.findHeldSequences(absentHosts);
+        // The member also deletes, as in any move, a shard that its group has handed off.
+        List<ShardStatus> shards = cluster.fetchStatus().shards();
+        absentSequences
+                .keySet()
+                .removeIf(shardId ->
+                        shards.get(shardId).groupId() != absentHosts.getFirst().getGroupId());
+        BooleanSupplier hasAbsentHostLostWrite = workload.createLossDetector(absentSequences);
+        recoverGroups(survivors.stream().map(StorageHost::getGroupId).toList(), absentHosts);
+        workload.checkHistory();
+        absentHosts.forEach(host -> restartAbsentHost(host, hasAbsentHostLostWrite.getAsBoolean()));
+        cluster.waitUntilHealthy();
+    }
+
+    /** Chooses one member each of one or two groups. */
+    private List<StorageHost> chooseSurvivors() {
+        StorageHost first = random.chooseElement(cluster.listStorageHosts());
+        StorageHost second = random.chooseElement(cluster.listStorageHosts());
+        return first.getGroupId() != second.getGroupId() && random.nextBoolean(0.4)
+                ? List.of(first, second)
+                : List.of(first);
+    }
+
+    /** Returns the member, if any, that is stopped with its disk intact. */
+    private List<StorageHost> runUntilDisksAreLost(List<StorageHost> survivors) {
+        workload.setRemainingWriteCount(150);
+        RandomMoves moves = new RandomMoves(cluster, workload::startBurst);
+        moves.startMoves();
+        FaultInjector faults = startFaults(List.of());
+        context.scheduler().runFor(random.nextLogUniform(100 * MILLISECOND, 2 * SECOND));
+        for (StorageHost host : cluster.listStorageHosts()) {
+            if (!oldImagesByHost.containsKey(host) || random.nextBoolean()) {
+                oldImagesByHost.put(host, host.getImage().createCopy());
+            }
+        }
+        workload.setRemainingWriteCount(150);
+        List<Fault> partitions = survivors.stream().map(this::partitionSurvivor).toList();
+        context.scheduler().runFor(random.nextBoolean() ? 0 : random.nextLong(3 * SECOND));
+        workload.watchLedgers();
+        runUntilMoveStep();
+
+        List<StorageHost> absentHosts = new ArrayList<>();
+        survivors.forEach(survivor -> loseDisks(survivor, absentHosts));
+        moves.stopMoves();
+        partitions.forEach(Fault::endFault);
+        stopFaults(faults, absentHosts);
+        workload.setRemainingWriteCount(random.nextBoolean() ? 0 : 150);
+        return absentHosts;
+    }
+
+    private Fault partitionSurvivor(StorageHost survivor) {
+        runUntilMoveStep();
+        return switch (random.nextInt(4)) {
+            case 0 -> () -> {};
+            case 1 -> cluster.getNetwork().isolateHosts(List.of(survivor, random.chooseElement(cluster.getRouters())));
+            default ->
+                cluster.getNetwork()
+                        .dropMessages(envelope ->
+                                envelope.receiver().equals(survivor) && envelope.message() instanceof Append);
+        };
+    }
+
+    private void runUntilMoveStep() {
+        Class<?> step = random.chooseElement(MOVE_STEPS);
+        boolean[] isReached = {false};
+        cluster.getNetwork().addObserver(envelope -> isReached[0] = isReached[0] || envelope.hasContent(step));
+        context.scheduler().runUntil(() -> isReached[0], random.nextLong(SECOND));
+        isReached[0] = true;
+        context.scheduler().runFor(random.nextBoolean() ? 0 : random.nextLong(5 * MILLISECOND));
+    }
+
+    private void loseDisks(StorageHost survivor, List<StorageHost> absentHosts) {
+        context.recordEvent("recovery.disksLost", survivor);
+        for (StorageHost host : cluster.getGroupHosts(survivor.getGroupId())) {
+            if (host.equals(survivor)) {
+                switch (random.nextInt(10)) {
+                    case 0 -> host.replaceImage(new DiskImage());
+                    case 1, 2, 3 -> host.cutPower();
+                    default -> {}
+                }
+            } else if (absentHosts.isEmpty() && random.nextBoolean(0.1)) {
+                host.cutPower();
+                absentHosts.add(host);
+            } else {
+                host.replaceImage(new DiskImage());
+            }
+        }
+        if (random.nextBoolean(0.15)) {
+            survivor.replaceImage(requireNonNull(oldImagesByHost.get(survivor)).createCopy());
+        }
+    }
+
+    private void recoverGroups(List<Integer> groupIds, List<StorageHost> absentHosts) {
+        FaultInjector faults = startFaults(absentHosts);
+        groupIds.forEach(groupId ->
+                cluster.getAdmin().sendCommand(createCommand(groupId, absentHosts, List.of()), 2 * SECOND, _ -> {}));
+        context.scheduler().runFor(random.nextLong(2 * SECOND));
+        stopFaults(faults, absentHosts);
+        cluster.waitUntilResolved(() -> {
+            ClusterStatus status = cluster.fetchStatus();
+            if (status.nodes().stream().filter(node -> !node.isRunning()).count() > absentHosts.size()) {
+                return Optional.of("a node is not running");
+            }
+            List<String> problems = new ArrayList<>();
+            status.groups().stream()
+                    .filter(group -> groupIds.contains(group.groupId()) && !canCommit(status, group))
+                    .forEach(group -> problems.add(repeatCommand(group.groupId(), absentHosts)));
+            return problems.stream().findFirst();
+        });
+    }
+
+    private static boolean canCommit(ClusterStatus status, GroupStatus group) {
+        return group.isServing()
+                && status.nodes().stream()
+                                .filter(node ->
+                                        node.groupId() == group.groupId() && node.isRunning() && node.isVerified())
+                                .count()
+                        >= 2;
+    }
+
+    /** Abandons the shards that two previews, between which every node has had time to join, show without a copy. */
+    private String repeatCommand(int groupId, List<StorageHost> absentHosts) {
+        RecoveryPreview preview = fetchPreview(groupId);
+        if (!preview.listShardIdsWithoutCopy().isEmpty()) {
+            context.scheduler().runFor(2 * SECOND);
+            preview = fetchPreview(groupId);
+            context.recordEvent("recovery.shardAbandoned", preview);
+        }
+        List<AdminResult> results = new ArrayList<>();
+        cluster.getAdmin()
+                .sendCommand(
+                        createCommand(groupId, absentHosts, preview.listShardIdsWithoutCopy()), SECOND, results::add);
+        context.scheduler().runUntil(() -> !results.isEmpty(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
+        return preview + " led to " + results;
+    }
+
+    private RecoveryPreview fetchPreview(int groupId) {
+        return cluster.runCommand(new PreviewRecovery(groupId), AdminResult.Recovery.class)
+                .preview();
+    }
+
+    private static RecoverGroup createCommand(int groupId, List<StorageHost> absentHosts, List<Integer> shardIds) {
+        return new RecoverGroup(
+                groupId,
+                absentHosts.stream()
+                        .filter(host -> host.getGroupId() == groupId)
+                        .map(Host::getNodeId)
+                        .toList(),
+                shardIds);
+    }
+
+    private void restartAbsentHost(StorageHost host, boolean holdsLostWrite) {
+        int imageVersion = host.getImageVersion();
+        host.startProcess();
+        cluster.waitUntilResolved(() -> host.isRunning() && !host.isVerified()
+                ? Optional.of(host + " neither rejoins nor stops")
+                : Optional.empty());
+        if (host.getImageVersion() != imageVersion || (holdsLostWrite && host.isRunning())) {
+            throw new InvariantViolation("ReturningMemberKeepsFiles", host + " has discarded its files");
+        }
+        if (!host.isRunning()) {
+            context.recordEvent("recovery.returningMemberStopped", host);
+            host.replaceImage(new DiskImage());
+            host.startProcess();
+        }
+    }
+
+    private FaultInjector startFaults(List<StorageHost> absentHosts) {
+        FaultInjector faults = FaultInjector.createWithoutDataLoss(cluster);
+        absentHosts.forEach(host -> host.setExitListener(() -> {}));
+        if (random.nextBoolean(0.6)) {
+            faults.startInjection();
+        }
+        return faults;
+    }
+
+    private void stopFaults(FaultInjector faults, List<StorageHost> absentHosts) {
+        faults.stopInjection();
+        cluster.getHosts().forEach(host -> host.setExitListener(() -> {}));
+        absentHosts.forEach(Host::killProcess);
+    }
+}

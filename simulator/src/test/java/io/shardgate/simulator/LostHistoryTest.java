@@ -1,0 +1,149 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.RouterHost;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tokens, key versions and watches tell the writes that a forced recovery kept from those that it lost. */
+class LostHistoryTest extends RecoveryFixture {
+    LostHistoryTest() {
+        super(2, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 40000", "true, 0"})
+    void transactionThatReadALostWriteFails(boolean isWatchedBeforeTheWrite, int itemBytes) {
+        scenario.runCommand("SET", key, "100");
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        RouterConnection connection = new RouterConnection(scenario.router);
+        List<List<String>> commands = List.of(List.of("WATCH", key), List.of("SET", key, "1000"));
+        (isWatchedBeforeTheWrite ? commands : commands.reversed()).forEach(command -> runCommand(connection, command));
+        assertThat(runCommand(connection, List.of("GET", key)).getText()).isEqualTo("1000");
+
+        recoverFrom(survivor, lag);
+
+        assertThat(buyItem(connection, 900, itemBytes).isNull()).isTrue();
+        assertThat(readValue(SessionToken.NEW)).isEqualTo("100");
+        runCommand(connection, List.of("WATCH", key));
+        assertThat(buyItem(connection, 90, itemBytes)).hasToString("[10, OK]");
+    }
+
+    @Test
+    void tokenOfKeptWriteIsAcceptedAfterTheSurvivorMissedASwitchover() {
+        String token = incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        scenario.runForMillis(60_000);
+        survivor.killProcess();
+        scenario.runForMillis(2_000);
+        scenario.cluster.runCommand(new AdminCommand.SwitchPrimary(0, ""), AdminResult.Done.class);
+
+        recoverFrom(survivor, () -> {});
+
+        assertThat(readValue(token)).isEqualTo("1");
+        assertThat(passesVersionGuard(getSequence(token))).isTrue();
+    }
+
+    /** The survivor's uncommitted write has the sequence of another write, which the next term acknowledged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tokenAndKeyVersionOfAMissedTermAreRefused(boolean areAppointmentsLost) {
+        String keptToken = incrementCounter();
+        StorageHost survivor = scenario.getPrimary(0);
+        RouterHost isolatedRouter = scenario.cluster.getRouters().getLast();
+        Fault partition = scenario.network.isolateHosts(Set.of(survivor, isolatedRouter));
+        RouterConnection.sendSingleCommand(isolatedRouter, List.of("INCRBY", key, "100"), _ -> {});
+        scenario.awaitFailover(survivor);
+        scenario.runForMillis(3_000);
+        String lostToken = incrementCounter();
+        assertThat(getSequence(lostToken)).isEqualTo(getSequence(keptToken) + 1);
+        if (areAppointmentsLost) {
+            deleteAppointments();
+        }
+
+        recoverFrom(survivor, () -> {
+            if (areAppointmentsLost) {
+                scenario.checkers.shards().forgetRows(0, getSequence(lostToken));
+            }
+            partition.endFault();
+        });
+
+        // Without the appointments, the recovery cannot know that the survivor's last write never committed.
+        String expectedValue = areAppointmentsLost ? "101" : "1";
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
+            assertThat(readValue(keptToken)).isEqualTo(expectedValue);
+            assertThat(readValue(readCounter(keptToken).getElement(0).getText()))
+                    .isEqualTo(expectedValue);
+            assertThat(passesVersionGuard(getSequence(lostToken))).isFalse();
+            assertThat(passesVersionGuard(Long.parseLong(
+                            scenario.runCommand("KEYVERSION", key).getText())))
+                    .isTrue();
+            scenario.cluster.getGroupHosts(0).forEach(Host::cutPower);
+            scenario.checkRecovery();
+        }
+    }
+
+    @Test
+    void recoveryFromADiskOlderThanEarlierRecoveriesReusesNoSequence() {
+        String keptToken = incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        scenario.runForMillis(100);
+        DiskImage oldImage = survivor.getImage().createCopy();
+        for (int recoveryCount = 0; recoveryCount < 2; recoveryCount++) {
+            recoverFrom(survivor, survivor::killProcess);
+            scenario.cluster.waitUntilHealthy();
+        }
+        String lostToken = incrementCounter();
+
+        recoverFrom(survivor, () -> survivor.replaceImage(oldImage));
+
+        assertThat(readValue(keptToken)).isEqualTo("1");
+        assertThat(getSequence(incrementCounter())).isGreaterThan(getSequence(lostToken));
+        assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
+    }
+
+    private Reply buyItem(RouterConnection connection, int price, int itemBytes) {
+        runCommand(connection, List.of("MULTI"));
+        runCommand(connection, List.of("DECRBY", key, Integer.toString(price)));
+        runCommand(connection, List.of("SET", key + ":item", "x".repeat(itemBytes)));
+        return runCommand(connection, List.of("EXEC"));
+    }
+
+    private Reply runCommand(RouterConnection connection, List<String> command) {
+        return scenario.awaitResult(callback -> connection.sendCommand(command, callback));
+    }
+
+    private void deleteAppointments() {
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        Map<String, byte[]> contents =
+                new TreeMap<>(scenario.cluster.getMetadata().copyContents());
+        assertThat(contents.remove("appointments-0")).isNotNull();
+        scenario.cluster.getMetadata().restoreContents(contents);
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+    }
+
+    private boolean passesVersionGuard(long version) {
+        return scenario.runCommand("TXN", "3", "REQUIREVERSION", key, Long.toString(version), "2", "GET", key)
+                .getElement(0)
+                .getText()
+                .equals("1");
+    }
+}

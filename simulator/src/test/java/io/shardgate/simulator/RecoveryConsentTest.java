@@ -1,0 +1,141 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.RecoveryPreview;
+import io.shardgate.core.message.ControlMessage.Fence;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A forced recovery gives up only the members and shards that the operator names. */
+class RecoveryConsentTest extends RecoveryFixture {
+    RecoveryConsentTest() {
+        super(2, 4);
+    }
+
+    @Test
+    void twoBlankMembersAreNotRecoveredWhileTheIntactOneIsAbsent() {
+        String token = incrementCounter();
+        StorageHost survivor = scenario.getPrimary(0);
+        loseOtherDisks(survivor, survivor::killProcess);
+        survivor.killProcess();
+        scenario.runForMillis(2_000);
+
+        assertThat(fetchPreview(0).absentMemberIds()).containsExactly(survivor.getNodeId());
+        assertThat(runRefusedRecovery(new RecoverGroup(0)))
+                .endsWith("--abandon-member " + survivor.getNodeId() + " --abandon-shard 0,2");
+        assertThat(runRefusedRecovery(new RecoverGroup(0, List.of(survivor.getNodeId()), List.of(0))))
+                .endsWith("--abandon-shard 2");
+
+        survivor.startProcess();
+        scenario.runForMillis(2_000);
+        assertThat(runRefusedRecovery(new RecoverGroup(0, List.of(survivor.getNodeId()), List.of())))
+                .contains("the absent members of groupId=0 are []");
+        assertThat(runRefusedRecovery(new RecoverGroup(0, List.of(), List.of(0))))
+                .contains("without an intact copy are []");
+        runRecovery(new RecoverGroup(0));
+        assertThat(readValue(token)).isEqualTo("1");
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void previewShowsWhatEachMemberHoldsAndChangesNothing() {
+        String keptToken = incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        String lostToken = incrementCounter();
+        scenario.runForMillis(2_000);
+        survivor.killProcess();
+        loseOtherDisks(survivor, lag);
+        Heartbeat before = survivor.getStatus();
+
+        RecoveryPreview preview = fetchPreview(0);
+
+        assertThat(preview.primaryId()).isEqualTo(survivor.getNodeId());
+        assertThat(preview.candidates()).hasSize(3).allSatisfy(candidate -> {
+            assertThat(candidate.isBlank()).isEqualTo(!candidate.nodeId().equals(survivor.getNodeId()));
+            assertThat(candidate.stores()).hasSize(candidate.isBlank() ? 0 : 2);
+        });
+        assertThat(preview.shards().getFirst())
+                .isEqualTo(new RecoveryPreview.ShardOutcome(
+                        0, survivor.getNodeId(), getSequence(keptToken), getSequence(lostToken)));
+        assertThat(survivor.getStatus().commitIndex()).isEqualTo(before.commitIndex());
+        assertThat(survivor.getStatus().term()).isEqualTo(before.term());
+    }
+
+    @Test
+    void recoveryWaitsForASurvivorThatStopsAfterTheCommandWasAccepted() {
+        String token = incrementCounter();
+        StorageHost survivor = scenario.getSyncFollower(0);
+        scenario.runForMillis(100);
+        loseOtherDisks(survivor, () -> {});
+        List<AdminResult> results = new ArrayList<>();
+        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 100 * SECOND, results::add);
+        scenario.runUntilSent(Scenario.hasType(Fence.class));
+        survivor.killProcess();
+
+        assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Failed.class);
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+        scenario.checkRecovery();
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    @Test
+    void abandonedMemberWithMoreWritesStopsAndKeepsItsFiles() {
+        incrementCounter();
+        StorageHost absentHost = scenario.getPrimary(0);
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        incrementCounter();
+        recoverWithout(absentHost, survivor, lag);
+        DiskImage image = absentHost.getImage();
+        long lastIndex = image.getLastLogIndex();
+        LogEntry lastEntry = image.findLogEntry(lastIndex);
+
+        absentHost.startProcess();
+        scenario.runUntil(() -> !absentHost.isRunning());
+
+        assertThat(absentHost.getImage()).isSameAs(image);
+        assertThat(image.findLogEntry(lastIndex)).isSameAs(lastEntry);
+        assertThat(image.listStores()).hasSize(2);
+        assertThat(readValue(SessionToken.NEW)).isEqualTo("1");
+        absentHost.replaceImage(new DiskImage());
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void abandonedMemberThatWasBehindRejoins() {
+        StorageHost absentHost = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(absentHost);
+        String token = incrementCounter();
+        recoverWithout(absentHost, scenario.getSyncFollower(0), lag);
+
+        DiskImage image = absentHost.getImage();
+
+        scenario.checkRecovery();
+
+        assertThat(absentHost.getImage()).isSameAs(image);
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    private void recoverWithout(StorageHost absentHost, StorageHost survivor, Fault lag) {
+        absentHost.killProcess();
+        survivor.killProcess();
+        DiskImage image = absentHost.getImage();
+        loseOtherDisks(survivor, lag);
+        absentHost.replaceImage(image);
+        scenario.runForMillis(2_000);
+        assertThat(runRefusedRecovery(new RecoverGroup(0))).endsWith("--abandon-member " + absentHost.getNodeId());
+        runRecovery(new RecoverGroup(0, List.of(absentHost.getNodeId()), List.of()));
+    }
+}

@@ -1,0 +1,132 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.Message;
+import io.shardgate.core.message.MoveMessage.AbortNotice;
+import io.shardgate.core.message.MoveMessage.ActivationNotice;
+import io.shardgate.core.message.MoveMessage.ChangeBatch;
+import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.storage.log.ControlEntry.Activate;
+import io.shardgate.storage.log.ControlEntry.MoveInBegin;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A forced recovery keeps what either group of a move holds, and leaves the shard with one owner. */
+class RecoveryDuringMoveTest extends RecoveryFixture {
+    RecoveryDuringMoveTest() {
+        super(3, 3);
+    }
+
+    @Test
+    void targetRecoveryKeepsWriteThatIsOnThreeIntactSourceDisks() {
+        incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(1);
+        Fault commitDelay = scenario.appendUncommittedHandoff();
+        Fault noticeLoss = scenario.network.dropMessages(
+                Scenario.hasType(HandoffNotice.class).or(Scenario.hasType(ChangeBatch.class)));
+        scenario.context.scheduler().scheduleAction(10 * MILLISECOND, commitDelay::endFault);
+        String token = incrementCounter();
+        scenario.runForMillis(100);
+
+        recoverFrom(survivor, noticeLoss);
+
+        assertThat(readValue(token)).isEqualTo("2");
+        assertThat(scenario.awaitMove(1).phase()).isEqualTo(MoveProgress.Phase.COMPLETED);
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void targetRecoveryKeepsCheckpointThatTheSurvivorCopied() {
+        String keptToken = incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(1);
+        Fault lag =
+                scenario.network.dropMessages(Scenario.hasReceiver(survivor).and(Scenario.hasType(MoveInBegin.class)));
+        scenario.completeMove(0, 1);
+        String lostToken = incrementCounter();
+
+        recoverFrom(survivor, lag);
+
+        assertThat(readValue(keptToken)).isEqualTo("1");
+        assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void sourceRecoveryKeepsWriteThatOnlyTheTargetHasImported() {
+        incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        String token = incrementCounter();
+        Fault commitDelay = scenario.appendUncommittedHandoff();
+
+        recoverFrom(survivor, () -> {
+            lag.endFault();
+            commitDelay.endFault();
+        });
+
+        assertThat(readValue(token)).isEqualTo("2");
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void sourceRecoveryWaitsForAStoppedTargetThatActivatedUnreported() {
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        Fault commitDelay = scenario.appendUncommittedHandoff();
+        Fault reportLoss = scenario.network.dropMessages(
+                envelope -> envelope.message() instanceof Heartbeat heartbeat && heartbeat.shards() != null);
+        commitDelay.endFault();
+        scenario.runUntilSent(Scenario.hasType(ActivationNotice.class));
+        String token = incrementCounter();
+        scenario.cluster.getGroupHosts(1).forEach(Host::killProcess);
+        loseOtherDisks(survivor, () -> {
+            lag.endFault();
+            reportLoss.endFault();
+        });
+        List<AdminResult> results = new ArrayList<>();
+
+        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * SECOND, results::add);
+        scenario.runForMillis(10_000);
+
+        assertThat(results).isEmpty();
+        assertThat(fetchPreview(0).waitReasons()).singleElement().asString().startsWith("group 1 may hold a shard");
+        scenario.checkRecovery();
+        assertThat(scenario.fetchShard(0).groupId()).isEqualTo(1);
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    @Test
+    void delayedNoticeOfALostHandoffActivatesNothing() {
+        StorageHost source = scenario.getPrimary(0);
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        List<Envelope> notices =
+                scenario.recordMessages(Scenario.hasType(HandoffNotice.class).and(Scenario.hasSender(source)));
+        Fault noticeLoss = scenario.network.dropMessages(Scenario.hasType(HandoffNotice.class)
+                .or(Scenario.hasType(AbortNotice.class).and(Scenario.hasSender(survivor))));
+        scenario.startMove(0, 1);
+        Message notice = scenario.awaitFirst(notices).message();
+        recoverFrom(survivor, lag);
+        List<Envelope> activations = scenario.recordMessages(Scenario.hasType(Activate.class));
+
+        noticeLoss.endFault();
+        scenario.sendProbe(scenario.getPrimary(1), notice);
+        scenario.runForMillis(1_000);
+
+        assertThat(activations).isEmpty();
+        assertThat(scenario.fetchShard(0).groupId()).isZero();
+        scenario.checkRecovery();
+    }
+}

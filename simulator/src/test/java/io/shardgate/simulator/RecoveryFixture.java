@@ -1,0 +1,89 @@
+package io.shardgate.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.RecoveryPreview;
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Fault;
+import java.util.List;
+
+/** A cluster with one counter in shard 0, whose groups lose disks and are recovered. */
+abstract class RecoveryFixture {
+    final Scenario scenario;
+    final String key;
+    private int requestCount;
+
+    RecoveryFixture(int groupCount, int shardCount) {
+        scenario = new Scenario(groupCount, shardCount);
+        key = scenario.player.getProfileKey() + ":counter";
+    }
+
+    final Fault stopReplicationTo(StorageHost follower) {
+        scenario.runForMillis(100);
+        return scenario.network.dropMessages(
+                Scenario.hasReceiver(follower).and(envelope -> envelope.sender() instanceof StorageHost));
+    }
+
+    /** Restarts the other two members with empty disks. {@code fault} ends while they are stopped. */
+    final void loseOtherDisks(StorageHost survivor, Fault fault) {
+        List<StorageHost> members = scenario.cluster.getGroupHosts(survivor.getGroupId());
+        members.stream().filter(host -> !host.equals(survivor)).forEach(host -> host.replaceImage(new DiskImage()));
+        fault.endFault();
+        members.forEach(StorageHost::startProcess);
+        scenario.runForMillis(10_000);
+        assertThat(scenario.cluster
+                        .fetchStatus()
+                        .groups()
+                        .get(survivor.getGroupId())
+                        .isServing())
+                .as("a group with two blank members serves")
+                .isFalse();
+    }
+
+    final void recoverFrom(StorageHost survivor, Fault fault) {
+        loseOtherDisks(survivor, fault);
+        runRecovery(new RecoverGroup(survivor.getGroupId()));
+    }
+
+    final void runRecovery(RecoverGroup command) {
+        scenario.cluster.runCommand(command, AdminResult.Done.class);
+        scenario.runForMillis(500);
+    }
+
+    /** Returns the reason for which the coordinator refuses {@code command}. */
+    final String runRefusedRecovery(RecoverGroup command) {
+        return scenario.cluster.runCommand(command, AdminResult.Failed.class).reason();
+    }
+
+    final RecoveryPreview fetchPreview(int groupId) {
+        return scenario.cluster
+                .runCommand(new PreviewRecovery(groupId), AdminResult.Recovery.class)
+                .preview();
+    }
+
+    /** Returns the token of the write. */
+    final String incrementCounter() {
+        return scenario.runCommand("SESSION", "NEW", "REQID", "increment-" + requestCount++, "INCR", key)
+                .getElement(0)
+                .getText();
+    }
+
+    final Reply readCounter(String token) {
+        return scenario.runCommand("SESSION", token, "GET", key);
+    }
+
+    final String readValue(String token) {
+        return readCounter(token).getElement(1).getText();
+    }
+
+    static long getSequence(String token) {
+        return SessionToken.parseToken(token.getBytes(UTF_8)).getSequence(0);
+    }
+}

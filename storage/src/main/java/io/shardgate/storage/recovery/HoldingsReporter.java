@@ -1,0 +1,142 @@
+package io.shardgate.storage.recovery;
+
+import io.shardgate.core.message.RecoveryMessage.Holdings;
+import io.shardgate.core.message.RecoveryMessage.HoldingsRequest;
+import io.shardgate.core.message.RecoveryMessage.MoveRole;
+import io.shardgate.core.message.RecoveryMessage.ShardView;
+import io.shardgate.core.message.RecoveryMessage.StoreView;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.LogPosition;
+import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.replication.RoleManager;
+import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.state.LogProjection;
+import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardState;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Tells the coordinator what this node holds. It reads the uncommitted log for that, and changes nothing. */
+final class HoldingsReporter {
+    private static final int READ_BYTES = 1 << 20;
+
+    private record Report(
+            Peer coordinator,
+            long surveyId,
+            long term,
+            LogPosition keptEnd,
+            boolean isKeptLogCertain,
+            LogProjection projection) {}
+
+    private final MemberData data;
+    private final ReplicatedLog log;
+    private final RoleManager roles;
+
+    /** A repeated request must not start a second pass over the log. */
+    private final Set<Long> runningSurveyIds = new HashSet<>();
+
+    HoldingsReporter(MemberData data, RoleManager roles) {
+        this.data = data;
+        this.log = data.log();
+        this.roles = roles;
+    }
+
+    void handleRequest(Peer coordinator, HoldingsRequest request) {
+        if (runningSurveyIds.contains(request.surveyId())) {
+            return;
+        }
+        long keptIndex = data.state().getCommitIndex();
+        boolean isCertain = true;
+        if (request.includesUncommitted()) {
+            long chainIndex = AppointmentChain.findKeptIndex(
+                            request.appointments(), log.getTerms().listStarts(log.getLastIndex()), log.getLastIndex())
+                    .orElse(-1);
+            isCertain = chainIndex >= data.state().getKnownCommitIndex();
+            keptIndex = isCertain ? chainIndex : log.getLastIndex();
+        }
+        continueReport(new Report(
+                coordinator,
+                request.surveyId(),
+                data.member().getTerm(),
+                new LogPosition(log.getTerms().getTerm(keptIndex), keptIndex),
+                isCertain,
+                new LogProjection(data)));
+    }
+
+    private void continueReport(Report report) {
+        LogProjection projection = report.projection();
+        long keptIndex = report.keptEnd().index();
+        if (projection.getIndex() == keptIndex || log.isCached(projection.getIndex() + 1)) {
+            log.listEntries(projection.getIndex() + 1, keptIndex, Long.MAX_VALUE)
+                    .forEach(projection::applyEntry);
+            sendReport(report);
+            return;
+        }
+        runningSurveyIds.add(report.surveyId());
+        log.readFromDisk(projection.getIndex() + 1, READ_BYTES, entries -> {
+            runningSurveyIds.remove(report.surveyId());
+            // If the log has changed meanwhile, the coordinator's next request starts again.
+            if (!entries.isEmpty()
+                    && keptIndex <= log.getLastIndex()
+                    && log.getTerms().getTerm(keptIndex) == report.keptEnd().term()) {
+                entries.stream().limit(keptIndex - projection.getIndex()).forEach(projection::applyEntry);
+                continueReport(report);
+            }
+        });
+    }
+
+    private void sendReport(Report report) {
+        if (data.replicas().hasBusyStore()) {
+            // That store would be missing from the report, although it may be the best copy.
+            return;
+        }
+        LogProjection projection = report.projection();
+        report.coordinator()
+                .sendMessage(new Holdings(
+                        report.surveyId(),
+                        data.member().getNodeId(),
+                        data.member().getIncarnation(),
+                        report.term(),
+                        roles.findServingPrimary() != null,
+                        log.getFirstIndex(),
+                        new LogPosition(log.getLastTerm(), log.getLastIndex()),
+                        report.keptEnd(),
+                        report.isKeptLogCertain(),
+                        projection.listShards().stream()
+                                .map(this::describeShard)
+                                .toList(),
+                        data.replicas().listReplicas().stream()
+                                .map(replica -> describeStore(projection, replica))
+                                .toList()));
+    }
+
+    private ShardView describeShard(ShardState shard) {
+        MoveRole role = switch (shard.getPhase()) {
+            case ABSENT, OWNED -> MoveRole.NONE;
+            case PREPARING, IMPORTING -> MoveRole.TARGET;
+            case EXPORTING -> MoveRole.SOURCE_BEFORE_HANDOFF;
+            case HANDED_OFF -> MoveRole.SOURCE_AFTER_HANDOFF;
+        };
+        ShardReplica replica = data.replicas().findReplica(shard.getStoreId());
+        return new ShardView(
+                shard.getRoute(),
+                role,
+                shard.getPlan(),
+                shard.getStoreId().moveId(),
+                shard.getPhase().hasStore() ? shard.getSequence() : -1,
+                replica != null && replica.getAppendedSequence() > replica.getCommittedSequence(),
+                shard.getLostRanges());
+    }
+
+    private static StoreView describeStore(LogProjection projection, ShardReplica replica) {
+        StoreId storeId = replica.getStoreId();
+        long loggedSequence = projection.getLoggedSequence(storeId);
+        return new StoreView(
+                storeId.shardId(),
+                storeId.moveId(),
+                Math.max(loggedSequence, replica.getCommittedSequence()),
+                replica.getCommittedSequence(),
+                loggedSequence >= 0 || projection.isAwaitingRecovery(storeId));
+    }
+}

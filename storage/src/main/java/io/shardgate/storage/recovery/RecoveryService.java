@@ -1,0 +1,106 @@
+package io.shardgate.storage.recovery;
+
+import io.shardgate.core.message.RecoveryMessage;
+import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
+import io.shardgate.core.message.RecoveryMessage.FetchStore;
+import io.shardgate.core.message.RecoveryMessage.HoldingsRequest;
+import io.shardgate.core.message.RepairMessage.StoreReply;
+import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.disk.CheckpointCopy;
+import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.repair.StoreFetcher;
+import io.shardgate.storage.replication.RoleManager;
+import io.shardgate.storage.state.MemberData;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Does what the coordinator asks of a node before it appoints the primary of a forced recovery. */
+public final class RecoveryService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryService.class);
+
+    private record Fetch(FetchStore request, StoreFetcher fetcher) {}
+
+    private final NodeContext context;
+    private final MemberData data;
+    private final RoleManager roles;
+    private final HoldingsReporter reporter;
+    private @Nullable Fetch fetch;
+
+    public RecoveryService(NodeContext context, MemberData data, RoleManager roles) {
+        this.context = context;
+        this.data = data;
+        this.roles = roles;
+        this.reporter = new HoldingsReporter(data, roles);
+    }
+
+    public void handleMessage(Peer coordinator, RecoveryMessage message) {
+        switch (message) {
+            case HoldingsRequest request -> reporter.handleRequest(coordinator, request);
+            case FetchStore request when isFetchNeeded(request) -> startFetch(request);
+            case CommitKeptLog request
+            when isFenced(request.incarnation(), request.term()) -> data.state().advanceCommit(request.index());
+            default -> {}
+        }
+    }
+
+    public void handleStoreReply(StoreReply reply) {
+        if (fetch != null) {
+            fetch.fetcher().handleReply(reply);
+        }
+    }
+
+    public void handleTick() {
+        if (fetch == null || !isFetchNeeded(fetch.request())) {
+            cancelFetch();
+            return;
+        }
+        FetchStore request = fetch.request();
+        var target = new StoreFetcher.Target(
+                new StoreId(request.shardId(), request.storeMoveId()), request.sequence(), StoreRequest.ANY_HISTORY);
+        CheckpointCopy copy = fetch.fetcher().pollCopy(target, StoreFetcher.COPY_BYTES_PER_SECOND);
+        if (copy != null) {
+            fetch = null;
+            // The compactor deletes the copy if another member has been appointed meanwhile.
+            data.replicas().installCopy(getCopyId(request), copy, data.compactor()::requestSave);
+        }
+    }
+
+    private void startFetch(FetchStore request) {
+        if (fetch == null || !fetch.request().equals(request)) {
+            LOGGER.info(
+                    "Copying shardId={} at sequence={} from {} for a forced recovery",
+                    request.shardId(),
+                    request.sequence(),
+                    request.holder().nodeId());
+            cancelFetch();
+            fetch = new Fetch(request, new StoreFetcher(context, data.member(), () -> List.of(request.holder())));
+        }
+    }
+
+    private void cancelFetch() {
+        if (fetch != null) {
+            fetch.fetcher().cancelFetch();
+            fetch = null;
+        }
+    }
+
+    private boolean isFetchNeeded(FetchStore request) {
+        return isFenced(request.incarnation(), request.term())
+                && !data.replicas().isBusy(getCopyId(request))
+                && !data.replicas().hasReplica(getCopyId(request), request.sequence());
+    }
+
+    private boolean isFenced(long incarnation, long term) {
+        return incarnation == data.member().getIncarnation()
+                && term == data.member().getTerm()
+                && roles.getRole() == null;
+    }
+
+    private static StoreId getCopyId(FetchStore request) {
+        return new StoreId(request.shardId(), -request.term());
+    }
+}

@@ -1,0 +1,69 @@
+package io.shardgate.storage.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.storage.log.ControlEntry.RecoveryBegin;
+import io.shardgate.storage.log.ShardWrite;
+import java.util.Collection;
+import java.util.TreeMap;
+
+/** The shards as they will be once further entries of the log have taken effect. It changes neither the state nor a store. */
+public final class LogProjection {
+    private final int groupId;
+    private final TreeMap<Integer, ShardState> shardsById = new TreeMap<>();
+    private long index;
+    private long recoveryTerm;
+
+    public LogProjection(MemberData data) {
+        groupId = data.member().getGroupId();
+        index = data.state().getCommitIndex();
+        recoveryTerm = data.state().getRecoveryTerm();
+        data.state()
+                .listShards()
+                .forEach(shard -> shardsById.put(shard.getShardId(), new ShardState(shard.createSnapshot())));
+    }
+
+    /** Returns the index of the last entry that the projection includes. */
+    public long getIndex() {
+        return index;
+    }
+
+    /** The returned shards have no replicas. */
+    public Collection<ShardState> listShards() {
+        return shardsById.values();
+    }
+
+    /** Returns the last sequence that the log writes to {@code storeId}, or -1 if the log does not use that store. */
+    public long getLoggedSequence(StoreId storeId) {
+        ShardState shard = shardsById.get(storeId.shardId());
+        return shard != null && shard.phase.hasStore() && shard.getStoreId().equals(storeId) ? shard.sequence : -1;
+    }
+
+    /** Returns whether {@code storeId} was copied for a forced recovery that is not in the log yet. */
+    public boolean isAwaitingRecovery(StoreId storeId) {
+        return -storeId.moveId() > recoveryTerm;
+    }
+
+    public void applyEntry(LogEntry entry) {
+        byte[] payload = entry.payload();
+        index++;
+        if (ShardWrite.isWrite(payload)) {
+            ShardTransitions.applyWrite(
+                    requireNonNull(shardsById.get(ShardWrite.readShardId(payload))), payload, index);
+            return;
+        }
+        ControlEntry control = ControlEntry.decodePayload(payload);
+        if (control instanceof RecoveryBegin) {
+            recoveryTerm = entry.term();
+        }
+        ShardTransitions.applyControlEntry(
+                control,
+                index,
+                groupId,
+                (shardId, transition) ->
+                        transition.accept(shardsById.computeIfAbsent(shardId, ShardState::createUnknown)));
+    }
+}
