@@ -8,16 +8,18 @@ public final class RespRequestException extends Exception {
 
     private final String errorText;
     private final boolean isFatal;
+    private final boolean isDiscarding;
     private final transient List<byte[]> leadingArguments;
 
     RespRequestException(String errorText, boolean isFatal) {
-        this(errorText, isFatal, List.of());
+        this(errorText, isFatal, false, List.of());
     }
 
-    RespRequestException(String errorText, boolean isFatal, List<byte[]> leadingArguments) {
+    RespRequestException(String errorText, boolean isFatal, boolean isDiscarding, List<byte[]> leadingArguments) {
         super(errorText, null, false, false);
         this.errorText = errorText;
         this.isFatal = isFatal;
+        this.isDiscarding = isDiscarding;
         this.leadingArguments = leadingArguments;
     }
 
@@ -35,8 +37,16 @@ public final class RespRequestException extends Exception {
         return leadingArguments;
     }
 
-    /** Returns true if the stream cannot be parsed further; otherwise the parser discards the rest of the frame. */
+    /**
+     * Returns true if the frame is malformed or not worth reading to its end. Otherwise, and if {@link #isDiscarding}, the
+     * parser discards the rest of it.
+     */
     public boolean isFatal() {
         return isFatal;
+    }
+
+    /** Returns whether the parser can continue after the frame. */
+    public boolean isDiscarding() {
+        return isDiscarding;
     }
 }

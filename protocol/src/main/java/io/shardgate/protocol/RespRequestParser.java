@@ -20,7 +20,7 @@ public final class RespRequestParser {
     private static final int MAX_RESTRICTED_ARGUMENT_COUNT = 10;
     private static final int MAX_RESTRICTED_REQUEST_BYTES = 16 << 10;
 
-    /** A longer bulk string is not worth discarding; its connection is closed. */
+    /** A longer bulk string is not worth discarding, so its error is fatal. */
     private static final long MAX_DISCARDED_BYTES = 512 << 20;
 
     private static final int MAX_HEADER_DIGITS = 18;
@@ -74,6 +74,11 @@ public final class RespRequestParser {
         return isDiscarding ? 0 : requestBytes + content.length + (long) arguments.length * ARGUMENT_OVERHEAD_BYTES;
     }
 
+    /** Returns whether only a part of a request has been consumed. */
+    public boolean isInsideRequest() {
+        return state != State.REQUEST_START;
+    }
+
     /** Returns the next non-empty request, or null after consuming all of {@code input}. */
     public byte @Nullable [][] parseRequest(ByteBuf input) throws RespRequestException {
         while (input.isReadable()) {
@@ -85,7 +90,7 @@ public final class RespRequestParser {
         return null;
     }
 
-    /** Drops the incomplete array request, skips the rest of it as it arrives, and returns its error. */
+    /** Drops the incomplete request, skips the rest of it as it arrives, and returns its error. */
     public RespRequestException discardRequest(String errorText) {
         return discardRequest(errorText, false);
     }
@@ -96,7 +101,7 @@ public final class RespRequestParser {
         isDiscarding = true;
         arguments = NO_ARGUMENTS;
         content = NO_BYTES;
-        return new RespRequestException(errorText, isFatal, leadingArguments);
+        return new RespRequestException(errorText, isFatal, true, leadingArguments);
     }
 
     private byte[][] parseElement(ByteBuf input) throws RespRequestException {
@@ -194,14 +199,15 @@ public final class RespRequestParser {
         if (isRestricted && length > MAX_RESTRICTED_ARGUMENT_COUNT) {
             throw RespRequestException.createProtocolError("unauthenticated multibulk length");
         }
-        if (length > MAX_ARGUMENT_COUNT) {
-            throw new RespRequestException(
-                    "TOOLARGE request of " + length + " arguments exceeds the limit of " + MAX_ARGUMENT_COUNT
-                            + " arguments",
-                    true);
-        }
         state = length > 0 ? State.BULK_START : State.REQUEST_START;
         expectedArgumentCount = (int) Math.max(length, 0);
+        if (length > MAX_ARGUMENT_COUNT) {
+            throw refuseFrame(
+                    "TOOLARGE request of " + length + " arguments exceeds the limit of " + MAX_ARGUMENT_COUNT
+                            + " arguments",
+                    length,
+                    true);
+        }
         arguments = new byte[Math.min(expectedArgumentCount, INITIAL_ARGUMENT_CAPACITY)][];
     }
 
@@ -217,12 +223,19 @@ public final class RespRequestParser {
         boolean isValueTooLarge = length > Limits.MAX_VALUE_BYTES;
         boolean isFatal = length > MAX_DISCARDED_BYTES;
         if (isFatal || (!isDiscarding && (isValueTooLarge || requestBytes + length > Limits.MAX_REQUEST_BYTES))) {
-            throw discardRequest(
+            throw refuseFrame(
                     isValueTooLarge
                             ? Limits.formatSizeError("value", length, Limits.MAX_VALUE_BYTES)
                             : Limits.formatSizeError("request", requestBytes + length, Limits.MAX_REQUEST_BYTES),
+                    length,
                     isFatal);
         }
+    }
+
+    private RespRequestException refuseFrame(String errorText, long declaredLength, boolean isFatal) {
+        return declaredLength > Integer.MAX_VALUE
+                ? new RespRequestException(errorText, true)
+                : discardRequest(errorText, isFatal);
     }
 
     private void readBulkContent(ByteBuf input) {
@@ -263,9 +276,16 @@ public final class RespRequestParser {
     private byte[][] readInlineCommand(ByteBuf input) throws RespRequestException {
         int lineLength = input.bytesBefore((byte) '\n');
         int byteCount = lineLength < 0 ? input.readableBytes() : lineLength;
+        if (isDiscarding) {
+            input.skipBytes(lineLength < 0 ? byteCount : byteCount + 1);
+            isDiscarding = lineLength < 0;
+            state = isDiscarding ? State.INLINE : State.REQUEST_START;
+            contentLength = 0;
+            return NO_ARGUMENTS;
+        }
         int limit = isRestricted ? MAX_RESTRICTED_REQUEST_BYTES : Limits.MAX_INLINE_REQUEST_BYTES;
         if (byteCount > limit - contentLength) {
-            throw new RespRequestException("TOOLARGE inline request exceeds the limit of " + limit + " bytes", true);
+            throw discardRequest("TOOLARGE inline request exceeds the limit of " + limit + " bytes", true);
         }
         appendContent(input, byteCount, limit);
         if (lineLength < 0) {

@@ -91,6 +91,10 @@ public final class RespValues {
         return Arrays.copyOfRange(value, end - (int) readInteger(value, 0), end);
     }
 
+    public static boolean hasPrefix(byte[] value, byte[] prefix) {
+        return value[0] == prefix[0] && Arrays.mismatch(value, prefix) == prefix.length;
+    }
+
     private static int skipHeaderAndString(byte[] value, int offset) {
         int index = offset;
         while (value[index] != '\n') {

@@ -71,6 +71,22 @@ class RespRequestParserTest {
     }
 
     @Test
+    void canContinueAfterAFatallyOversizedFrame() {
+        RespRequestParser parser = new RespRequestParser();
+        assertThat(parseStream(parser, "*2000000\r\n", 100))
+                .singleElement()
+                .asString()
+                .startsWith("fatal TOOLARGE");
+        assertThat(parseStream(parser, "$1\r\na\r\n".repeat(2_000_000) + "PING\r\n", 1 << 16))
+                .containsExactly("PING");
+        assertThat(parseStream(parser, "x".repeat(65_537), 1_000))
+                .singleElement()
+                .asString()
+                .startsWith("fatal TOOLARGE");
+        assertThat(parseStream(parser, "DEL a\r\nPING\r\n", 3)).containsExactly("PING");
+    }
+
+    @Test
     void allocatesOnlyForReceivedBytes() {
         RespRequestParser parser = new RespRequestParser();
         assertThat(parseStream(parser, "*1000000\r\n$8000000\r\nabc", 100)).isEmpty();

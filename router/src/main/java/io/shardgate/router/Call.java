@@ -51,6 +51,9 @@ final class Call {
     /** Whether a send of this write may have been, or may still be, executed. It is never cleared. */
     boolean isOutcomeUnknown;
 
+    /** Whether a node left a send unanswered for the time of a stall, or reported its own stall. */
+    boolean hasWaitedThroughStall;
+
     boolean isHeld;
     boolean isInBacklog;
 

@@ -8,7 +8,9 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.router.CallResult.Status;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +32,7 @@ final class CallDispatcher {
     private final Environment environment;
     private final RouterSettings settings;
     private final RoutingTable routes;
+    private final StallDetector stallDetector;
     private final CallTable calls;
     private final ReadPlacement placement;
     private final RouterMetrics metrics;
@@ -38,7 +41,8 @@ final class CallDispatcher {
     private final CoalescedTask timedReviewTask;
     private final CoalescedTask deferredReviewTask;
 
-    CallDispatcher(Environment environment, RouterSettings settings, RoutingTable routes) {
+    CallDispatcher(Environment environment, RouterSettings settings, RoutingTable routes, StallDetector stallDetector) {
+        this.stallDetector = stallDetector;
         this.environment = environment;
         this.settings = settings;
         this.routes = routes;
@@ -148,11 +152,12 @@ final class CallDispatcher {
         detachCall(call);
         call.delayReason = CallErrors.describeRefusal(reason);
         call.isOutcomeUnknown |= call.isWrite && reason == RefusalReason.OUTCOME_UNKNOWN;
+        call.hasWaitedThroughStall |= reason == RefusalReason.STALLED || hasWaitedLong(call, nowNanos);
         if (!call.isOutcomeUnknown && (reason == RefusalReason.BAD_TOKEN || reason == RefusalReason.THROTTLED)) {
             completeCall(
                     call, reason == RefusalReason.BAD_TOKEN ? CallErrors.BAD_TOKEN : CallErrors.THROTTLED, nowNanos);
         } else if (reason == RefusalReason.DISK_BUSY && !call.isOutcomeUnknown && !hasOtherDisk(call, node)) {
-            completeCall(call, CallErrors.DISK_BUSY, nowNanos);
+            shedCall(call, CallErrors.DISK_BUSY, nowNanos);
         } else if (!call.isWrite) {
             if (reason == RefusalReason.BEHIND) {
                 placement.recordHints(node, getShard(call), refusal.hints());
@@ -217,8 +222,11 @@ final class CallDispatcher {
     }
 
     private void routeCall(Call call, long nowNanos) {
-        if (isDeadlineNear(call, nowNanos)) {
+        if (isDeadlineNear(call.deadlineNanos, nowNanos)) {
             expireCall(call, nowNanos);
+            return;
+        }
+        if (withholdAfterStall(call, nowNanos)) {
             return;
         }
         Shard shard = getShard(call);
@@ -254,13 +262,49 @@ final class CallDispatcher {
         } else if (!call.isWrite
                 && group.readCount >= Math.min(MIN_SHEDDING_CALL_COUNT, settings.maxReadsPerNode())
                 && placement.isOverloaded(group, nowNanos)) {
-            completeCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
+            call.delayReason = "the replicas are overloaded";
+            shedCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
         } else {
             if (call.sendCount == 0) {
                 call.delayReason = call.isWrite ? "the primary is unreachable" : "no replica is available";
             }
             probeGroup(call, nowNanos);
             retries.holdCall(call, nowNanos);
+        }
+    }
+
+    /**
+     * Ends a plain write that has waited through a stall of this router or of a node, if its client has left: that client
+     * may have written a newer value since. Returns whether the call was ended or is held for that decision.
+     */
+    private boolean withholdAfterStall(Call call, long nowNanos) {
+        BooleanSupplier isClientClosed = call.request.isClientClosed();
+        if (isClientClosed == null) {
+            return false;
+        }
+        boolean hasRouterStalled = stallDetector.hasStalledSince(call.startNanos, nowNanos);
+        if ((hasRouterStalled || call.hasWaitedThroughStall) && isClientClosed.getAsBoolean()) {
+            call.delayReason = "the client closed the connection during a stall";
+            expireCall(call, nowNanos);
+            return true;
+        }
+        if (hasRouterStalled && nowNanos - stallDetector.getStallEndNanos() < Router.CLOSE_DETECTION_NANOS) {
+            retries.holdCall(call, nowNanos);
+            return true;
+        }
+        return false;
+    }
+
+    private static boolean hasWaitedLong(Call call, long nowNanos) {
+        return nowNanos - call.sendNanos >= StallDetector.MIN_STALL_NANOS;
+    }
+
+    /** Ends a call that meets an overload with {@code error}. A pipelined one waits instead, which slows its client down. */
+    private void shedCall(Call call, CallResult error, long nowNanos) {
+        if (call.request.isPipelined()) {
+            retries.holdCall(call, nowNanos);
+        } else {
+            completeCall(call, error, nowNanos);
         }
     }
 
@@ -292,7 +336,8 @@ final class CallDispatcher {
                 call.requestId,
                 request.command().arguments(),
                 request.floorSequence(),
-                call.isWrite ? requestIds.getTimeMillis(nowNanos) : 0));
+                call.isWrite ? requestIds.getTimeMillis(nowNanos) : 0,
+                request.isClientClosed() != null));
     }
 
     private void resendCall(Call call, Node node, long nowNanos) {
@@ -318,7 +363,7 @@ final class CallDispatcher {
         long nowNanos = environment.getNanoTime();
         calls.visitCalls(call -> {
             Node node = call.node;
-            if (isDeadlineNear(call, nowNanos)) {
+            if (isDeadlineNear(call.deadlineNanos, nowNanos)) {
                 expireCall(call, nowNanos);
                 return;
             }
@@ -340,6 +385,7 @@ final class CallDispatcher {
         long waitNanos = nowNanos - call.sendNanos;
         long silenceNanos = Math.min(waitNanos, nowNanos - node.lastMessageNanos);
         long timeoutNanos = node.group.silenceTimeout.getTimeoutNanos(nowNanos);
+        call.hasWaitedThroughStall |= hasWaitedLong(call, nowNanos);
         boolean isOverdue = waitNanos >= SilenceTimeout.SHORT_NANOS;
         if (silenceNanos >= timeoutNanos) {
             node.health = Node.Health.SILENT;
@@ -413,9 +459,9 @@ final class CallDispatcher {
     }
 
     /** Returns whether the next review would come after the deadline. */
-    private boolean isDeadlineNear(Call call, long nowNanos) {
+    boolean isDeadlineNear(long deadlineNanos, long nowNanos) {
         long marginNanos = Math.min(REVIEW_INTERVAL_NANOS, MILLISECONDS.toNanos(settings.requestTimeoutMillis()) / 4);
-        return call.deadlineNanos - nowNanos <= marginNanos;
+        return deadlineNanos - nowNanos <= marginNanos;
     }
 
     private boolean hasNewEpoch(Call call) {

@@ -39,6 +39,7 @@ final class CallErrors {
             case DAMAGED -> "a store of the shard is damaged";
             case THROTTLED -> "a move is throttling the shard's writes";
             case BAD_TOKEN -> "the token is ahead of the shard";
+            case STALLED -> "the storage node has stalled";
             case OUTCOME_UNKNOWN -> "the primary lost its term";
         };
     }

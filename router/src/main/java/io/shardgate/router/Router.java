@@ -10,6 +10,7 @@ import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.GroupRoute;
@@ -29,12 +30,20 @@ public final class Router implements StateMachine {
     private static final long ROUTE_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
     private static final long PRECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(5_000);
 
+    private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    /** How long a plain write waits after a stall, so that the router reads a close that its client has sent meanwhile. */
+    public static final long CLOSE_DETECTION_NANOS = MILLISECONDS.toNanos(50);
+
     private final Environment environment;
     private final RouterSettings settings;
     private final RoutingTable routes;
     private final MapSubscription subscription;
     private final ClusterContact contact;
     private final CallDispatcher dispatcher;
+    private final StallDetector stallDetector = new StallDetector();
+    private final PipelineWindow pipelineWindow = new PipelineWindow();
+    private final SequenceFloors sequenceFloors = new SequenceFloors();
     private boolean isIgnoringMapUpdates;
     private boolean hasLoggedForeignCluster;
 
@@ -45,11 +54,12 @@ public final class Router implements StateMachine {
         subscription =
                 new MapSubscription(environment, settings.coordinatorAddresses(), routes, this::scheduleContactCheck);
         contact = new ClusterContact(environment, routes, subscription);
-        dispatcher = new CallDispatcher(environment, settings, routes);
+        dispatcher = new CallDispatcher(environment, settings, routes, stallDetector);
     }
 
     @Override
     public void handleStart() {
+        runTick();
         subscription.startSearch();
     }
 
@@ -76,6 +86,27 @@ public final class Router implements StateMachine {
 
     public RouterSettings getSettings() {
         return settings;
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    public StallDetector getStallDetector() {
+        return stallDetector;
+    }
+
+    public PipelineWindow getPipelineWindow() {
+        return pipelineWindow;
+    }
+
+    public SequenceFloors getSequenceFloors() {
+        return sequenceFloors;
+    }
+
+    /** Returns whether a request with {@code deadlineNanos} would expire now. */
+    public boolean isDeadlineNear(long deadlineNanos) {
+        return dispatcher.isDeadlineNear(deadlineNanos, environment.getNanoTime());
     }
 
     /** Returns the deadline of a request that arrives now. */
@@ -146,6 +177,11 @@ public final class Router implements StateMachine {
         if (isReady() && !isIgnoringMapUpdates) {
             contact.scheduleCheck();
         }
+    }
+
+    private void runTick() {
+        stallDetector.recordTick(environment.getNanoTime());
+        environment.scheduleTask(TICK_INTERVAL_NANOS, this::runTick);
     }
 
     private void handleMapUpdate(Peer sender, MapUpdate update) {

@@ -25,7 +25,8 @@ class ExcessWritesTest {
 
     private Call addHeldCall() {
         var command = CommandTable.parseCommand(RouterFixture.splitArguments("INCR b"));
-        Call call = new Call(new ShardRequest(0, command, -1, -1, false, null, 0), new byte[] {1}, 0, _ -> {});
+        Call call =
+                new Call(new ShardRequest(0, command, -1, -1, false, null, 0, false, null), new byte[] {1}, 0, _ -> {});
         queue.addCall(call);
         call.isHeld = true;
         return call;

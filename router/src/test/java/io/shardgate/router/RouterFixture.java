@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A router with two shards. Shard 0, with the keys "b" and "c", is on group 0 (a0, a1, a2). Shard 1, with the key "a",
@@ -50,9 +51,23 @@ public final class RouterFixture {
     }
 
     public RouterFixture(RouterSettings settings) {
+        this(settings, INITIAL_MAP);
+    }
+
+    private RouterFixture(RouterSettings settings, MapUpdate map) {
         router = new Router(environment, settings);
         router.handleStart();
-        deliverMessage("c0", INITIAL_MAP);
+        deliverMessage("c0", map);
+    }
+
+    /** Returns a fixture whose shards are all on group 0. */
+    public static RouterFixture createWithShardCount(int shardCount) {
+        List<ShardRoute> shards = IntStream.range(0, shardCount)
+                .mapToObj(shardId -> new ShardRoute(shardId, 1, 0))
+                .toList();
+        return new RouterFixture(
+                RouterSettings.createDefault(COORDINATORS),
+                new MapUpdate(CLUSTER_ID, shardCount, 5, 0, 10, shards, INITIAL_MAP.groups(), List.of()));
     }
 
     public static GroupRoute createRoute(int groupId, long term, String primary, String sync, String async) {
@@ -87,7 +102,9 @@ public final class RouterFixture {
                         DataMessage.NO_SEQUENCE,
                         false,
                         requestId == null ? null : requestId.getBytes(ISO_8859_1),
-                        router.computeDeadlineNanos()),
+                        router.computeDeadlineNanos(),
+                        false,
+                        null),
                 results::add);
     }
 

@@ -65,10 +65,10 @@ class ShardMapTest {
     }
 
     @Test
-    void keepsOneTimerWhenIdle() {
+    void keepsOnlyTheSubscriptionAndTickTimersWhenIdle() {
         findWriteAddress();
         environment.advanceMillis(200);
-        assertThat(environment.getTimerCount()).isEqualTo(1);
+        assertThat(environment.getTimerCount()).isEqualTo(2);
     }
 
     @Test

@@ -218,7 +218,8 @@ final class Scenario {
                         requestId == null ? null : requestId.getBytes(UTF_8),
                         Stream.of(command).map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new),
                         floorSequence,
-                        0));
+                        0,
+                        false));
     }
 
     /** Sends {@code message} directly to {@code host}. The returned list receives the answers. */

@@ -36,14 +36,15 @@ final class CommandSequences {
             Arbitraries.of("*", "f?", "f[1-3]*", "*[^0-9]", "a\\*"),
             Arbitraries.strings().withChars("f13a*?[]^-\\").ofMaxLength(6));
 
-    Arbitrary<List<Step>> generateSequences() {
+    /** {@code connectionIndexes} chooses the connection of each command outside a transaction. */
+    Arbitrary<List<Step>> generateSequences(Arbitrary<Integer> connectionIndexes) {
         Arbitrary<String> anyKeys =
                 frequencyOf(Tuple.of(4, taggedKeys), Tuple.of(1, Arbitraries.of(NAMESPACE + "x", NAMESPACE + "y")));
         Arbitrary<List<String>> commands = frequencyOf(
                 Tuple.of(20, generateDataCommands(anyKeys)),
                 Tuple.of(2, generateScans(anyKeys)),
                 Tuple.of(1, generateRefusedCommands()));
-        Arbitrary<List<Step>> singleSteps = Combinators.combine(Arbitraries.of(0, 1), commands)
+        Arbitrary<List<Step>> singleSteps = Combinators.combine(connectionIndexes, commands)
                 .as((index, command) -> List.of(new Step(index, command)));
         return frequencyOf(Tuple.of(6, singleSteps), Tuple.of(1, generateTransactions()))
                 .list()

@@ -17,9 +17,17 @@ final class NormalizingClient implements AutoCloseable {
         connection.sendCommand(List.of("HELLO", String.valueOf(protocolVersion)));
     }
 
-    RespValue sendCommand(List<String> arguments) throws IOException {
+    /** Only the last of {@code commands} may be a scan. */
+    List<RespValue> sendPipeline(List<List<String>> commands) throws IOException {
+        List<RespValue> replies = connection.sendPipeline(commands);
+        for (int i = 0; i < replies.size(); i++) {
+            replies.set(i, handleReply(commands.get(i), replies.get(i)));
+        }
+        return replies;
+    }
+
+    private RespValue handleReply(List<String> arguments, RespValue reply) throws IOException {
         String name = arguments.getFirst();
-        RespValue reply = connection.sendCommand(arguments);
         if (name.equals("MULTI")) {
             queuedNames.clear();
         } else if (reply.text().equals("+QUEUED")) {

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A blocking client that keeps the exact RESP type of each reply, which client libraries hide. */
 final class RespConnection implements AutoCloseable {
@@ -46,16 +47,42 @@ final class RespConnection implements AutoCloseable {
 
     /** Returns the first line of the reply, and leaves the rest unread. */
     String sendAndReadLine(List<String> arguments) throws IOException {
-        StringBuilder request = new StringBuilder("*" + arguments.size() + "\r\n");
-        for (String argument : arguments) {
-            request.append('$')
-                    .append(argument.length())
-                    .append("\r\n")
-                    .append(argument)
-                    .append("\r\n");
+        writeCommands(List.of(arguments));
+        return readLine();
+    }
+
+    /** Writes all commands before it reads the first reply. */
+    List<RespValue> sendPipeline(List<List<String>> commands) throws IOException {
+        writeCommands(commands);
+        List<RespValue> replies = new ArrayList<>();
+        while (replies.size() < commands.size()) {
+            replies.add(readValue());
+        }
+        return replies;
+    }
+
+    /** Sends a pipeline of commands that are split at spaces, and returns the text of each reply. */
+    List<String> sendLines(String... lines) throws IOException {
+        return sendPipeline(splitLines(lines)).stream().map(RespValue::text).toList();
+    }
+
+    static List<List<String>> splitLines(String... lines) {
+        return Stream.of(lines).map(line -> List.of(line.split(" ", -1))).toList();
+    }
+
+    void writeCommands(List<List<String>> commands) throws IOException {
+        StringBuilder request = new StringBuilder();
+        for (List<String> arguments : commands) {
+            request.append('*').append(arguments.size()).append("\r\n");
+            for (String argument : arguments) {
+                request.append('$')
+                        .append(argument.length())
+                        .append("\r\n")
+                        .append(argument)
+                        .append("\r\n");
+            }
         }
         socket.getOutputStream().write(request.toString().getBytes(ISO_8859_1));
-        return readLine();
     }
 
     @Override

@@ -8,13 +8,16 @@ import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.RunningCommand;
 import io.shardgate.transport.Ports;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import net.jqwik.api.Tuple;
 import net.jqwik.api.lifecycle.AddLifecycleHook;
 import net.jqwik.api.lifecycle.AfterContainer;
 import net.jqwik.api.lifecycle.BeforeContainer;
@@ -55,35 +58,55 @@ class ValkeyDifferentialTest {
 
     @Property(tries = 150, seed = "2")
     void repliesMatchInResp2(@ForAll("generateSequences") List<Step> steps) throws IOException {
-        compareReplies(steps, 2);
+        compareReplies(steps, 2, false);
     }
 
     @Property(tries = 150, seed = "1")
     void repliesMatchInResp3(@ForAll("generateSequences") List<Step> steps) throws IOException {
-        compareReplies(steps, 3);
+        compareReplies(steps, 3, false);
+    }
+
+    @Property(tries = 150, seed = "3")
+    void repliesMatchInPipelines(@ForAll("generatePipelines") List<Step> steps) throws IOException {
+        compareReplies(steps, 2, true);
+    }
+
+    @Provide
+    Arbitrary<List<Step>> generatePipelines() {
+        return new CommandSequences().generateSequences(Arbitraries.frequency(Tuple.of(20, 0), Tuple.of(1, 1)));
     }
 
     @Provide
     Arbitrary<List<Step>> generateSequences() {
-        return new CommandSequences().generateSequences();
+        return new CommandSequences().generateSequences(Arbitraries.of(0, 1));
     }
 
-    private void compareReplies(List<Step> steps, int protocolVersion) throws IOException {
+    /** A pipeline ends before a step of the other connection, and after a scan, which may need further pages. */
+    private void compareReplies(List<Step> steps, int protocolVersion, boolean isPipelined) throws IOException {
         // Not random: the key names decide whether a WATCH of an absent key fails needlessly, which Valkey's never
         // does.
-        String namespace = new UUID(protocolVersion, sequenceCount++).toString();
+        String namespace = new UUID(isPipelined ? 0 : protocolVersion, sequenceCount++).toString();
         try (NormalizingClient firstRouter = new NormalizingClient(routerPorts.get(0), protocolVersion);
                 NormalizingClient secondRouter = new NormalizingClient(routerPorts.get(1), protocolVersion);
                 NormalizingClient firstValkey = new NormalizingClient(valkeyPort, protocolVersion);
                 NormalizingClient secondValkey = new NormalizingClient(valkeyPort, protocolVersion)) {
-            for (Step step : steps) {
-                List<String> arguments = step.arguments().stream()
+            List<List<String>> commands = new ArrayList<>();
+            for (int index = 0; index < steps.size(); index++) {
+                Step step = steps.get(index);
+                commands.add(step.arguments().stream()
                         .map(argument -> argument.replace(CommandSequences.NAMESPACE, namespace))
-                        .toList();
+                        .toList());
+                if (isPipelined
+                        && index + 1 < steps.size()
+                        && steps.get(index + 1).connectionIndex() == step.connectionIndex()
+                        && !step.arguments().getFirst().endsWith("SCAN")) {
+                    continue;
+                }
                 boolean isFirst = step.connectionIndex() == 0;
-                assertThat((isFirst ? firstRouter : secondRouter).sendCommand(arguments))
-                        .as("reply to %s", step)
-                        .isEqualTo((isFirst ? firstValkey : secondValkey).sendCommand(arguments));
+                assertThat((isFirst ? firstRouter : secondRouter).sendPipeline(commands))
+                        .as("replies to %s", commands)
+                        .isEqualTo((isFirst ? firstValkey : secondValkey).sendPipeline(commands));
+                commands.clear();
             }
         }
     }

@@ -16,8 +16,8 @@ import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.ProtocolKeyword;
 import io.lettuce.core.protocol.ProtocolVersion;
 import io.shardgate.acceptance.fixture.ClusterFixture;
+import io.shardgate.acceptance.fixture.CommandResult;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -125,17 +125,17 @@ class StockClientTest {
 
     @Test
     void purchasesWithIoredis(@TempDir Path directory) throws IOException {
-        findProgram("npm");
-        for (String name : List.of("package.json", "package-lock.json", "purchase.js")) {
-            Files.copy(Path.of("src/test/resources/ioredis", name), directory.resolve(name));
-        }
-        runProgram("npm", "ci", "--prefix", directory, "--ignore-scripts", "--no-audit", "--no-fund")
-                .assertSuccess();
-        var result = runProgram("node", directory.resolve("purchase.js"), HOST, cluster.getRouterPort(0), hashTag);
+        var result = runClientProgram(StockClientPrograms.installNodeProgram("purchase.js", directory));
         assertThat(result.assertSuccess().stdout()).isEqualToIgnoringWhitespace("""
                 {"purchase": [1, ["OK", 400, 1]], "retry": [1, ["OK", 400, 1]], "gold": "400",
                  "transaction": [[null, 401], [null, {"sword": "1"}]]}
                 """);
+    }
+
+    @Test
+    void runsALargePipelineOfRedisPyOnce() {
+        var result = runClientProgram(StockClientPrograms.findPythonProgram("large_pipeline.py"));
+        assertThat(result.assertSuccess().stdout()).isEqualTo("1 120\n");
     }
 
     @Test
@@ -197,6 +197,11 @@ class StockClientTest {
                         .apply(splitWords(purchase.getFirst() + " HGET " + profileKey + " gold"))
                         .get(1))
                 .isEqualTo("400");
+    }
+
+    private CommandResult runClientProgram(List<String> program) {
+        return runProgram(Stream.concat(program.stream(), Stream.of(HOST, cluster.getRouterPort(0), hashTag))
+                .toArray());
     }
 
     private String formatPurchase(String requestId, int price) {

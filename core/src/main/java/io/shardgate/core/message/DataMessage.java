@@ -17,6 +17,7 @@ public sealed interface DataMessage extends Message {
      * @param requestId present exactly if the command is a write
      * @param floorSequence a read that is not fresh must also see this one. Unlike the token's, it is never refused
      * @param routerTimeMillis the router's process clock for a write, or 0. It helps to judge the request ID's time
+     * @param isPlainWrite whether the client sent the write without a request ID
      */
     @Tag(1)
     record DataRequest(
@@ -30,7 +31,8 @@ public sealed interface DataMessage extends Message {
             @Tag(8) byte @Nullable [] requestId,
             @Tag(9) byte[][] arguments,
             @Tag(10) long floorSequence,
-            @Tag(11) long routerTimeMillis)
+            @Tag(11) long routerTimeMillis,
+            @Tag(12) boolean isPlainWrite)
             implements DataMessage {
         /** Creates a request without a floor and without the router's time. */
         public DataRequest(
@@ -54,7 +56,8 @@ public sealed interface DataMessage extends Message {
                     requestId,
                     arguments,
                     NO_SEQUENCE,
-                    0);
+                    0,
+                    false);
         }
     }
 
@@ -140,6 +143,9 @@ public sealed interface DataMessage extends Message {
         DISK_BUSY,
         /** The node's store of the shard is damaged, or no follower could rebuild it. Try another member. */
         @Tag(12)
-        DAMAGED
+        DAMAGED,
+        /** The plain write may have waited through a stall of the node. Send it again unless its client has left. */
+        @Tag(13)
+        STALLED
     }
 }

@@ -92,6 +92,7 @@ final class RequestPathCodecs {
         }
         writeLong(output, 10, request.floorSequence());
         writeLong(output, 11, request.routerTimeMillis());
+        writeBoolean(output, 12, request.isPlainWrite());
         writeEnd(output, DATA_REQUEST);
     }
 
@@ -107,7 +108,8 @@ final class RequestPathCodecs {
                 readNullableBytes(input, 8),
                 readByteArrays(input, 9),
                 readLong(input, 10),
-                readLong(input, 11));
+                readLong(input, 11),
+                readBoolean(input, 12));
     }
 
     private static void writeReply(ByteBuf output, DataReply reply) {

@@ -1,5 +1,6 @@
 package io.shardgate.protocol.command;
 
+import io.shardgate.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +42,14 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
             }
         }
         return getKeyCount(type, arguments) == 0 ? null : arguments[1];
+    }
+
+    /** Returns the slots that the command is limited to, with repetitions; none for a scan of all keys. */
+    public int[] listSlots() {
+        if (slot == MULTIPLE_SLOTS) {
+            return getKeys().stream().mapToInt(Slots::computeSlot).toArray();
+        }
+        return type == CommandType.SHARDSCAN ? new int[0] : new int[] {slot};
     }
 
     /** Returns whether the command, or one of its steps, is an {@linkplain CommandType#isIncrement increment}. */

@@ -25,6 +25,26 @@ public interface ClientChannel {
         return true;
     }
 
+    /** Returns whether bytes have been received that follow the last command passed to the connection. */
+    default boolean hasUnparsedInput() {
+        return false;
+    }
+
+    /** Returns whether the channel has stopped reading, so that more input may wait in the network. */
+    default boolean isInputPaused() {
+        return false;
+    }
+
+    /** Returns whether some written bytes have not reached the socket. */
+    default boolean hasUnsentOutput() {
+        return false;
+    }
+
+    /** Returns the number of bytes received so far. */
+    default long getReceivedBytes() {
+        return 0;
+    }
+
     /** Reports that a command has completed, so {@link ClientConnection#isAcceptingCommands} may have become true. */
     default void handleProgress() {}
 

@@ -27,6 +27,7 @@ public final class ClientConnection {
     private final DataCommands dataCommands;
     private final TransactionCommands transaction;
     private @Nullable MultiplexedCalls multiplexedCalls;
+    private @Nullable RefusedCommands refusedCommands;
     private boolean isInputEnded;
     private boolean isClosed;
 
@@ -47,8 +48,10 @@ public final class ClientConnection {
 
     /** Returns false while the caller should withhold commands, in order to keep the connection's memory bounded. */
     public boolean isAcceptingCommands() {
-        return !isInputEnded
-                && channel.isWritable()
+        if (isInputEnded || refusedCommands != null) {
+            return !isInputEnded;
+        }
+        return channel.isWritable()
                 && pipeline.hasCapacity()
                 && (multiplexedCalls == null || multiplexedCalls.hasCapacity());
     }
@@ -64,7 +67,54 @@ public final class ClientConnection {
     }
 
     public boolean hasPendingCommands() {
-        return !pipeline.isEmpty() || (multiplexedCalls != null && !multiplexedCalls.isEmpty());
+        return !pipeline.isEmpty()
+                || (multiplexedCalls != null && !multiplexedCalls.isEmpty())
+                || (refusedCommands != null && !refusedCommands.isEmpty());
+    }
+
+    /** Returns whether everything received has been answered, so that the client may be between two pipelines. */
+    public boolean isIdle() {
+        return !hasPendingCommands() && !channel.hasUnparsedInput() && !channel.hasUnsentOutput();
+    }
+
+    public boolean isMultiplexed() {
+        return multiplexedCalls != null;
+    }
+
+    public boolean hasOpenTransaction() {
+        return transaction.isQueuing() || transaction.getBufferedBytes() > 0;
+    }
+
+    /** Returns whether a close could make the client resend a pipeline in which a write without a request ID has run. */
+    public boolean mayRepeatWrite() {
+        return pipeline.hasPlainWrite();
+    }
+
+    /** Returns whether the connection needs to know if a close follows its input, so the channel should keep reading. */
+    public boolean isCheckingForClose() {
+        return pipeline.getStallGuard().isWaiting();
+    }
+
+    /** Reports new input, before {@link ClientChannel#hasUnparsedInput} includes it. */
+    public void handleInputArrival() {
+        if (!channel.hasUnparsedInput()) {
+            pipeline.handleNewInput(isIdle());
+        }
+    }
+
+    /** Reports that the client has closed its side. Commands that it sent before may still follow. */
+    public void handleClientShutdown() {
+        pipeline.getStallGuard().recordClientClose();
+    }
+
+    /** Answers every further command with {@code errorText}, in constant memory. */
+    public void refuseFurtherCommands(String errorText) {
+        transaction.clearTransaction();
+        refusedCommands = new RefusedCommands(errorText);
+    }
+
+    public boolean isRefusingCommands() {
+        return refusedCommands != null;
     }
 
     /** Returns whether a large reply waits for {@link #writeFragment}. */
@@ -96,7 +146,7 @@ public final class ClientConnection {
     }
 
     public void handleCommand(byte[][] arguments, CommandParser parser) {
-        if (isInputEnded) {
+        if (isInputEnded || countRefusedCommand()) {
             return;
         }
         try {
@@ -113,9 +163,15 @@ public final class ClientConnection {
         if (isInputEnded) {
             return;
         }
+        if (countRefusedCommand()) {
+            if (!error.isDiscarding()) {
+                endInput();
+            }
+            return;
+        }
         List<byte[]> arguments = error.getLeadingArguments();
         RouterCommand command = arguments.isEmpty() ? null : RouterCommand.findCommand(arguments.getFirst());
-        if (command == RouterCommand.WATCH) {
+        if (command == RouterCommand.WATCH || (arguments.isEmpty() && error.isFatal())) {
             // A pipelined EXEC must not run unguarded.
             transaction.abortTransaction(TransactionCommands.ABORT_ERROR);
         }
@@ -126,8 +182,9 @@ public final class ClientConnection {
         if (!isCallAnswered) {
             addError(error.getMessage());
         }
+        boolean isFatal = error.isFatal() && !(error.isDiscarding() && mayRepeatWrite());
         // A multiplexing client cannot match a plain error to a call.
-        if (error.isFatal() || (multiplexedCalls != null && !isCallAnswered)) {
+        if (isFatal || (multiplexedCalls != null && !isCallAnswered)) {
             endInput();
         }
     }
@@ -140,7 +197,8 @@ public final class ClientConnection {
 
     /** Reports that {@link ClientChannel#isWritable} has become true. */
     public void handleWritable() {
-        pipeline.handleWritable();
+        pipeline.resumeCommands();
+        handleProgress();
     }
 
     /** Takes no further command, and closes the channel once the accepted ones are answered. */
@@ -149,18 +207,27 @@ public final class ClientConnection {
         closeIfDrained();
     }
 
-    /** Reports that the channel has closed. Requests in flight continue, and their replies are dropped. */
+    /** Reports that no reply can be delivered any more. The writes that were received still run, in order. */
     public void handleClose() {
-        isInputEnded = true;
-        isClosed = true;
         pipeline.closePipeline();
-        transaction.clearTransaction();
         if (multiplexedCalls != null) {
             multiplexedCalls.closeCalls();
         }
     }
 
+    private boolean countRefusedCommand() {
+        if (refusedCommands == null) {
+            return false;
+        }
+        refusedCommands.addCommand();
+        handleProgress();
+        return true;
+    }
+
     private void handleProgress() {
+        if (refusedCommands != null && pipeline.isEmpty()) {
+            refusedCommands.writeReplies(channel);
+        }
         closeIfDrained();
         channel.handleProgress();
     }

@@ -1,32 +1,35 @@
 package io.shardgate.router.connection;
 
 import io.shardgate.protocol.RespValues;
-import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.Slots;
 import io.shardgate.router.Router;
+import io.shardgate.router.connection.StallGuard.Decision;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the commands of one connection. A command starts only after the earlier commands on its keys have completed,
- * so no retry can reorder them; commands on other keys run concurrently. Replies are written in arrival order.
+ * Orders the commands of one connection. A command starts only after the earlier commands on its slots have completed, so
+ * no retry can reorder those of one hash tag; commands on other slots run concurrently. Replies are written in arrival order.
  *
- * <p>Consecutive plain reads, plain writes or session writes that wait on one key start together as one batch.
+ * <p>Consecutive plain reads, plain writes or session writes that wait on one slot start together as one batch.
  *
- * <p>A write that ends in {@code TIMEOUT} may still be applied. The commands queued behind it could overtake it, so they
- * get {@code TRYAGAIN} instead.
+ * <p>A write that ends in {@code TRYAGAIN} or {@code TIMEOUT} will be repeated, or may still be applied. The commands
+ * behind it could overtake it, so they get {@code TRYAGAIN} instead.
  */
 final class CommandPipeline {
+    private static final int[] NO_SLOTS = {};
     private static final int MAX_PENDING_COUNT = 1_024;
 
-    /** Bounds the chain of commands on one key, whose round trips must all fit in the request timeout. */
+    /** Bounds the commands that wait for an earlier one, and with that the size of a batch. */
     private static final int MAX_WAITING_COUNT = 32;
+
+    /** A primary executes few large writes at once, so further ones would only use up their timeout. */
+    private static final long MAX_UNFINISHED_WRITE_BYTES = 2 << 20;
 
     private static final int MAX_BATCH_REQUEST_BYTES = 256 << 10;
 
@@ -35,18 +38,25 @@ final class CommandPipeline {
 
     private static final int MAX_INLINE_CONVERSION_BYTES = 256 << 10;
 
-    private static final byte[] PREDECESSOR_TIMEOUT_ERROR =
-            RespWriter.encodeError("TRYAGAIN an earlier pipelined write on the same key has an unknown outcome");
-
     private final Router router;
     private final ClientChannel channel;
     private final ConnectionMemory memory;
     private final Runnable progressListener;
+    private final PipelineFailures failures;
+    private final StallGuard stallGuard;
     private final ArrayDeque<PendingCommand> pendingCommands = new ArrayDeque<>();
     private final ArrayDeque<PendingCommand> readyCommands = new ArrayDeque<>();
-    private final Map<Long, PendingCommand> lastCommandsByKeyId = new HashMap<>();
+    private final Map<Integer, PendingCommand> lastCommandsBySlot = new HashMap<>();
     private @Nullable PendingCommand barrier;
     private int waitingCount;
+    private int unfinishedCount;
+    private long unfinishedBytes;
+    private long unfinishedWriteBytes;
+
+    /** The number of commands since the connection was last idle. */
+    private long addedCount;
+
+    private boolean hasPlainWrite;
     private boolean isStartingCommands;
     private boolean isClosed;
 
@@ -55,53 +65,84 @@ final class CommandPipeline {
         this.channel = channel;
         this.memory = memory;
         this.progressListener = progressListener;
+        failures = new PipelineFailures(channel);
+        stallGuard = new StallGuard(router, channel, this::resumeCommands);
+    }
+
+    StallGuard getStallGuard() {
+        return stallGuard;
     }
 
     boolean isEmpty() {
         return pendingCommands.isEmpty();
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Returns whether the client has sent more than one command since the connection was last idle. */
+    boolean isPipelining() {
+        return addedCount > 1 || channel.hasUnparsedInput();
+    }
+
+    /** Returns whether a plain write was added since the connection was last idle. */
+    boolean hasPlainWrite() {
+        return hasPlainWrite;
+    }
+
     boolean hasCapacity() {
         return barrier == null
                 && waitingCount < MAX_WAITING_COUNT
                 && pendingCommands.size() < MAX_PENDING_COUNT
+                && unfinishedWriteBytes < MAX_UNFINISHED_WRITE_BYTES
+                && router.getPipelineWindow().hasCapacity(unfinishedCount, unfinishedBytes)
                 && memory.hasCapacity(pendingCommands.size(), pendingCommands.size());
+    }
+
+    /** Reports new input while all earlier input has been handled. */
+    void handleNewInput(boolean wasIdle) {
+        failures.clearRefusals();
+        if (wasIdle) {
+            addedCount = 0;
+            hasPlainWrite = false;
+            stallGuard.recordPipelineStart();
+        }
     }
 
     /** Adds a reply that the router has computed itself. */
     void addReply(byte[] reply, boolean isResp3) {
-        PendingCommand command = new PendingCommand();
-        command.isResp3 = isResp3;
+        if (PipelineFailures.isRetryableError(reply)) {
+            // The command may have been a write on any slot.
+            failures.refuseAllSlots();
+        }
+        PendingCommand command = new PendingCommand(NO_SLOTS, false, isResp3);
+        addedCount++;
         pendingCommands.add(command);
-        completeCommand(command, null, reply);
+        storeReply(command, null, reply);
+        advancePipeline();
     }
 
-    /** Adds a command on {@code keys}. One without keys, a scan, runs after all earlier and before all later ones. */
-    void addCommand(List<byte[]> keys, long requestBytes, boolean isResp3, Consumer<PendingCommand> action) {
-        addCommand(new PendingCommand(), keys, requestBytes, isResp3, action);
-    }
-
-    void addCommand(
-            PendingCommand command,
-            List<byte[]> keys,
-            long requestBytes,
-            boolean isResp3,
-            Consumer<PendingCommand> action) {
+    /** Adds a data command. One without slots, a scan, runs after all earlier and before all later ones. */
+    void addCommand(PendingCommand command, long requestBytes, Consumer<PendingCommand> action) {
         command.action = action;
-        command.isResp3 = isResp3;
         command.deadlineNanos = router.computeDeadlineNanos();
         command.bufferedBytes = requestBytes;
+        command.windowBytes = requestBytes + (command.isWrite ? 0 : memory.getEstimatedReplyBytes());
+        command.isFirstInPipeline = addedCount++ == 0;
+        command.hasFailed = failures.isRefused(command);
+        hasPlainWrite |= command.isPlainWrite();
         memory.addBytes(requestBytes);
+        countUnfinished(command, 1);
         if (barrier != null) {
-            addDependency(barrier, command);
+            barrier.addSuccessor(command);
         }
-        if (keys.isEmpty()) {
+        if (command.slots.length == 0) {
             pendingCommands.forEach(predecessor -> addDependency(predecessor, command));
             barrier = command;
         }
-        command.keyIds = computeKeyIds(keys);
-        for (long keyId : command.keyIds) {
-            PendingCommand predecessor = lastCommandsByKeyId.put(keyId, command);
+        for (int slot : command.slots) {
+            PendingCommand predecessor = lastCommandsBySlot.put(slot, command);
             if (predecessor != null && !predecessor.equals(command)) {
                 addDependency(predecessor, command);
             }
@@ -110,40 +151,38 @@ final class CommandPipeline {
         waitingCount++;
         if (command.predecessorCount == 0) {
             readyCommands.add(command);
-            startReadyCommands();
+            advancePipeline();
         }
     }
 
     /** Ends {@code command} with the RESP3 value {@code reply}, which follows the bytes of {@code replyPrefix}. */
     void completeCommand(PendingCommand command, byte @Nullable [] replyPrefix, byte[] reply) {
-        if (isClosed) {
-            return;
-        }
         command.action = null;
         command.batchableCommand = null;
-        command.replyPrefix = replyPrefix;
-        command.isConverting = !command.isResp3 && reply.length > MAX_INLINE_CONVERSION_BYTES && reply[0] != '$';
-        command.reply = command.isResp3 || command.isConverting ? reply : RespValues.convertToResp2(reply);
-        if (command.isConverting) {
-            convertOnWorker(command, reply);
-        }
-        memory.addBytes(reply.length - command.bufferedBytes);
-        command.bufferedBytes = reply.length;
+        countUnfinished(command, -1);
+        storeReply(command, replyPrefix, reply);
         if (command.equals(barrier)) {
             barrier = null;
         }
+        boolean isRetryable = PipelineFailures.isRetryableError(reply);
+        command.hasFailed |= isRetryable && command.isWrite;
+        // If each part of a long pipeline waited for an unavailable shard, the client would time out and resend it.
+        if (command.hasFailed || (isRetryable && router.isDeadlineNear(command.deadlineNanos))) {
+            failures.refuseSlots(command.slots);
+        }
         for (PendingCommand successor : command.getSuccessors()) {
-            successor.hasUnknownOutcome |= command.hasUnknownOutcome;
+            successor.hasFailed |= command.hasFailed;
             if (--successor.predecessorCount == 0 && !successor.isBatched) {
                 if (reply.length > MAX_BATCHED_REPLY_BYTES) {
                     successor.batchableCommand = null;
                 }
+                if (!isRetryable) {
+                    successor.deadlineNanos = router.computeDeadlineNanos();
+                }
                 readyCommands.add(successor);
             }
         }
-        writeCompletedReplies();
-        startReadyCommands();
-        progressListener.run();
+        advancePipeline();
     }
 
     /**
@@ -168,68 +207,91 @@ final class CommandPipeline {
 
     /** Makes the commands of a batch that changed nothing wait again, to start one at a time. */
     void cancelBatch(List<PendingCommand> batch) {
-        if (isClosed) {
-            return;
-        }
         for (PendingCommand command : batch) {
             command.isBatched = false;
             command.batchableCommand = null;
         }
         waitingCount += batch.size();
         readyCommands.add(batch.getFirst());
-        startReadyCommands();
+        advancePipeline();
     }
 
-    /** Starts the commands that waited for the client to read. That wait does not count toward their timeout. */
-    void handleWritable() {
+    /** Starts the commands that waited for the client to read, or after a stall. That wait does not count toward their timeout. */
+    void resumeCommands() {
         if (!readyCommands.isEmpty()) {
             long deadlineNanos = router.computeDeadlineNanos();
             pendingCommands.forEach(command -> command.deadlineNanos = deadlineNanos);
-            startReadyCommands();
+            advancePipeline();
         }
     }
 
-    /** Drops the commands that have not started, and all replies. */
+    /** Drops all further replies. The commands still run. */
     void closePipeline() {
         isClosed = true;
-        pendingCommands.clear();
-        readyCommands.clear();
-        lastCommandsByKeyId.clear();
+        stallGuard.recordClientClose();
+        resumeCommands();
     }
 
-    private void convertOnWorker(PendingCommand command, byte[] reply) {
-        router.runOnWorker(() -> RespValues.convertToResp2(reply), converted -> {
-            command.reply = converted;
-            command.isConverting = false;
-            writeCompletedReplies();
-            progressListener.run();
-        });
+    private void countUnfinished(PendingCommand command, int delta) {
+        long deltaBytes = delta * command.windowBytes;
+        unfinishedCount += delta;
+        unfinishedBytes += deltaBytes;
+        unfinishedWriteBytes += command.isWrite ? deltaBytes : 0;
+        router.getPipelineWindow().addCommands(delta, deltaBytes);
+    }
+
+    private void storeReply(PendingCommand command, byte @Nullable [] replyPrefix, byte[] reply) {
+        command.replyPrefix = replyPrefix;
+        command.isConverting = !command.isResp3 && reply.length > MAX_INLINE_CONVERSION_BYTES && reply[0] != '$';
+        command.reply = command.isResp3 || command.isConverting ? reply : RespValues.convertToResp2(reply);
+        if (command.isConverting) {
+            router.runOnWorker(() -> RespValues.convertToResp2(reply), converted -> {
+                command.reply = converted;
+                command.isConverting = false;
+                advancePipeline();
+            });
+        }
+        memory.addBytes(reply.length - command.bufferedBytes);
+        command.bufferedBytes = reply.length;
     }
 
     private static void addDependency(PendingCommand predecessor, PendingCommand command) {
         if (predecessor.reply == null) {
             predecessor.addSuccessor(command);
         } else {
-            command.hasUnknownOutcome |= predecessor.hasUnknownOutcome;
+            command.hasFailed |= predecessor.hasFailed;
         }
     }
 
-    private void startReadyCommands() {
+    /** Starts the ready commands, which may complete at once, and then writes the replies that are due. */
+    private void advancePipeline() {
         if (isStartingCommands) {
             return;
         }
         isStartingCommands = true;
-        while (!readyCommands.isEmpty() && channel.isWritable()) {
-            PendingCommand command = readyCommands.remove();
-            Consumer<PendingCommand> action = command.action;
+        startReadyCommands();
+        isStartingCommands = false;
+        writeCompletedReplies();
+        progressListener.run();
+    }
+
+    private void startReadyCommands() {
+        while (!readyCommands.isEmpty() && (isClosed || channel.isWritable())) {
+            PendingCommand command = readyCommands.element();
+            Decision decision = command.isPlainWrite() ? stallGuard.checkWrite() : Decision.RUN;
+            if (decision == Decision.WAIT) {
+                return;
+            }
+            readyCommands.remove();
             waitingCount--;
-            if (command.hasUnknownOutcome) {
-                completeCommand(command, null, PREDECESSOR_TIMEOUT_ERROR);
-            } else if (action != null) {
-                action.accept(command);
+            if (decision == Decision.REFUSE) {
+                completeCommand(command, null, StallGuard.ABANDONED_WRITE_ERROR);
+            } else if (command.hasFailed) {
+                completeCommand(command, null, PipelineFailures.PREDECESSOR_ERROR);
+            } else {
+                Objects.requireNonNull(command.action).accept(command);
             }
         }
-        isStartingCommands = false;
     }
 
     private void writeCompletedReplies() {
@@ -238,31 +300,18 @@ final class CommandPipeline {
                 command = pendingCommands.peek()) {
             pendingCommands.remove();
             memory.addBytes(-command.bufferedBytes);
-            for (long keyId : command.keyIds) {
-                lastCommandsByKeyId.remove(keyId, command);
+            for (int slot : command.slots) {
+                lastCommandsBySlot.remove(slot, command);
+            }
+            if (isClosed) {
+                continue;
             }
             byte[] reply = command.reply;
             if (command.replyPrefix != null) {
                 channel.writeBytes(command.replyPrefix);
             }
-            channel.writeBytes(reply);
+            channel.writeBytes(
+                    command.isFirstInPipeline ? failures.preventResend(command, reply, pendingCommands) : reply);
         }
-    }
-
-    /** Omits consecutive repetitions, of which a long transaction has thousands. */
-    private static long[] computeKeyIds(List<byte[]> keys) {
-        long[] keyIds = new long[keys.size()];
-        int count = 0;
-        for (int i = 0; i < keyIds.length; i++) {
-            if (i == 0 || !Arrays.equals(keys.get(i), keys.get(i - 1))) {
-                keyIds[count++] = computeKeyId(keys.get(i));
-            }
-        }
-        return count == keyIds.length ? keyIds : Arrays.copyOf(keyIds, count);
-    }
-
-    /** Keys with the same ID are ordered as one key, which costs only concurrency. */
-    private static long computeKeyId(byte[] key) {
-        return ((long) Slots.computeSlot(key) << Integer.SIZE) | Integer.toUnsignedLong(Arrays.hashCode(key));
     }
 }

@@ -48,6 +48,10 @@ public final class ConnectionMemory {
         return bufferedBytes;
     }
 
+    long getEstimatedReplyBytes() {
+        return estimatedReplyBytes;
+    }
+
     void recordReplySize(int replyBytes) {
         estimatedReplyBytes += (replyBytes - estimatedReplyBytes) / 8;
     }

@@ -12,24 +12,24 @@ import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.router.CallResult;
 import io.shardgate.router.Router;
+import io.shardgate.router.SequenceFloors;
 import io.shardgate.router.ShardRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the data commands of one connection, plain or inside {@code SESSION}, through its pipeline. */
 final class DataCommands {
-    private static final CallResult REPLY_TOO_LARGE = new CallResult(
-            CallResult.Status.EXECUTED, RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR), NO_SEQUENCE);
+    private static final byte[] REPLY_TOO_LARGE = RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR);
 
     /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
     private static final List<byte[]> UNBATCH_PREFIXES = Stream.of("-TOOLARGE", "-UNBATCH", "-REQIDEXPIRED")
@@ -41,12 +41,18 @@ final class DataCommands {
     private final Router router;
     private final CommandPipeline pipeline;
     private final ConnectionMemory memory;
-    private @Nullable SequenceFloors floors;
+    private final SequenceFloors floors;
+    private final BooleanSupplier isClientClosed;
+
+    /** Until a command has completed, no read has to follow one. */
+    private boolean needsFloors;
 
     DataCommands(Router router, CommandPipeline pipeline, ConnectionMemory memory) {
         this.router = router;
         this.pipeline = pipeline;
         this.memory = memory;
+        floors = router.getSequenceFloors();
+        isClientClosed = pipeline.getStallGuard()::isClientClosed;
     }
 
     /** Throws {@code TRYAGAIN} unless the router has a shard map. */
@@ -95,20 +101,17 @@ final class DataCommands {
      * Sends {@code parts} concurrently. Passes their results to {@code callback}, or completes {@code pending} with the
      * first error.
      */
-    void sendParts(
-            PendingCommand pending,
-            List<ShardCommand> parts,
-            @Nullable SessionOptions session,
-            Consumer<CallResult[]> callback) {
-        ResultCollector collector = new ResultCollector(pending, parts.size(), callback);
-        SequenceFloors sequenceFloors = getFloors();
+    void sendParts(PendingCommand pending, List<ShardCommand> parts, Consumer<CallResult[]> callback) {
+        SessionOptions session = pending.session;
+        pending.isSubmitted = true;
+        ResultCollector collector = new ResultCollector(pending, parts, callback);
         for (int i = 0; i < parts.size(); i++) {
             int partIndex = i;
             ShardCommand part = parts.get(i);
-            int[] slots = part.listSlots();
+            int[] slots = part.command().listSlots();
             long floorSequence = NO_SEQUENCE;
-            for (int slot : slots) {
-                floorSequence = Math.max(floorSequence, sequenceFloors.getFloor(slot));
+            for (int j = 0; needsFloors && session != null && j < slots.length; j++) {
+                floorSequence = Math.max(floorSequence, floors.getFloor(slots[j]));
             }
             ShardRequest request = new ShardRequest(
                     part.shardId(),
@@ -117,35 +120,37 @@ final class DataCommands {
                     floorSequence,
                     session != null && (session.isFresh() || slots.length == 0),
                     session == null ? null : session.requestId(),
-                    pending.deadlineNanos);
+                    pending.deadlineNanos,
+                    pipeline.isPipelining(),
+                    pending.isPlainWrite() ? isClientClosed : null);
             router.submitRequest(request, received -> {
                 CallResult result = memory.admitResult(received, part.command().isWrite());
                 for (int slot : slots) {
-                    sequenceFloors.recordResult(slot, result);
+                    recordFloor(slot, result);
                 }
                 collector.addResult(partIndex, result);
             });
         }
     }
 
-    private SequenceFloors getFloors() {
-        if (floors == null) {
-            floors = new SequenceFloors(router.getShardCount());
-        }
-        return floors;
+    private void recordFloor(int slot, CallResult result) {
+        needsFloors = true;
+        floors.recordResult(slot, result);
     }
 
     private void addCommand(DataCommand command, @Nullable SessionOptions session, boolean isResp3) {
+        if (pipeline.isClosed() && !command.isWrite()) {
+            return;
+        }
         List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getShardCount());
         long requestBytes = ConnectionMemory.estimateBytes(command.arguments());
-        List<byte[]> keys = command.getKeys();
-        PendingCommand added = new PendingCommand();
-        added.batchableCommand = (session == null || command.isWrite()) && isBatchable(command, keys) ? command : null;
+        PendingCommand added = new PendingCommand(command.listSlots(), command.isWrite(), isResp3);
+        added.batchableCommand = (session == null || command.isWrite()) && isBatchable(command) ? command : null;
         if (session != null) {
             added.session = session;
             added.tokenSequence = session.token().getSequence(parts.getFirst().shardId());
         }
-        pipeline.addCommand(added, keys, requestBytes, isResp3, pending -> {
+        pipeline.addCommand(added, requestBytes, pending -> {
             if (pending.findBatchableSuccessor() != null) {
                 sendBatch(pipeline.collectBatch(pending), parts.getFirst().shardId());
                 return;
@@ -153,7 +158,6 @@ final class DataCommands {
             sendParts(
                     pending,
                     parts,
-                    session,
                     results -> pipeline.completeCommand(
                             pending,
                             session == null ? null : encodeTokenPrefix(session.token(), parts, results),
@@ -162,10 +166,10 @@ final class DataCommands {
     }
 
     /** The writes of a batch share one key version, so a write that reports a version is not batched. */
-    private static boolean isBatchable(DataCommand command, List<byte[]> keys) {
+    private static boolean isBatchable(DataCommand command) {
         return command.steps().isEmpty()
-                ? keys.size() == 1
-                : !keys.isEmpty()
+                ? command.getKeys().size() == 1
+                : command.findFirstKey() != null
                         && command.steps().size() <= MAX_BATCHED_STEP_COUNT
                         && command.steps().stream().noneMatch(step -> step.type() == CommandType.KEYVERSION);
     }
@@ -173,15 +177,24 @@ final class DataCommands {
     /** Sends the commands as one {@code EXEC}, in which each succeeds or fails by itself. */
     private void sendBatch(List<PendingCommand> batch, int shardId) {
         PendingCommand first = batch.getFirst();
+        batch.forEach(pending -> pending.isSubmitted = true);
         DataCommand exec = createExec(batch);
         // A batch of reads is fresh, so no batch needs a floor.
         long sequence = first.session == null ? NO_SEQUENCE : first.tokenSequence;
-        ShardRequest request = new ShardRequest(shardId, exec, sequence, NO_SEQUENCE, false, null, first.deadlineNanos);
+        ShardRequest request = new ShardRequest(
+                shardId,
+                exec,
+                sequence,
+                NO_SEQUENCE,
+                false,
+                null,
+                first.deadlineNanos,
+                true,
+                first.isPlainWrite() ? isClientClosed : null);
         router.submitRequest(request, received -> {
             CallResult result = memory.admitResult(received, exec.isWrite());
-            getFloors().recordResult(exec.slot(), result);
-            if (UNBATCH_PREFIXES.stream()
-                    .anyMatch(prefix -> Arrays.mismatch(result.reply(), prefix) == prefix.length)) {
+            recordFloor(exec.slot(), result);
+            if (UNBATCH_PREFIXES.stream().anyMatch(prefix -> RespValues.hasPrefix(result.reply(), prefix))) {
                 pipeline.cancelBatch(batch);
                 return;
             }
@@ -191,14 +204,14 @@ final class DataCommands {
             for (int i = 0; i < batch.size(); i++) {
                 PendingCommand pending = batch.get(i);
                 byte[] reply = replies.get(i);
-                pending.hasUnknownOutcome |= result.status() == CallResult.Status.TIMEOUT;
                 memory.recordReplySize(reply.length);
                 SessionOptions session = pending.session;
                 byte[] prefix = session == null || reply[0] == '-'
                         ? null
                         : encodeTokenPrefix(
                                 session.token(), List.of(new ShardCommand(shardId, exec)), new CallResult[] {result});
-                pipeline.completeCommand(pending, prefix, reply);
+                pipeline.completeCommand(
+                        pending, prefix, reply[0] == '-' ? appendToken(session, shardId, result, reply) : reply);
             }
         });
     }
@@ -230,6 +243,19 @@ final class DataCommands {
                 .toByteArray();
     }
 
+    /** Appends the session's new token to a node's {@code error}, which may reveal a state that the old token does not cover. */
+    private static byte[] appendToken(@Nullable SessionOptions session, int shardId, CallResult result, byte[] error) {
+        long entry = session == null ? NO_SEQUENCE : session.token().getSequence(shardId);
+        if (session == null || entry == NO_SEQUENCE || result.computeTokenEntry(entry) <= entry) {
+            return error;
+        }
+        SessionToken token = session.token().raiseEntry(shardId, result.computeTokenEntry(entry));
+        return new RespWriter()
+                .writeEncoded(error, 0, error.length - 2)
+                .writeEncoded((" token=" + token + "\r\n").getBytes(StandardCharsets.US_ASCII))
+                .toByteArray();
+    }
+
     /** Combines the replies of an {@code EXISTS} or {@code MGET} that spans shards. */
     private byte[] combineReplies(DataCommand command, List<ShardCommand> parts, CallResult[] results) {
         if (command.type() == CommandType.EXISTS) {
@@ -256,23 +282,24 @@ final class DataCommands {
     /** Waits for all parts of one command. After an error it keeps no further reply. */
     private final class ResultCollector {
         private final PendingCommand pending;
+        private final List<ShardCommand> parts;
         private final CallResult[] results;
         private final Consumer<CallResult[]> callback;
         private int remainingCount;
         private long replyBytes;
-        private @Nullable CallResult error;
+        private byte @Nullable [] error;
 
-        ResultCollector(PendingCommand pending, int partCount, Consumer<CallResult[]> callback) {
+        ResultCollector(PendingCommand pending, List<ShardCommand> parts, Consumer<CallResult[]> callback) {
+            this.parts = parts;
             this.pending = pending;
             this.callback = callback;
-            results = new CallResult[partCount];
-            remainingCount = partCount;
+            results = new CallResult[parts.size()];
+            remainingCount = parts.size();
         }
 
         void addResult(int partIndex, CallResult result) {
-            pending.hasUnknownOutcome |= result.status() == CallResult.Status.TIMEOUT;
             if (error == null && result.isError()) {
-                error = result;
+                error = appendToken(pending.session, parts.get(partIndex).shardId(), result, result.reply());
             } else if (error == null
                     && results.length > 1
                     && replyBytes + result.reply().length > Limits.MAX_REPLY_BYTES) {
@@ -290,7 +317,7 @@ final class DataCommands {
             if (error == null) {
                 callback.accept(results);
             } else {
-                pipeline.completeCommand(pending, null, error.reply());
+                pipeline.completeCommand(pending, null, error);
             }
         }
     }

@@ -131,7 +131,9 @@ final class MultiplexedCalls {
                 NO_SEQUENCE,
                 freshFlag == 1,
                 requestId,
-                router.computeDeadlineNanos());
+                router.computeDeadlineNanos(),
+                false,
+                null);
     }
 
     private void writeReply(long callId, long newSequence, byte[] reply) {

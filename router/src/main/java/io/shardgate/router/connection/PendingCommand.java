@@ -9,11 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A command in a {@link CommandPipeline}, from its arrival until its reply is written. */
 final class PendingCommand {
+    /** The slots that the command is limited to; none for a scan of all keys. */
+    final int[] slots;
+
+    final boolean isWrite;
+    final boolean isResp3;
+
     /** Starts the command; it ends with {@link CommandPipeline#completeCommand}. Null once it has ended. */
     @Nullable
     Consumer<PendingCommand> action;
 
-    /** A command on one key, or a short TXN, which may share a round trip with its neighbors; otherwise null. */
+    /** A command on one slot, or a short TXN, which may share a round trip with its neighbors; otherwise null. */
     @Nullable
     DataCommand batchableCommand;
 
@@ -28,23 +34,41 @@ final class PendingCommand {
     boolean isBatched;
 
     long deadlineNanos;
-    long[] keyIds = {};
     long bufferedBytes;
-    boolean isResp3;
+
+    /** The size of the request and its expected reply. */
+    long windowBytes;
+
+    /** Whether the command has been passed to the router for a storage node. */
+    boolean isSubmitted;
+
+    /** Whether the command arrived on an idle connection. */
+    boolean isFirstInPipeline;
 
     /** The number of earlier commands that must complete before this one starts. */
     int predecessorCount;
 
     private @Nullable List<PendingCommand> successors;
 
-    /** Whether this write, or a write that this command had to follow, ended in {@code TIMEOUT}. */
-    boolean hasUnknownOutcome;
+    /** Whether this write, or a write that this command had to follow, ended in {@code TRYAGAIN} or {@code TIMEOUT}. */
+    boolean hasFailed;
 
     byte @Nullable [] replyPrefix;
     byte @Nullable [] reply;
 
     /** Whether {@link #reply} is still RESP3, while a worker thread converts it. */
     boolean isConverting;
+
+    PendingCommand(int[] slots, boolean isWrite, boolean isResp3) {
+        this.slots = slots;
+        this.isWrite = isWrite;
+        this.isResp3 = isResp3;
+    }
+
+    /** Returns whether this is a write that a client would apply again by resending it. */
+    boolean isPlainWrite() {
+        return isWrite && session == null;
+    }
 
     void addSuccessor(PendingCommand successor) {
         if (successors == null) {
@@ -60,7 +84,7 @@ final class PendingCommand {
         return successors == null ? List.of() : successors;
     }
 
-    /** Returns the next command on this one's key, if both are batchable and of the same kind. */
+    /** Returns the next command on this one's slot, if both are batchable and of the same kind. */
     @Nullable
     PendingCommand findBatchableSuccessor() {
         if (batchableCommand == null || successors == null) {
@@ -72,7 +96,7 @@ final class PendingCommand {
                         && (next.session == null) == (session == null)
                         && next.tokenSequence == tokenSequence
                         && next.predecessorCount == 1
-                        && !next.hasUnknownOutcome
+                        && !next.hasFailed
                 ? next
                 : null;
     }

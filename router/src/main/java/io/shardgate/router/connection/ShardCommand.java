@@ -44,12 +44,4 @@ record ShardCommand(int shardId, DataCommand command) {
     static int computeShardId(byte[] key, int shardCount) {
         return Slots.getShardId(Slots.computeSlot(key), shardCount);
     }
-
-    /** Returns the slots that the command is limited to, with repetitions; none for a scan of the whole shard. */
-    int[] listSlots() {
-        if (command.slot() == DataCommand.MULTIPLE_SLOTS) {
-            return command.getKeys().stream().mapToInt(Slots::computeSlot).toArray();
-        }
-        return command.type() == CommandType.SHARDSCAN ? new int[0] : new int[] {command.slot()};
-    }
 }

@@ -5,6 +5,7 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code MULTI}, {@code EXEC}, {@code DISCARD}, {@code WATCH} and {@code UNWATCH} for one connection. */
@@ -150,10 +152,9 @@ final class TransactionCommands {
         }
         transaction.watchedKeys.addAll(watchedKeys);
         pipeline.addCommand(
-                keys,
+                new PendingCommand(keys.stream().mapToInt(Slots::computeSlot).toArray(), false, isResp3),
                 requestBytes,
-                isResp3,
-                pending -> dataCommands.sendParts(pending, parts, null, results -> {
+                pending -> dataCommands.sendParts(pending, parts, results -> {
                     for (int i = 0; i < partIndexes.length; i++) {
                         watchedKeys.get(i).sequence = RespValues.readInteger(results[partIndexes[i]].reply(), 0);
                     }
@@ -176,13 +177,17 @@ final class TransactionCommands {
         }
         queued.commands.forEach(command -> DataCommands.checkPlainIncrement(router, command));
         DataCommands.checkReady(router);
-        List<byte[]> keys = new ArrayList<>();
-        queued.watchedKeys.forEach(watchedKey -> keys.add(watchedKey.key));
-        queued.commands.forEach(command -> keys.addAll(command.getKeys()));
-        pipeline.addCommand(keys, queued.byteCount, isResp3, pending -> sendExec(pending, queued));
+        int[] slots = IntStream.concat(
+                        queued.watchedKeys.stream().mapToInt(watchedKey -> Slots.computeSlot(watchedKey.key)),
+                        queued.commands.stream().flatMapToInt(command -> Arrays.stream(command.listSlots())))
+                .distinct()
+                .toArray();
+        boolean isWrite = queued.commands.stream().anyMatch(DataCommand::isWrite);
+        pipeline.addCommand(
+                new PendingCommand(slots, isWrite, isResp3), queued.byteCount, pending -> sendExec(pending, queued));
     }
 
-    /** Runs after every {@code WATCH} of the transaction has completed, because they share keys. */
+    /** Runs after every {@code WATCH} of the transaction has completed, because they share slots. */
     private void sendExec(PendingCommand pending, Transaction queued) {
         byte[] abortReply = pending.isResp3 ? RespValues.NULL : RespValues.RESP2_NULL_ARRAY;
         List<Watch> watches = new ArrayList<>();
@@ -208,8 +213,8 @@ final class TransactionCommands {
         } catch (CommandException error) {
             return () -> pipeline.completeCommand(pending, null, RespWriter.encodeError(error.getMessage()));
         }
-        return () -> dataCommands.sendParts(
-                pending, ShardCommand.splitCommand(exec, router.getShardCount()), null, results -> {
+        return () ->
+                dataCommands.sendParts(pending, ShardCommand.splitCommand(exec, router.getShardCount()), results -> {
                     byte[] reply = results[0].reply();
                     boolean isAborted = Arrays.equals(reply, RespValues.NULL);
                     pipeline.completeCommand(pending, null, isAborted ? abortReply : insertLocalReplies(queued, reply));

@@ -38,7 +38,7 @@ final class ClientRegistry {
     /** Asks every connection to finish its requests, and returns whether all did so within {@code timeoutNanos}. */
     synchronized boolean drainClients(long timeoutNanos) throws InterruptedException {
         isDraining = true;
-        handlers.forEach(RespChannelHandler::requestDrain);
+        handlers.forEach(handler -> handler.requestDrain(timeoutNanos / 2));
         long deadlineNanos = System.nanoTime() + timeoutNanos;
         while (!handlers.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());

@@ -5,13 +5,19 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The bytes that the client connections of all event loops buffer. Large requests and large replies of reads may use half
- * of the limit, and large replies of writes three quarters, so they never exhaust the memory of small ones. Thread-safe.
+ * of the limit, and large replies of writes three quarters, so they never exhaust the memory of small ones. Input that has
+ * not been parsed is outside the heap and counts separately, so that a long pipeline leaves memory for its own commands.
+ * Thread-safe.
  */
 final class MemoryBudget {
-    static final int LARGE_BYTES = 64 << 10;
+    /** An incomplete request of this size is never refused. All connections together can afford one each. */
+    static final int SMALL_BYTES = 4 << 10;
+
+    private static final int LARGE_BYTES = 64 << 10;
 
     private final long maxBytes;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong inputBytes = new AtomicLong();
     private final LongAdder refusalCount = new LongAdder();
 
     MemoryBudget(long maxBytes) {
@@ -19,7 +25,30 @@ final class MemoryBudget {
     }
 
     long getUsedBytes() {
-        return usedBytes.get();
+        return usedBytes.get() + inputBytes.get();
+    }
+
+    void addInputBytes(long deltaBytes) {
+        inputBytes.addAndGet(deltaBytes);
+    }
+
+    /** Returns the limit on the input that all connections together read ahead for clients that do not read yet. */
+    long getMaxReadAheadBytes() {
+        return maxBytes / 3 * 2;
+    }
+
+    boolean admitsReadAhead() {
+        return inputBytes.get() < getMaxReadAheadBytes();
+    }
+
+    /** Returns false while a connection should read only a little, and only after it has parsed all earlier input. */
+    boolean admitsInput() {
+        return inputBytes.get() < maxBytes / 4 * 3;
+    }
+
+    /** Returns whether input that arrives although reading is paused must be dropped. */
+    boolean isInputExhausted() {
+        return inputBytes.get() > maxBytes;
     }
 
     long getRefusalCount() {
@@ -46,11 +75,14 @@ final class MemoryBudget {
         refusalCount.increment();
     }
 
-    boolean admitsLargeRequests() {
-        return usedBytes.get() <= maxBytes / 2;
+    /** Returns the size above which an incomplete request or transaction must be refused now. */
+    long getMaxIncompleteBytes() {
+        long byteCount = usedBytes.get();
+        return byteCount <= maxBytes / 2 ? Long.MAX_VALUE : byteCount <= maxBytes ? LARGE_BYTES : SMALL_BYTES;
     }
 
-    boolean isExhausted() {
-        return usedBytes.get() > maxBytes;
+    /** Returns false while each connection should run one command at a time. For an ordered one, that begins before any refusal. */
+    boolean admitsPipelining(boolean isMultiplexed) {
+        return usedBytes.get() <= (isMultiplexed ? maxBytes : maxBytes / 8 * 3);
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplyBuffer {
     private static final int INITIAL_CHUNK_BYTES = 2 << 10;
+    private static final int MAX_PREDICTED_CHUNK_BYTES = 16 << 10;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     private static final int MAX_COPIED_BYTES = 256 << 10;
     private static final int MAX_BACKLOG_BYTES = 1 << 20;
@@ -63,6 +64,10 @@ final class ReplyBuffer {
         }
     }
 
+    boolean hasUnsentBytes() {
+        return isFlushNeeded || getBufferedBytes() > 0;
+    }
+
     boolean hasBacklog() {
         return backlogBytes > 0;
     }
@@ -87,6 +92,7 @@ final class ReplyBuffer {
     }
 
     void releaseOutput() {
+        isFlushNeeded = false;
         backlog.clear();
         backlogBytes = 0;
         if (chunk != null) {
@@ -119,8 +125,8 @@ final class ReplyBuffer {
         for (int offset = start; offset < end; ) {
             int remainingLength = end - offset;
             if (chunk == null) {
-                int capacity =
-                        Math.clamp(Math.max(remainingLength, lastChunkBytes), INITIAL_CHUNK_BYTES, MAX_CHUNK_BYTES);
+                int predictedBytes = Math.clamp(lastChunkBytes, INITIAL_CHUNK_BYTES, MAX_PREDICTED_CHUNK_BYTES);
+                int capacity = Math.clamp(remainingLength, predictedBytes, MAX_CHUNK_BYTES);
                 chunk = channel.alloc().ioBuffer(capacity, MAX_CHUNK_BYTES);
             }
             int length = Math.min(remainingLength, chunk.maxWritableBytes());

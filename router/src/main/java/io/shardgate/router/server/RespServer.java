@@ -56,7 +56,7 @@ public final class RespServer implements AutoCloseable {
     }
 
     /**
-     * Stops accepting connections, answers the commands already received, and closes each connection. Returns whether
+     * Stops accepting connections, and closes each connection once it is idle. Returns whether
      * all had closed within {@code timeout}.
      */
     public boolean drainConnections(Duration timeout) throws InterruptedException {
@@ -93,6 +93,9 @@ public final class RespServer implements AutoCloseable {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        // After a failed write, the socket can still hold writes that the client sent before it closed.
+        channel.config().setAutoClose(false);
+        channel.config().setRecvByteBufAllocator(new ReadBufferAllocator(budget));
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         RouterLoop owner = loops.stream()
                 .filter(loop -> loop.environment().getEventLoop().inEventLoop())

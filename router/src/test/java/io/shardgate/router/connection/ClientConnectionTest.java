@@ -148,6 +148,14 @@ class ClientConnectionTest {
     }
 
     @Test
+    void appendsTheRaisedTokenToANodesError() {
+        client.sendCommands("SESSION " + EMPTY_TOKEN.raiseEntry(0, 4) + " GET b", "SESSION NEW GET c");
+        fixture.takeRequests().forEach(request -> fixture.sendReply(request, "-WRONGTYPE text\r\n", 9));
+        assertThat(client.takeOutput())
+                .isEqualTo("-WRONGTYPE text token=" + EMPTY_TOKEN.raiseEntry(0, 9) + "\r\n-WRONGTYPE text\r\n");
+    }
+
+    @Test
     void mergesTokensAndRefusesThoseOfAnotherCluster() {
         SessionToken first = EMPTY_TOKEN.raiseEntry(0, 4).raiseEntry(1, 9);
         assertThat(client.sendCommands("TOKENMERGE " + first + " " + EMPTY_TOKEN.raiseEntry(0, 6)))

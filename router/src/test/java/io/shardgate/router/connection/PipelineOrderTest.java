@@ -13,6 +13,8 @@ import io.shardgate.router.RouterFixture;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PipelineOrderTest {
     private final RouterFixture fixture = new RouterFixture();
@@ -125,13 +127,49 @@ class PipelineOrderTest {
         fixture.takeOnlyRequest();
         fixture.environment.advanceMillis(1_000);
         client.sendCommands("INCR b", "INCR b", "TXN 2 INCR b 2 INCR {b}c");
-        var first = fixture.takeOnlyRequest();
         fixture.environment.advanceMillis(500);
-        fixture.sendReply(first, ":1\r\n", 1);
-        var second = fixture.takeOnlyRequest();
-        assertThat(formatCommand(second)).isEqualTo("INCR b");
-        fixture.sendReply(second, ":2\r\n", 2);
-        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n:1\r\n:2\r\n-TRYAGAIN .*\r\n");
+        assertThat(fixture.takeRequests()).isEmpty();
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n(-TRYAGAIN .*\r\n){3}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            HSET {p}:save r 1,SET {p}:revision 7 | SET {p}:revision 7
+            GET {p}:revision,GET {p}:save | GET {p}:save
+            WATCH {p}:revision,HGET {p}:profile gold | HGET {p}:profile gold
+            SET {b}x 1,MULTI,GET {b}y,SCAN 0 MATCH {b}*,EXEC | SHARDEXEC 2 GET {b}y 4 SCAN 0 MATCH {b}*
+            SET {b}x 1,MGET c {b}y | MGET c {b}y
+            """)
+    void keepsTheOrderOfOneHashTag(String commands, String expectedSecondRequest) {
+        client.sendCommands(commands.split(",", -1));
+        fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1);
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo(expectedSecondRequest);
+    }
+
+    @Test
+    void runsTheQueuedWritesOfAClosedConnection() {
+        client.sendCommands("SET b 1", "GET b", "SET b 2");
+        client.isWritable = false;
+        client.connection.handleClose();
+        client.sendCommands("GET b", "MULTI", "SET b 3", "EXEC");
+        for (String expectedCommand : List.of("SET b 1", "GET b", "SET b 2", "SHARDEXEC 3 SET b 3")) {
+            var request = fixture.takeOnlyRequest();
+            assertThat(formatCommand(request)).isEqualTo(expectedCommand);
+            fixture.sendReply(request, "+OK\r\n", 1);
+        }
+        assertThat(client.takeOutput()).isEmpty();
+        assertThat(client.connection.getBufferedBytes()).isZero();
+    }
+
+    @Test
+    void startsTheTimeoutOfACommandWhenItsPredecessorSucceeds() {
+        client.sendCommands("SET b 1", "MULTI", "SET b 2", "EXEC");
+        for (String reply : List.of("+OK\r\n", "*1\r\n+OK\r\n")) {
+            var request = fixture.takeOnlyRequest();
+            fixture.environment.advanceMillis(1_000);
+            fixture.sendReply(request, reply, 1);
+            assertThat(client.takeOutput()).startsWith(reply);
+        }
     }
 
     @Test

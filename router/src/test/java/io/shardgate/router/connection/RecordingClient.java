@@ -4,25 +4,53 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
+import java.util.ArrayDeque;
+import java.util.Collections;
 
 /** A client connection whose output is collected as text. */
 final class RecordingClient implements ClientChannel {
     final ClientConnection connection;
     boolean isWritable = true;
     boolean isClosed;
+    boolean isInputPaused;
     int freeReplyBytes = Integer.MAX_VALUE;
+    private final ArrayDeque<String> queuedCommands = new ArrayDeque<>();
     private final StringBuilder output = new StringBuilder();
 
     RecordingClient(Router router) {
         connection = new ClientConnection(router, this, 1);
     }
 
-    /** Sends each command, and returns the output so far. */
+    /** Sends the commands as one piece of input, and returns the output so far. */
     String sendCommands(String... commands) {
-        for (String command : commands) {
-            connection.handleCommand(RouterFixture.splitArguments(command));
+        queueCommands(commands);
+        while (!queuedCommands.isEmpty()) {
+            connection.handleCommand(RouterFixture.splitArguments(queuedCommands.remove()));
         }
         return takeOutput();
+    }
+
+    /** Adds input that waits for {@link #parseQueuedCommands}. */
+    void queueCommands(String... commands) {
+        connection.handleInputArrival();
+        Collections.addAll(queuedCommands, commands);
+    }
+
+    /** Passes on queued commands while the connection accepts them. */
+    void parseQueuedCommands() {
+        while (!queuedCommands.isEmpty() && connection.isAcceptingCommands()) {
+            connection.handleCommand(RouterFixture.splitArguments(queuedCommands.remove()));
+        }
+    }
+
+    @Override
+    public boolean hasUnparsedInput() {
+        return !queuedCommands.isEmpty();
+    }
+
+    @Override
+    public boolean isInputPaused() {
+        return isInputPaused;
     }
 
     String takeOutput() {

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -105,6 +106,35 @@ class RespServerTest {
         Socket client = connectClient();
         assertThatThrownBy(() -> writeRepeatedly(client, ECHO_REQUEST)).isInstanceOf(IOException.class);
         assertPingSucceeds(connectClient());
+    }
+
+    @Test
+    void answersALargePipelineOfAClientThatWritesBeforeItReads() throws IOException {
+        startServer(new RespServerSettings(10, 160 << 20, LONG_TIMEOUT), null);
+        Socket client = connectClient();
+        for (int i = 0; i < 1_000; i++) {
+            writeText(client, ECHO_REQUEST);
+        }
+        for (int i = 0; i < 1_000; i++) {
+            assertThat(client.getInputStream().readNBytes(ECHO_REPLY.length()))
+                    .isEqualTo(ECHO_REPLY.getBytes(ISO_8859_1));
+        }
+    }
+
+    @Test
+    void answersEveryCommandOfAPipelineAboveTheLimit() throws IOException {
+        startServer(new RespServerSettings(10, 24 << 20, LONG_TIMEOUT), null);
+        Socket client = connectClient();
+        writeText(client, ECHO_REQUEST.repeat(1_000));
+        List<String> headers = readUntilClosed(client)
+                .lines()
+                .filter(line -> !line.startsWith("x"))
+                .toList();
+        assertThat(headers).hasSize(1_000);
+        assertThat(headers.stream().distinct())
+                .containsExactly(
+                        "$100000",
+                        "-TOOLARGE the pipeline exceeds the limit of 16777216 bytes; read its replies while sending");
     }
 
     @Test
@@ -195,6 +225,26 @@ class RespServerTest {
         assertThat(readUntilClosed(client)).isEmpty();
     }
 
+    @Test
+    void drainCompletesAPipelineThatIsStillArriving() throws Exception {
+        startServer(RespServerSettings.createDefault(), null);
+        Socket client = connectClient();
+        writeText(client, "PING\r\nPI");
+        assertThat(client.getInputStream().readNBytes(7)).asString(ISO_8859_1).isEqualTo("+PONG\r\n");
+        List<Socket> idleClients = List.of(connectClient(), connectClient());
+        for (Socket idleClient : idleClients) {
+            assertPingSucceeds(idleClient);
+        }
+        FutureTask<Boolean> drain = new FutureTask<>(() -> server.drainConnections(LONG_TIMEOUT));
+        Thread.startVirtualThread(drain);
+        for (Socket idleClient : idleClients) {
+            assertThat(readUntilClosed(idleClient)).isEmpty();
+        }
+        writeText(client, "NG\r\nPING\r\n");
+        assertThat(readUntilClosed(client)).isEqualTo("+PONG\r\n+PONG\r\n");
+        assertThat(drain.get()).isTrue();
+    }
+
     private void startServer(RespServerSettings settings, String password) throws IOException {
         InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
         ServerSocket silentCoordinator = new ServerSocket(0, 50, loopback);
@@ -239,7 +289,7 @@ class RespServerTest {
     }
 
     private static void writeRepeatedly(Socket client, String text) throws IOException {
-        for (int i = 0; i < 2_000; i++) {
+        for (int i = 0; i < 1_000_000; i++) {
             writeText(client, text);
         }
     }

@@ -27,6 +27,9 @@ public final class RouterConnection {
     private final @Nullable SimulatedProcess process;
     private @Nullable ClientConnection routerSide;
 
+    /** Commands that are sent at the same time arrive as one packet. */
+    private long lastSendNanos = -1;
+
     public RouterConnection(RouterHost host) {
         this.host = host;
         context = host.getContext();
@@ -61,7 +64,14 @@ public final class RouterConnection {
         for (int i = 0; i < arguments.length; i++) {
             arguments[i] = command.get(i).getBytes(StandardCharsets.UTF_8);
         }
-        callRouter(connection -> connection.handleCommand(arguments));
+        boolean isFirstInPacket = lastSendNanos != context.scheduler().getNowNanos();
+        lastSendNanos = context.scheduler().getNowNanos();
+        callRouter(connection -> {
+            if (isFirstInPacket) {
+                connection.handleInputArrival();
+            }
+            connection.handleCommand(arguments);
+        });
         context.scheduler().scheduleAction(routerSide == null ? latencyNanos : REPLY_TIMEOUT_NANOS, () -> {
             if (callbacks.contains(tracedCallback)) {
                 failCommands();

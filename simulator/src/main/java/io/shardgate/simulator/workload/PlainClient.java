@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -20,7 +21,10 @@ public final class PlainClient {
     /** One command of a pipeline. */
     public record Step(Player player, boolean isWrite) {}
 
+    private static final String LARGE_VALUE = "x".repeat(1_500);
+
     private final Players players;
+    private int savedFieldCount;
 
     public PlainClient(Players players) {
         this.players = players;
@@ -77,6 +81,51 @@ public final class PlainClient {
                 throw new InvariantViolation("PipelineOrder", "a read of " + player + " saw one of " + unanswered);
             }
             callback.accept(reply);
+        });
+    }
+
+    /**
+     * Pipelines the writes of a new field to two keys of one hash tag, the first of them sometimes large and slow.
+     * Unless {@code waitsForReplies} is set, it then closes the connection at once.
+     */
+    void sendOrderedWrites(RouterHost router, Player player, boolean waitsForReplies, Runnable callback) {
+        RouterConnection connection = new RouterConnection(router);
+        String field = "s" + savedFieldCount++;
+        String value = savedFieldCount % 3 == 0 ? LARGE_VALUE : "1";
+        connection.sendUnlessFailed(
+                List.of("HSET", player.hashTag + ":first", field, "1", "value", value), Commands::checkError, _ -> {});
+        connection.sendCommand(List.of("HSET", player.hashTag + ":second", field, "1"), _ -> {
+            if (waitsForReplies) {
+                connection.closeConnection();
+                callback.run();
+            }
+        });
+        if (!waitsForReplies) {
+            connection.closeConnection();
+            callback.run();
+        }
+    }
+
+    /** Pipelines reads of the keys of {@link #sendOrderedWrites} in reverse. The first key must have every field of the second. */
+    void sendOrderedReads(RouterHost router, Player player, Runnable callback) {
+        RouterConnection connection = new RouterConnection(router);
+        Set<String> missingFields = new TreeSet<>();
+        connection.sendUnlessFailed(
+                List.of("HKEYS", player.hashTag + ":second"),
+                Commands::checkError,
+                reply -> reply.getElements().forEach(field -> missingFields.add(field.getText())));
+        connection.sendCommand(List.of("HKEYS", player.hashTag + ":first"), reply -> {
+            if (reply.isError()) {
+                Commands.checkError(reply);
+            } else {
+                reply.getElements().forEach(field -> missingFields.remove(field.getText()));
+                if (!missingFields.isEmpty()) {
+                    throw new InvariantViolation(
+                            "HashTagOrder", player + " has only the second write of " + missingFields);
+                }
+            }
+            connection.closeConnection();
+            callback.run();
         });
     }
 

@@ -121,6 +121,10 @@ public final class Workload {
             case 6 -> plainClient.scanProfile(this::chooseRouter, player, () -> endOperation("hashScan"));
             case 7 -> plainClient.scanKeys(this::chooseRouter, () -> endOperation("keyScan"));
             case 8 -> sendPipelinedWrites(takeSession(), player);
+            case 9 ->
+                plainClient.sendOrderedWrites(
+                        chooseRouter(), player, random.nextBoolean(), () -> endOperation("orderedWrites"));
+            case 10 -> plainClient.sendOrderedReads(chooseRouter(), player, () -> endOperation("orderedReads"));
             default -> startSessionOperation(takeSession(), player);
         }
     }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class Call {
     final Peer router;
     final DataRequest request;
+    /** When the node read the request; set only for a plain write. */
+    long readNanos;
+
     /** When the node first made the request wait; meaningful if {@code hasWaited}. */
     long waitingSinceNanos;
 

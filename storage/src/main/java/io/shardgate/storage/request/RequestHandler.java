@@ -6,6 +6,7 @@ import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
@@ -53,6 +54,7 @@ public final class RequestHandler {
     private final CachePrefetcher prefetcher;
     private final WriteMetrics writeMetrics;
     private final BiConsumer<Call, PrefetchedRows> writeRetry = this::dispatchWrite;
+    private final StallDetector stallDetector = new StallDetector();
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
     private boolean isHoldingWrites;
@@ -91,6 +93,7 @@ public final class RequestHandler {
 
     public void handleRequest(Peer router, DataRequest request) {
         Call call = new Call(router, request);
+        call.readNanos = request.isPlainWrite() ? context.getNanoTime() : 0;
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (!responder.reserveMemory(call)) {
@@ -174,6 +177,7 @@ public final class RequestHandler {
     }
 
     public void handleTick() {
+        stallDetector.recordTick(context.getNanoTime());
         confirmations.handleTick();
     }
 
@@ -241,6 +245,8 @@ public final class RequestHandler {
         WriteGate gate = serving.access().findGate(request.shardId());
         if (epochOrder < 0) {
             responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
+        } else if (request.isPlainWrite() && stallDetector.mayPrecedeStall(call.readNanos, context.getNanoTime())) {
+            responder.sendRefusal(call, RefusalReason.STALLED);
         } else if (epochOrder > 0 || isHoldingWrites()) {
             heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
         } else if (shard.isSequenceLost(request.tokenSequence())) {

@@ -1,0 +1,94 @@
+package io.shardgate.router.connection;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.Slots;
+import java.util.BitSet;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes it safe for a client to repeat a pipelined command after {@code TRYAGAIN} or {@code TIMEOUT}. Commands that it had
+ * sent behind a failed write must not take effect before the repetition, and an applied write must not be repeated with it.
+ */
+final class PipelineFailures {
+    static final byte[] PREDECESSOR_ERROR =
+            RespWriter.encodeError("TRYAGAIN not executed, because an earlier command of the pipeline failed");
+
+    private static final byte[] TRYAGAIN_PREFIX = "-TRYAGAIN".getBytes(ISO_8859_1);
+    private static final byte[] TIMEOUT_PREFIX = "-TIMEOUT".getBytes(ISO_8859_1);
+
+    private final ClientChannel channel;
+    private @Nullable BitSet refusedSlots;
+    private boolean arePlainWritesRefused;
+
+    PipelineFailures(ClientChannel channel) {
+        this.channel = channel;
+    }
+
+    static boolean isRetryableError(byte[] reply) {
+        return RespValues.hasPrefix(reply, TRYAGAIN_PREFIX) || RespValues.hasPrefix(reply, TIMEOUT_PREFIX);
+    }
+
+    /** Refuses the commands on {@code slots} in the input that the connection has not handled yet. */
+    void refuseSlots(int[] slots) {
+        for (int slot : slots) {
+            getRefusedSlots().set(slot);
+        }
+    }
+
+    void refuseAllSlots() {
+        getRefusedSlots().set(0, Slots.SLOT_COUNT);
+    }
+
+    /** Ends the refusals, because the next input may be the client's reaction to the errors. */
+    void clearRefusals() {
+        refusedSlots = null;
+        arePlainWritesRefused = false;
+    }
+
+    boolean isRefused(PendingCommand command) {
+        if (refusedSlots != null) {
+            for (int slot : command.slots) {
+                if (refusedSlots.get(slot)) {
+                    return true;
+                }
+            }
+        }
+        return arePlainWritesRefused && command.isPlainWrite();
+    }
+
+    /**
+     * Returns the reply to send for the first command of a pipeline. go-redis resends the whole pipeline if that reply is
+     * {@code TRYAGAIN}. So either none of the pipeline's plain writes runs, or the error becomes {@code TIMEOUT}.
+     */
+    byte[] preventResend(PendingCommand first, byte[] reply, Collection<PendingCommand> laterCommands) {
+        if (!RespValues.hasPrefix(reply, TRYAGAIN_PREFIX)) {
+            return reply;
+        }
+        boolean mayHaveUnknownWrites = first.isWrite ? channel.hasUnparsedInput() : channel.isInputPaused();
+        if (!mayHaveUnknownWrites && laterCommands.stream().noneMatch(PipelineFailures::mayBeAppliedPlainWrite)) {
+            arePlainWritesRefused = true;
+            return reply;
+        }
+        String reason =
+                new String(reply, ISO_8859_1).substring(TRYAGAIN_PREFIX.length).strip();
+        return RespWriter.encodeError(
+                "TIMEOUT this command was not executed, but later writes of its pipeline may have been: " + reason);
+    }
+
+    private static boolean mayBeAppliedPlainWrite(PendingCommand command) {
+        return command.isPlainWrite()
+                && (command.reply == null
+                        || (command.isSubmitted && !RespValues.hasPrefix(command.reply, TRYAGAIN_PREFIX)));
+    }
+
+    private BitSet getRefusedSlots() {
+        if (refusedSlots == null) {
+            refusedSlots = new BitSet();
+        }
+        return refusedSlots;
+    }
+}

@@ -1,0 +1,70 @@
+package io.shardgate.router.connection;
+
+import static io.shardgate.core.message.DataMessage.RefusalReason.DISK_BUSY;
+import static io.shardgate.router.RouterFixture.formatCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.shardgate.router.RouterFixture;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BackpressureTest {
+    private final RouterFixture fixture = new RouterFixture();
+    private final RecordingClient client = new RecordingClient(fixture.router);
+
+    @Test
+    void completesManyDeepPipelinesWithoutARefusal() {
+        List<RecordingClient> clients = Stream.generate(() -> new RecordingClient(fixture.router))
+                .limit(50)
+                .toList();
+        // These keys have distinct slots, so no commands share a request.
+        String[] commands = IntStream.range(0, 1_000)
+                .mapToObj(index -> "SET " + index + " 1")
+                .toArray(String[]::new);
+        clients.forEach(pipeliningClient -> pipeliningClient.queueCommands(commands));
+        while (clients.stream().anyMatch(RecordingClient::hasUnparsedInput)) {
+            clients.forEach(RecordingClient::parseQueuedCommands);
+            var requests = fixture.takeRequests();
+            assertThat(requests.size()).isBetween(1, 4_096);
+            requests.forEach(request -> fixture.sendReply(request, "+OK\r\n", 1));
+        }
+        assertThat(clients).map(RecordingClient::takeOutput).containsOnly("+OK\r\n".repeat(1_000));
+    }
+
+    @Test
+    void runsFewLargeWritesAtOnce() {
+        String value = "x".repeat(300_000);
+        client.queueCommands(IntStream.range(0, 50)
+                .mapToObj(index -> "SET " + index + " " + value)
+                .toArray(String[]::new));
+        client.parseQueuedCommands();
+        assertThat(fixture.takeRequests().size()).isEqualTo(7);
+    }
+
+    @Test
+    void retriesAPipelinedWriteThatABusyDiskRefused() {
+        client.sendCommands("SET b 1", "SET c 1");
+        fixture.sendRefusal(fixture.takeRequests().getFirst(), DISK_BUSY);
+        fixture.environment.advanceMillis(5);
+        assertThat(client.takeOutput()).isEmpty();
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET b 1");
+    }
+
+    @Test
+    void allocatesLittleForAConnectionToManyShards() {
+        RouterFixture largeFixture = RouterFixture.createWithShardCount(4_096);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        int connectionCount = 9_800;
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        for (int i = 0; i < connectionCount; i++) {
+            new RecordingClient(largeFixture.router).sendCommands("GET " + i);
+            largeFixture.sendReply(largeFixture.takeRequests().getFirst(), "_\r\n", 1);
+        }
+        assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / connectionCount)
+                .isLessThan(12 << 10);
+    }
+}

@@ -1,0 +1,90 @@
+package io.shardgate.router.connection;
+
+import static io.shardgate.core.message.DataMessage.RefusalReason.THROTTLED;
+import static io.shardgate.router.RouterFixture.formatCommand;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.netty.buffer.Unpooled;
+import io.shardgate.protocol.RespRequestException;
+import io.shardgate.protocol.RespRequestParser;
+import io.shardgate.router.RouterFixture;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** After an error in a pipeline, a client's repetition must neither reorder writes nor apply one twice. */
+class PipelineFailureTest {
+    private final RouterFixture fixture = new RouterFixture();
+    private final RecordingClient client = new RecordingClient(fixture.router);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            HINCRBY a gold -100 | -TIMEOUT
+            MULTI,SET a 1,EXEC | -TIMEOUT
+            SESSION NEW REQID order-1 HINCRBY a gold -100 | -TRYAGAIN
+            HGET a gold | -TRYAGAIN
+            """)
+    void beginsWithTryAgainOnlyIfThePipelineIsSafeToResend(String laterCommands, String expectedPrefix) {
+        client.sendCommands(("HGET b gold," + laterCommands).split(",", -1));
+        fixture.sendReply(fixture.takeRequests().getLast(), ":900\r\n", 1);
+        fixture.environment.advanceMillis(1_500);
+        assertThat(client.takeOutput()).startsWith(expectedPrefix).endsWith(":900\r\n");
+    }
+
+    @Test
+    void refusesTheUnparsedPlainWritesAfterALeadingTryAgain() {
+        client.queueCommands(Collections.nCopies(100, "HGET b gold").toArray(String[]::new));
+        client.queueCommands("HINCRBY a gold -100");
+        client.parseQueuedCommands();
+        fixture.environment.advanceMillis(1_500);
+        client.parseQueuedCommands();
+        assertThat(client.takeOutput()).matches("(-TRYAGAIN .*\r\n){101}");
+        assertThat(fixture.takeRequests())
+                .noneMatch(request -> request.message().requestId() != null);
+    }
+
+    @Test
+    void doesNotBeginWithTryAgainWhileInputIsUnread() {
+        client.sendCommands("HGET b gold");
+        client.isInputPaused = true;
+        fixture.environment.advanceMillis(1_500);
+        assertThat(client.takeOutput()).startsWith("-TIMEOUT this command was not executed");
+    }
+
+    @Test
+    void doesNotUnlockAfterARefusedSave() {
+        client.sendCommands("SET {b}:save 1", "DEL {b}:lock");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+        assertThat(client.takeOutput()).matches("(-TRYAGAIN .*\r\n){2}");
+        assertThat(fixture.takeRequests()).isEmpty();
+
+        client.sendCommands("SET {b}:save 1", "DEL {b}:lock");
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET {b}:save 1");
+    }
+
+    @Test
+    void refusesTheUnparsedCommandsBehindARefusedWrite() {
+        client.queueCommands(Collections.nCopies(100, "SET {b}:save 1").toArray(String[]::new));
+        client.queueCommands("DEL {b}:lock", "SET a 1");
+        client.parseQueuedCommands();
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+        client.parseQueuedCommands();
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n(-TRYAGAIN .*\r\n){100}");
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET a 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INCR b, false", "GET b, true"})
+    void closesAfterAHugeFrameOnlyIfThePipelineIsSafeToResend(String command, boolean isCloseExpected) {
+        client.sendCommands(command);
+        client.connection.handleRefusedFrame(catchThrowableOfType(
+                RespRequestException.class,
+                () -> new RespRequestParser().parseRequest(Unpooled.copiedBuffer("*2000000\r\n", ISO_8859_1))));
+        fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1);
+        assertThat(client.takeOutput()).startsWith(":1\r\n-TOOLARGE");
+        assertThat(client.isClosed).isEqualTo(isCloseExpected);
+    }
+}

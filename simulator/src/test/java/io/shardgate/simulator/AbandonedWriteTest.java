@@ -1,0 +1,93 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.RouterHost;
+import io.shardgate.simulator.runtime.Host;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A plain write that has waited through a stall runs only if its client is still connected. */
+class AbandonedWriteTest {
+    private final Scenario scenario = new Scenario(1, 1);
+    private final RouterHost firstRouter = scenario.cluster.getRouters().getLast();
+    private final RouterConnection connection = new RouterConnection(firstRouter);
+    private final List<Reply> replies = new ArrayList<>();
+
+    @BeforeEach
+    void writeInitialValue() {
+        connection.sendCommand(List.of("HSET", "inventory", "sword", "0"), replies::add);
+        scenario.awaitFirst(replies);
+        replies.clear();
+    }
+
+    /** The longest pause of the primary causes a failover, after which the router would resend the write. */
+    @ParameterizedTest
+    @CsvSource({"router, 600", "router, 5000", "primary, 600", "primary, 5000"})
+    void dropsTheWriteOfAClosedConnection(String role, long pauseMillis) {
+        Host host = getHost(role);
+        host.setPaused(true);
+        sendWrite();
+        scenario.runForMillis(200);
+        connection.closeConnection();
+        scenario.runForMillis(pauseMillis - 200);
+        host.setPaused(false);
+        assertThat(readSettledValue()).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"router, 600", "primary, 600"})
+    void runsTheWriteOfAWaitingClient(String role, long pauseMillis) {
+        Host host = getHost(role);
+        host.setPaused(true);
+        sendWrite();
+        scenario.runForMillis(pauseMillis);
+        host.setPaused(false);
+        assertThat(readSettledValue()).isEqualTo("1");
+        assertThat(replies).map(Reply::getText).containsExactly("0");
+    }
+
+    @Test
+    void runsAWriteBeforeACloseLongAfterAStall() {
+        firstRouter.setPaused(true);
+        scenario.runForMillis(600);
+        firstRouter.setPaused(false);
+        scenario.runForMillis(600);
+        sendWrite();
+        connection.closeConnection();
+        assertThat(readSettledValue()).isEqualTo("1");
+    }
+
+    @Test
+    void dropsAHeldWriteWhoseClientClosedWhileTheRouterWasPaused() {
+        scenario.getPrimary(0).killProcess();
+        scenario.runForMillis(2);
+        sendWrite();
+        scenario.runForMillis(2);
+        firstRouter.setPaused(true);
+        scenario.runForMillis(600);
+        connection.closeConnection();
+        scenario.runForMillis(100);
+        firstRouter.setPaused(false);
+        assertThat(readSettledValue()).isEqualTo("0");
+    }
+
+    private Host getHost(String role) {
+        return role.equals("router") ? firstRouter : scenario.getPrimary(0);
+    }
+
+    private void sendWrite() {
+        connection.sendCommand(List.of("HSET", "inventory", "sword", "1"), replies::add);
+    }
+
+    private String readSettledValue() {
+        scenario.runForMillis(2_000);
+        return scenario.runCommand("HGET", "inventory", "sword").getText();
+    }
+}
