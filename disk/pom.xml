@@ -38,4 +38,52 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- Builds and preloads the library that the fault tests need. Without it, they are skipped. -->
+    <profile>
+      <id>file-interceptor</id>
+      <activation>
+        <os>
+          <name>Linux</name>
+        </os>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+        <file>
+          <exists>/usr/bin/gcc</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.6.4</version>
+            <executions>
+              <execution>
+                <phase>process-test-classes</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>/usr/bin/gcc</executable>
+                  <commandlineArgs>-shared -fPIC -Wall -o "${project.build.directory}/file_interceptor.so" src/test/c/file_interceptor.c -ldl -pthread</commandlineArgs>
+                  <!-- gcc may be installed without the C library's headers. -->
+                  <successCodes>0,1</successCodes>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <environmentVariables>
+                <LD_PRELOAD>${project.build.directory}/file_interceptor.so</LD_PRELOAD>
+              </environmentVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -1,5 +1,6 @@
 package io.shardgate.disk;
 
+import io.shardgate.disk.log.SegmentSizes;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.topology.CheckpointLocation;
@@ -111,12 +112,17 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public LogStore openLog() {
+        return openLog(SegmentSizes.DEFAULT);
+    }
+
+    /** Like {@link #openLog()}, with {@code sizes} for new segments. */
+    public LogStore openLog(SegmentSizes sizes) {
         if (log != null) {
             throw new IllegalStateException("the log is already open");
         }
         return callOperation("open the log", () -> {
             SegmentedLog openedLog =
-                    SegmentedLog.openLog(dataDirectory.getLiveDirectory().resolve("log"), deleter);
+                    SegmentedLog.openLog(dataDirectory.getLiveDirectory().resolve("log"), deleter, sizes);
             log = openedLog;
             return openedLog;
         });

@@ -80,6 +80,18 @@ public final class DiskFixtures {
                 .sum();
     }
 
+    public static FileDisk openDisk(Path directory) {
+        return FileDisk.openDisk(new DiskSettings(directory, 32 << 20, "storage-0-0", "unused:1"));
+    }
+
+    public static void deleteDirectory(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.toList().reversed()) {
+                Files.delete(path);
+            }
+        }
+    }
+
     public static void copyDirectory(Path source, Path target) throws IOException {
         for (Path path : listFiles(source, "")) {
             Path targetPath = target.resolve(source.relativize(path));

@@ -1,5 +1,8 @@
 package io.shardgate.disk;
 
+import io.shardgate.storage.disk.Quarantine;
+import static io.shardgate.disk.DiskFixtures.getTotalBytes;
+import static io.shardgate.disk.DiskFixtures.openDisk;
 import static io.shardgate.disk.DiskFixtures.encodeText;
 import static io.shardgate.disk.DiskFixtures.invertByte;
 import static io.shardgate.disk.DiskFixtures.listFiles;
@@ -84,6 +87,35 @@ class FileDiskTest {
         openDisk().close();
         assertThat(first.resolve("state/member")).exists();
         assertThat(second.resolve("state/member")).exists();
+    }
+
+    @Test
+    void listsQuarantinesWithTheirRowsUntilTheyAreDeleted() throws IOException {
+        StoreId storeId = new StoreId(3, -2);
+        fillAndQuarantine();
+        try (FileDisk disk = openDisk()) {
+            for (int rowCount : List.of(10, 20)) {
+                ShardStore store = disk.openStore(storeId);
+                writeRows(store, rowCount);
+                store.flushStore();
+                store.closeStore();
+                disk.quarantineStore(storeId, "rowCount=" + rowCount);
+            }
+        }
+        try (FileDisk disk = openDisk()) {
+            assertThat(disk.listStores()).isEmpty();
+            List<Quarantine> quarantines = disk.listQuarantines();
+            assertThat(quarantines).map(Quarantine::storeId).containsExactly(null, storeId, storeId);
+            assertThat(quarantines).map(Quarantine::reason).containsExactly("checksum mismatch", "rowCount=10", "rowCount=20");
+            assertThat(quarantines.get(1).byteCount()).isEqualTo(getTotalBytes(directory.resolve(quarantines.get(1).name())));
+            disk.deleteQuarantine(quarantines.get(2).name());
+            disk.deleteQuarantine("live");
+            assertThat(disk.listQuarantines()).isEqualTo(quarantines.subList(0, 2));
+            Files.move(directory.resolve(quarantines.get(1).name()), directory.resolve("live/stores/shard-3-move--2-revision-0"));
+        }
+        try (FileDisk disk = openDisk()) {
+            assertThat(listKeys(disk.openStore(storeId))).hasSize(10);
+        }
     }
 
     private Path fillAndQuarantine() {

@@ -102,14 +102,14 @@ class InProcessClusterTest {
             }
         }
         startStorage(nodeId);
-        assertThat(directory.resolve(nodeId).resolve("quarantine-000001")).isDirectory();
+        assertThat(directory.resolve(nodeId).resolve("quarantine-000001-node")).isDirectory();
         waitUntilHealthy();
 
         storageProcesses
                 .get(nodeId)
                 .handleFailure(new CompletionException(new CorruptionException("checksum mismatch")));
         await().atMost(TIMEOUT)
-                .until(() -> Files.exists(directory.resolve(nodeId).resolve("quarantine-000002")));
+                .until(() -> Files.exists(directory.resolve(nodeId).resolve("quarantine-000002-node")));
         waitUntilHealthy();
         runCommand(new AdminCommand.SwitchPrimary(0, nodeId));
         try (Jedis client = connectClient()) {

@@ -25,7 +25,7 @@ public final class Quarantines {
     private static final Logger LOGGER = LoggerFactory.getLogger(Quarantines.class);
     private static final String NAME_PREFIX = "quarantine-";
     private static final Pattern NAME_PATTERN =
-            Pattern.compile(NAME_PREFIX + "([0-9]{1,18})(?:-shard-([0-9]{1,9})-move-(-?[0-9]{1,19}))?");
+            Pattern.compile(NAME_PREFIX + "([0-9]{1,18})(?:-node|-shard-([0-9]{1,9})-move-(-?[0-9]{1,19}))?");
     private static final String REASON_FILE_NAME = "REASON";
     private static final String UNKNOWN_REASON = "the reason was not recorded";
 
@@ -46,7 +46,8 @@ public final class Quarantines {
                 .mapToLong(matcher -> Long.parseLong(matcher.group(1)))
                 .max()
                 .orElse(0);
-        String suffix = storeId == null ? "" : "-shard-" + storeId.shardId() + "-move-" + storeId.moveId();
+        // A release of format 1 that is started by mistake deletes the quarantines that have no suffix.
+        String suffix = storeId == null ? "-node" : "-shard-" + storeId.shardId() + "-move-" + storeId.moveId();
         Path quarantine = root.resolve(NAME_PREFIX + String.format(Locale.ROOT, "%06d", lastNumber + 1) + suffix);
         DurableFiles.renameFile(directory, quarantine);
         try {

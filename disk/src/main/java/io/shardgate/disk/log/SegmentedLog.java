@@ -42,9 +42,9 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
         requestSpareIfDue();
     }
 
-    public static SegmentedLog openLog(Path directory, FileDeleter deleter) throws IOException {
+    public static SegmentedLog openLog(Path directory, FileDeleter deleter, SegmentSizes sizes) throws IOException {
         DurableFiles.createDirectories(directory);
-        return new SegmentedLog(directory, deleter, SegmentIo.createForDirectory(directory), SegmentSizes.DEFAULT);
+        return new SegmentedLog(directory, deleter, SegmentIo.createForDirectory(directory), sizes);
     }
 
     @Override

@@ -18,6 +18,9 @@ final class ManifestRecords {
     private static final int TYPE_OFFSET = 6;
     private static final int HEADER_BYTES = 7;
 
+    /** A flush appends one record for each of up to four memtables and one more, of which one may span two blocks. */
+    private static final int MAX_RECORDS_PER_APPEND = 6;
+
     private final Path path;
     private final byte[] content;
     private final ByteBuffer buffer;
@@ -39,8 +42,7 @@ final class ManifestRecords {
     /** Returns the end of the valid records. Throws unless a crash during an append explains the bytes after it. */
     int findValidEnd() throws DamagedFileException {
         int endOffset = skipValidRecords();
-        if (!isPartlyWritten(endOffset)
-                || IntStream.range(endOffset, content.length).anyMatch(this::isValidRecord)) {
+        if (!isTornAppend(endOffset)) {
             throw createException(endOffset);
         }
         return endOffset;
@@ -67,22 +69,28 @@ final class ManifestRecords {
         return hasChecksum(offset, checksum);
     }
 
-    /** A crash cuts an appended record short, or leaves its share of a sector filled with zeros. */
-    private boolean isPartlyWritten(int offset) {
+    /** A crash cuts the file short, or leaves zeros in a sector while later records of the same append are stored. */
+    private boolean isTornAppend(int offset) {
         if (offset + HEADER_BYTES > content.length) {
             return true;
         } else if (isValidWithOtherLength(offset)) {
             return false;
         }
-        int endOffset = getRecordEnd(offset);
-        for (int start = offset; start < Math.min(endOffset, content.length); ) {
+        long laterRecordCount = IntStream.range(offset, content.length).filter(this::isValidRecord).count();
+        return hasUnwrittenSector(offset)
+                ? laterRecordCount < MAX_RECORDS_PER_APPEND
+                : laterRecordCount == 0 && getRecordEnd(offset) > content.length;
+    }
+
+    private boolean hasUnwrittenSector(int offset) {
+        for (int start = offset; start < Math.min(getRecordEnd(offset), content.length); ) {
             int end = Math.min(content.length, (start / SECTOR_BYTES + 1) * SECTOR_BYTES);
             if (IntStream.range(start, end).allMatch(i -> content[i] == 0)) {
                 return true;
             }
             start = end;
         }
-        return endOffset > content.length;
+        return false;
     }
 
     private boolean isValidWithOtherLength(int offset) {

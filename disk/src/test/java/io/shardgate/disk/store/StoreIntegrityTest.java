@@ -1,5 +1,6 @@
 package io.shardgate.disk.store;
 
+import java.util.Arrays;
 import static io.shardgate.disk.DiskFixtures.createKey;
 import static io.shardgate.disk.DiskFixtures.createPut;
 import static io.shardgate.disk.DiskFixtures.encodeText;
@@ -147,6 +148,22 @@ class StoreIntegrityTest {
             assertThatThrownBy(new ManifestRecords(manifest, damaged)::findValidEnd, "bit=%d", bit)
                     .isInstanceOf(DamagedFileException.class);
         }
+    }
+
+    @Test
+    void erasesFlushWhoseFirstSectorInManifestWasNotWritten() throws IOException {
+        writeTable(10);
+        Path manifest = findFile(directory, "MANIFEST-");
+        int syncedBytes = (int) Files.size(manifest);
+        store.applyBatch(List.of(createPut(encodeText("k".repeat(1000)), new byte[1])), 2);
+        store.flushStore();
+        store.closeStore();
+        byte[] content = Files.readAllBytes(manifest);
+        Arrays.fill(content, syncedBytes, (syncedBytes / 512 + 1) * 512, (byte) 0);
+        Files.write(manifest, content);
+        store = fixture.catalog().openStore(STORE_ID);
+        assertThat(store.getAppliedSequence()).isEqualTo(1);
+        assertThat(listKeys(store)).hasSize(10);
     }
 
     /** Each flush records its smallest key, so long keys make records that span the manifest's blocks. */

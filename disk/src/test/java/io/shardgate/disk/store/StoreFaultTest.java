@@ -1,0 +1,55 @@
+package io.shardgate.disk.store;
+
+import io.shardgate.core.message.TransferMessage.CheckpointFile;
+import io.shardgate.disk.fault.FileInterceptor;
+import io.shardgate.disk.fault.InterceptorTestBase;
+import io.shardgate.disk.file.DirectIo;
+import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.storage.disk.StoreId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import static io.shardgate.disk.DiskFixtures.findFile;
+import static io.shardgate.disk.DiskFixtures.listKeys;
+import static io.shardgate.disk.DiskFixtures.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.shardgate.disk.fault.FileInterceptor.CallKind;
+
+class StoreFaultTest extends InterceptorTestBase {
+    private static final StoreId STORE_ID = new StoreId(1, 0);
+
+    /** RocksDB stops writes once four memtables wait for a flush. */
+    @Test
+    void acceptsWritesAfterFlushWasRequestedDuringWriteStall() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            RocksShardStore store = (RocksShardStore) fixture.catalog().openStore(STORE_ID);
+            interceptor.blockCalls(".sst", CallKind.SYNC);
+            try {
+                for (int i = 0; i < 4; i++) {
+                    writeRows(store, 200);
+                    store.startFlush();
+                }
+                store.startFlush();
+            } finally {
+                interceptor.clearFault();
+            }
+            writeRows(store, 300);
+            store.flushStore();
+            assertThat(listKeys(store)).hasSize(300);
+        }
+    }
+
+    @Test
+    void verifiesTableWithoutFileChecksumFromDevice() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            writeRows(store, 200);
+            store.flushStore();
+            Path table = findFile(directory, ".sst");
+            interceptor.failCalls(".sst", FileInterceptor.EIO, CallKind.BUFFERED_READ);
+            new FileVerifier(new DirectIo(true)).verifyFile(table.getParent(), new CheckpointFile(table.getFileName().toString(), Files.size(table), CheckpointFile.NO_CHECKSUM));
+            assertThat(interceptor.clearFault()).isZero();
+        }
+    }
+}
