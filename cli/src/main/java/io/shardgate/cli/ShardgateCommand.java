@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -63,6 +64,9 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider {
 
     public static void main(String[] arguments) {
         HostNames.disableCache();
+        // Otherwise numbers in file names, logs and reports would have the digits of the user's locale, in libraries
+        // too.
+        Locale.setDefault(Locale.ROOT);
         System.exit(executeCommandLine(arguments));
     }
 

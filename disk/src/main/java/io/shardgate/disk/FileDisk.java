@@ -1,6 +1,5 @@
 package io.shardgate.disk;
 
-import io.shardgate.disk.log.SegmentSizes;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.topology.CheckpointLocation;
@@ -12,6 +11,7 @@ import io.shardgate.disk.file.FileFunction;
 import io.shardgate.disk.file.FileTask;
 import io.shardgate.disk.file.Quarantines;
 import io.shardgate.disk.file.StateFiles;
+import io.shardgate.disk.log.SegmentSizes;
 import io.shardgate.disk.log.SegmentedLog;
 import io.shardgate.disk.store.StoreCatalog;
 import io.shardgate.disk.transfer.IncomingCopy;

@@ -1,12 +1,11 @@
 package io.shardgate.disk;
 
-import io.shardgate.storage.disk.Quarantine;
-import static io.shardgate.disk.DiskFixtures.getTotalBytes;
-import static io.shardgate.disk.DiskFixtures.openDisk;
 import static io.shardgate.disk.DiskFixtures.encodeText;
+import static io.shardgate.disk.DiskFixtures.getTotalBytes;
 import static io.shardgate.disk.DiskFixtures.invertByte;
 import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.listKeys;
+import static io.shardgate.disk.DiskFixtures.openDisk;
 import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.file.FileEnvelope;
 import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
@@ -106,12 +106,18 @@ class FileDiskTest {
             assertThat(disk.listStores()).isEmpty();
             List<Quarantine> quarantines = disk.listQuarantines();
             assertThat(quarantines).map(Quarantine::storeId).containsExactly(null, storeId, storeId);
-            assertThat(quarantines).map(Quarantine::reason).containsExactly("checksum mismatch", "rowCount=10", "rowCount=20");
-            assertThat(quarantines.get(1).byteCount()).isEqualTo(getTotalBytes(directory.resolve(quarantines.get(1).name())));
+            assertThat(quarantines)
+                    .map(Quarantine::reason)
+                    .containsExactly("checksum mismatch", "rowCount=10", "rowCount=20");
+            assertThat(quarantines.get(1).byteCount())
+                    .isEqualTo(
+                            getTotalBytes(directory.resolve(quarantines.get(1).name())));
             disk.deleteQuarantine(quarantines.get(2).name());
             disk.deleteQuarantine("live");
             assertThat(disk.listQuarantines()).isEqualTo(quarantines.subList(0, 2));
-            Files.move(directory.resolve(quarantines.get(1).name()), directory.resolve("live/stores/shard-3-move--2-revision-0"));
+            Files.move(
+                    directory.resolve(quarantines.get(1).name()),
+                    directory.resolve("live/stores/shard-3-move--2-revision-0"));
         }
         try (FileDisk disk = openDisk()) {
             assertThat(listKeys(disk.openStore(storeId))).hasSize(10);

@@ -1,5 +1,8 @@
 package io.shardgate.server;
 
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +17,8 @@ import org.slf4j.LoggerFactory;
 public final class ProcessRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProcessRunner.class);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration FATAL_LOG_TIMEOUT = Duration.ofSeconds(3);
+    private static final int FAILURE_EXIT_CODE = 1;
     private static final int MAXIMUM_CAUSE_COUNT = 16;
 
     private ProcessRunner() {}
@@ -26,9 +31,19 @@ public final class ProcessRunner {
         // ZooKeeper would call System.exit, for example on a full disk, and the shutdown hook would then exit with 0.
         ServiceUtils.setSystemExitProcedure(
                 exitCode -> haltWithFailure(new IllegalStateException("ZooKeeper failed with exitCode=" + exitCode)));
-        ServerProcess process = starter.get();
+        ServerProcess process = startProcess(starter);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownProcess(process), "shutdown"));
         haltWithFailure(process.getFailure().join());
+    }
+
+    private static ServerProcess startProcess(Supplier<? extends ServerProcess> starter) {
+        try {
+            return starter.get();
+        } catch (RuntimeException e) {
+            // The caller reports the failure, and then calls System.exit.
+            Runtime.getRuntime().addShutdownHook(new Thread(ProcessRunner::exitImmediately, "failed-start"));
+            throw e;
+        }
     }
 
     private static void shutDownProcess(ServerProcess process) {
@@ -47,9 +62,32 @@ public final class ProcessRunner {
     /** Runs no shutdown hook: after a failure, nothing may be flushed or acknowledged. */
     private static synchronized void haltWithFailure(Throwable cause) {
         try {
-            LOGGER.error("Stopping after a fatal error: {}", describeCauses(cause), cause);
+            // A hanging disk or a full pipe blocks the logger.
+            Thread.ofPlatform()
+                    .name("fatal-error")
+                    .start(() -> LOGGER.error("Stopping after a fatal error: {}", describeCauses(cause), cause))
+                    .join(FATAL_LOG_TIMEOUT);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         } finally {
-            Runtime.getRuntime().halt(1);
+            exitImmediately();
+        }
+    }
+
+    /**
+     * Calls the C library's _exit. {@link Runtime#halt} stops the JVM and then runs RocksDB's static destructors, which
+     * wait forever for a background thread that calls into Java, for example to log the same failure.
+     */
+    @SuppressWarnings("restricted")
+    private static void exitImmediately() {
+        try {
+            Linker linker = Linker.nativeLinker();
+            linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow("_exit"),
+                            FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
+                    .invokeExact(FAILURE_EXIT_CODE);
+        } catch (Throwable e) {
+            Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
         }
     }
 

@@ -76,7 +76,9 @@ final class ManifestRecords {
         } else if (isValidWithOtherLength(offset)) {
             return false;
         }
-        long laterRecordCount = IntStream.range(offset, content.length).filter(this::isValidRecord).count();
+        long laterRecordCount = IntStream.range(offset, content.length)
+                .filter(this::isValidRecord)
+                .count();
         return hasUnwrittenSector(offset)
                 ? laterRecordCount < MAX_RECORDS_PER_APPEND
                 : laterRecordCount == 0 && getRecordEnd(offset) > content.length;

@@ -1,7 +1,16 @@
 package io.shardgate.disk.fault;
 
+import static io.shardgate.disk.DiskFixtures.copyDirectory;
+import static io.shardgate.disk.DiskFixtures.deleteDirectory;
+import static io.shardgate.disk.DiskFixtures.flipBits;
+import static io.shardgate.disk.DiskFixtures.listFiles;
+import static io.shardgate.disk.DiskFixtures.openDisk;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.FileDisk;
+import io.shardgate.disk.fault.DiskContent.LogContent;
+import io.shardgate.disk.fault.DiskContent.RowSet;
 import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreDamageException;
@@ -15,19 +24,12 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import static io.shardgate.disk.DiskFixtures.copyDirectory;
-import static io.shardgate.disk.DiskFixtures.deleteDirectory;
-import static io.shardgate.disk.DiskFixtures.flipBits;
-import static io.shardgate.disk.DiskFixtures.listFiles;
-import static io.shardgate.disk.DiskFixtures.openDisk;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.shardgate.disk.fault.DiskContent.LogContent;
-import io.shardgate.disk.fault.DiskContent.RowSet;
 
 /** Damages each file of a disk. Only the part that owns the file may fail, and no part may return wrong data. */
 class BitFlipTest {
     private static final int FLIPS_PER_FILE = 12;
-    private static final Pattern FULLY_CHECKSUMMED_NAME = Pattern.compile(".*\\.sst|MANIFEST-.*|CURRENT|FORMAT|group|member");
+    private static final Pattern FULLY_CHECKSUMMED_NAME =
+            Pattern.compile(".*\\.sst|MANIFEST-.*|CURRENT|FORMAT|group|member");
 
     @TempDir
     Path directory;
@@ -48,9 +50,13 @@ class BitFlipTest {
                 long offset = random.nextLong(i < 2 ? Math.min(32, Files.size(file)) : Files.size(file));
                 flipBits(file, offset, 1 << random.nextInt(8));
                 List<String> damagedParts = listDamagedParts(image);
-                boolean mustBeFound = FULLY_CHECKSUMMED_NAME.matcher(file.getFileName().toString()).matches();
-                assertThat(damagedParts).as("the parts that report offset=%d of %s", offset, file)
-                        .allMatch(part -> file.toString().contains(part)).hasSizeBetween(mustBeFound ? 1 : 0, 1);
+                boolean mustBeFound = FULLY_CHECKSUMMED_NAME
+                        .matcher(file.getFileName().toString())
+                        .matches();
+                assertThat(damagedParts)
+                        .as("the parts that report offset=%d of %s", offset, file)
+                        .allMatch(part -> file.toString().contains(part))
+                        .hasSizeBetween(mustBeFound ? 1 : 0, 1);
                 if (!damagedParts.isEmpty()) {
                     assertThat(file).hasSize(Files.size(originalFile));
                 }

@@ -1,5 +1,8 @@
 package io.shardgate.disk.fault;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shardgate.disk.fault.FileInterceptor.Event;
 import io.shardgate.disk.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,8 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.shardgate.disk.fault.FileInterceptor.Event;
 
 /**
  * Derives from a trace the states in which a power loss may leave a directory tree. A change of directories is atomic,
@@ -110,7 +111,8 @@ final class CrashModel {
         new ImageWriter(entries, crashIndex, isPersisted, new HashMap<>()).writeInode(rootInode, outputDirectory);
     }
 
-    private record ImageWriter(Map<Entry, Inode> entries, int crashIndex, BooleanSupplier isPersisted, Map<Inode, Path> writtenPaths) {
+    private record ImageWriter(
+            Map<Entry, Inode> entries, int crashIndex, BooleanSupplier isPersisted, Map<Inode, Path> writtenPaths) {
         void writeInode(Inode inode, Path path) throws IOException {
             Path otherPath = writtenPaths.putIfAbsent(inode, path);
             if (otherPath != null) {
@@ -119,8 +121,10 @@ final class CrashModel {
                 Files.write(path, inode.history.createContent(crashIndex, isPersisted));
             } else {
                 Files.createDirectory(path);
-                List<Entry> children = entries.keySet().stream().filter(entry -> entry.directory().equals(inode))
-                        .sorted(Comparator.comparing(Entry::name)).toList();
+                List<Entry> children = entries.keySet().stream()
+                        .filter(entry -> entry.directory().equals(inode))
+                        .sorted(Comparator.comparing(Entry::name))
+                        .toList();
                 for (Entry child : children) {
                     writeInode(entries.get(child), path.resolve(child.name()));
                 }

@@ -1,5 +1,8 @@
 package io.shardgate.disk.fault;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.commands.RowChange;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.log.SegmentSizes;
@@ -15,8 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** What a disk holds, as its interface shows it. Each stored byte array is represented by its hash. */
 record DiskContent(Map<String, Optional<Integer>> stateFiles, LogContent log, Map<StoreId, StoreContent> stores) {
     static final List<String> STATE_FILE_NAMES = List.of("group", "member");
@@ -29,17 +31,21 @@ record DiskContent(Map<String, Optional<Integer>> stateFiles, LogContent log, Ma
         }
 
         LogContent addEntries(List<LogEntry> newEntries) {
-            Stream<Integer> hashes = newEntries.stream().map(entry -> Objects.hash(entry.term(), Arrays.hashCode(entry.payload())));
-            return new LogContent(firstIndex, Stream.concat(entries.stream(), hashes).toList());
+            Stream<Integer> hashes =
+                    newEntries.stream().map(entry -> Objects.hash(entry.term(), Arrays.hashCode(entry.payload())));
+            return new LogContent(
+                    firstIndex, Stream.concat(entries.stream(), hashes).toList());
         }
 
         LogContent selectRange(long fromIndex, long lastIndex) {
-            return new LogContent(fromIndex, entries.subList((int) (fromIndex - firstIndex), (int) (lastIndex + 1 - firstIndex)));
+            return new LogContent(
+                    fromIndex, entries.subList((int) (fromIndex - firstIndex), (int) (lastIndex + 1 - firstIndex)));
         }
 
         /** A log may retain discarded entries. */
         boolean endsWith(LogContent suffix) {
-            return firstIndex <= suffix.firstIndex && getLastIndex() == suffix.getLastIndex()
+            return firstIndex <= suffix.firstIndex
+                    && getLastIndex() == suffix.getLastIndex()
                     && selectRange(suffix.firstIndex, getLastIndex()).equals(suffix);
         }
     }
@@ -61,7 +67,9 @@ record DiskContent(Map<String, Optional<Integer>> stateFiles, LogContent log, Ma
         RowSet applyBatch(List<RowChange> changes) {
             Map<String, Integer> values = new TreeMap<>(valuesByKey);
             for (RowChange change : changes) {
-                values.compute(new String(change.key(), UTF_8), (_, _) -> change.kind() == RowChange.Kind.DELETE ? null : Arrays.hashCode(change.value()));
+                values.compute(
+                        new String(change.key(), UTF_8),
+                        (_, _) -> change.kind() == RowChange.Kind.DELETE ? null : Arrays.hashCode(change.value()));
             }
             return new RowSet(sequence + 1, values);
         }
@@ -82,7 +90,9 @@ record DiskContent(Map<String, Optional<Integer>> stateFiles, LogContent log, Ma
                 rows = RowSet.readRows(store);
                 assertThat(store.verifyNextFiles(Long.MAX_VALUE)).isZero();
             }
-            stores.put(storeId, new StoreContent(rows, listQuarantines(disk, storeId).size()));
+            stores.put(
+                    storeId,
+                    new StoreContent(rows, listQuarantines(disk, storeId).size()));
         }
         return new DiskContent(stateFiles, readLog(log), stores);
     }
@@ -92,12 +102,15 @@ record DiskContent(Map<String, Optional<Integer>> stateFiles, LogContent log, Ma
     }
 
     static LogContent readLog(LogStore log) {
-        LogContent content = new LogContent(log.getFirstIndex(), List.of()).addEntries(log.readEntries(log.getFirstIndex(), Integer.MAX_VALUE));
+        LogContent content = new LogContent(log.getFirstIndex(), List.of())
+                .addEntries(log.readEntries(log.getFirstIndex(), Integer.MAX_VALUE));
         assertThat(content.getLastIndex()).isEqualTo(log.getLastIndex());
         return content;
     }
 
     static List<Quarantine> listQuarantines(Disk disk, StoreId storeId) {
-        return disk.listQuarantines().stream().filter(quarantine -> storeId.equals(quarantine.storeId())).toList();
+        return disk.listQuarantines().stream()
+                .filter(quarantine -> storeId.equals(quarantine.storeId()))
+                .toList();
     }
 }

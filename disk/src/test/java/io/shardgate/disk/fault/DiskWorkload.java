@@ -1,8 +1,16 @@
 package io.shardgate.disk.fault;
 
+import static io.shardgate.disk.DiskFixtures.createKey;
+import static io.shardgate.disk.DiskFixtures.createRandomBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import io.shardgate.commands.RowChange;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.disk.fault.DiskContent.LogContent;
+import io.shardgate.disk.fault.DiskContent.RowSet;
+import io.shardgate.disk.fault.DiskContent.StoreContent;
 import io.shardgate.disk.transfer.TransferNode;
 import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.CheckpointFailedException;
@@ -22,13 +30,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import static io.shardgate.disk.DiskFixtures.createKey;
-import static io.shardgate.disk.DiskFixtures.createRandomBytes;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-import io.shardgate.disk.fault.DiskContent.LogContent;
-import io.shardgate.disk.fault.DiskContent.RowSet;
-import io.shardgate.disk.fault.DiskContent.StoreContent;
 
 /**
  * Runs operations on a real disk, and tracks what its interface promises: an operation's result is allowed from its
@@ -36,8 +37,20 @@ import io.shardgate.disk.fault.DiskContent.StoreContent;
  */
 final class DiskWorkload implements AutoCloseable {
     enum Operation {
-        RESTART(2), READ_ALL(1), WRITE_STATE_FILE(3), APPEND_LOG(14), TRUNCATE_LOG(2), DISCARD_LOG(3), RESET_LOG(1),
-        CREATE_STORE(1), APPLY_BATCH(3), FLUSH_STORE(10), INSTALL_COPY(2), DELETE_STORE(1), QUARANTINE_STORE(1), DELETE_QUARANTINE(1);
+        RESTART(2),
+        READ_ALL(1),
+        WRITE_STATE_FILE(3),
+        APPEND_LOG(14),
+        TRUNCATE_LOG(2),
+        DISCARD_LOG(3),
+        RESET_LOG(1),
+        CREATE_STORE(1),
+        APPLY_BATCH(3),
+        FLUSH_STORE(10),
+        INSTALL_COPY(2),
+        DELETE_STORE(1),
+        QUARANTINE_STORE(1),
+        DELETE_QUARANTINE(1);
 
         private final int weight;
 
@@ -46,7 +59,9 @@ final class DiskWorkload implements AutoCloseable {
         }
 
         static Operation chooseOperation(Random random) {
-            List<Operation> choices = Arrays.stream(values()).flatMap(operation -> Collections.nCopies(operation.weight, operation).stream()).toList();
+            List<Operation> choices = Arrays.stream(values())
+                    .flatMap(operation -> Collections.nCopies(operation.weight, operation).stream())
+                    .toList();
             return choices.get(random.nextInt(choices.size()));
         }
     }
@@ -130,7 +145,8 @@ final class DiskWorkload implements AutoCloseable {
             node = null;
             closingNode.close();
         }
-        assertThat(openStores.values()).allSatisfy(store -> assertThat(store.findDamage()).isNull());
+        assertThat(openStores.values())
+                .allSatisfy(store -> assertThat(store.findDamage()).isNull());
         openStores.clear();
     }
 
@@ -147,9 +163,11 @@ final class DiskWorkload implements AutoCloseable {
                     createStore(storeId);
                 }
                 applyBatch(storeId);
-                if (operation == Operation.DELETE_QUARANTINE && getStore(storeId).quarantineCount() == 0) {
+                if (operation == Operation.DELETE_QUARANTINE
+                        && getStore(storeId).quarantineCount() == 0) {
                     quarantineStore(storeId);
-                } else if (operation == Operation.QUARANTINE_STORE && getStore(storeId).quarantineCount() > 1) {
+                } else if (operation == Operation.QUARANTINE_STORE
+                        && getStore(storeId).quarantineCount() > 1) {
                     // Each further quarantine would add a call to the operation, so a sweep of its calls would not end.
                     deleteQuarantine(storeId);
                 }
@@ -171,11 +189,16 @@ final class DiskWorkload implements AutoCloseable {
 
     private void writeStateFile(String name) {
         byte[] content = createValue(2000);
-        changeDurably(allowed.stateFiles().get(name), Optional.of(Arrays.hashCode(content)), () -> node.disk.writeStateFile(name, content));
+        changeDurably(
+                allowed.stateFiles().get(name),
+                Optional.of(Arrays.hashCode(content)),
+                () -> node.disk.writeStateFile(name, content));
     }
 
     private void appendEntries() {
-        List<LogEntry> entries = Stream.generate(() -> new LogEntry(random.nextInt(100), createValue(5000))).limit(1L + random.nextInt(4)).toList();
+        List<LogEntry> entries = Stream.generate(() -> new LogEntry(random.nextInt(100), createValue(5000)))
+                .limit(1L + random.nextInt(4))
+                .toList();
         LogContent current = allowed.logs().getLast();
         for (int count = 1; count < entries.size(); count++) {
             allowed.logs().add(current.addEntries(entries.subList(0, count)));
@@ -192,7 +215,8 @@ final class DiskWorkload implements AutoCloseable {
     private void discardEntries() {
         LogContent current = allowed.logs().getLast();
         long index = chooseIndex(current);
-        changeDurably(allowed.logs(), current.selectRange(index, current.getLastIndex()), () -> log.discardBefore(index));
+        changeDurably(
+                allowed.logs(), current.selectRange(index, current.getLastIndex()), () -> log.discardBefore(index));
     }
 
     private void resetLog() {
@@ -205,7 +229,10 @@ final class DiskWorkload implements AutoCloseable {
     }
 
     private void applyBatch(StoreId storeId) {
-        List<RowChange> changes = Stream.generate(() -> RowChange.createChange(createKey(random.nextInt(12)), random.nextInt(5) == 0 ? null : createValue(2000))).limit(4).toList();
+        List<RowChange> changes = Stream.generate(() -> RowChange.createChange(
+                        createKey(random.nextInt(12)), random.nextInt(5) == 0 ? null : createValue(2000)))
+                .limit(4)
+                .toList();
         StoreContent current = getStore(storeId);
         RowSet rows = current.rows().applyBatch(changes);
         allowed.stores().get(storeId).add(new StoreContent(rows, current.quarantineCount()));
@@ -218,15 +245,21 @@ final class DiskWorkload implements AutoCloseable {
     }
 
     private void installCopy(StoreId sourceId, StoreId targetId) {
-        CheckpointLocation location = node.resolveLocation(openStores.get(sourceId).createCheckpoint());
+        CheckpointLocation location =
+                node.resolveLocation(openStores.get(sourceId).createCheckpoint());
         CheckpointCopy copy = node.disk.startCopy(location, 0);
-        await().pollInterval(Duration.ofMillis(2)).atMost(Duration.ofSeconds(30))
+        await().pollInterval(Duration.ofMillis(2))
+                .atMost(Duration.ofSeconds(30))
                 .until(() -> copy.getState() != CheckpointCopy.State.RUNNING || node.failure.isDone());
         if (copy.getState() != CheckpointCopy.State.COMPLETED) {
             throw new UncheckedIOException(new IOException("the copy has state=" + copy.getState()));
         }
         closeStore(targetId);
-        changeStore(targetId, getStore(sourceId).rows(), 0, () -> openStores.put(targetId, node.disk.installCopy(copy, targetId)));
+        changeStore(
+                targetId,
+                getStore(sourceId).rows(),
+                0,
+                () -> openStores.put(targetId, node.disk.installCopy(copy, targetId)));
         node.disk.deleteCheckpoint(location);
     }
 
@@ -245,7 +278,8 @@ final class DiskWorkload implements AutoCloseable {
         if (openStores.containsKey(storeId)) {
             flushStore(storeId);
         }
-        String name = chooseElement(DiskContent.listQuarantines(node.disk, storeId)).name();
+        String name =
+                chooseElement(DiskContent.listQuarantines(node.disk, storeId)).name();
         changeStore(storeId, getStore(storeId).rows(), -1, () -> node.disk.deleteQuarantine(name));
     }
 
@@ -258,7 +292,10 @@ final class DiskWorkload implements AutoCloseable {
     }
 
     private void changeStore(StoreId storeId, RowSet rows, int quarantineDelta, Runnable operation) {
-        changeDurably(allowed.stores().get(storeId), new StoreContent(rows, getStore(storeId).quarantineCount() + quarantineDelta), operation);
+        changeDurably(
+                allowed.stores().get(storeId),
+                new StoreContent(rows, getStore(storeId).quarantineCount() + quarantineDelta),
+                operation);
     }
 
     private <T> void changeDurably(List<T> versions, T newVersion, Runnable operation) {

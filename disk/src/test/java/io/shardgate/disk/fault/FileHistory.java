@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+
 /** The changes of one file's content, from which it derives what a power loss may leave. */
 final class FileHistory {
     private static final int SECTOR_BYTES = 512;
@@ -50,7 +51,8 @@ final class FileHistory {
         byte[] stored = initialContent.clone();
         for (int i = 0; i < changes.size() && changes.get(i).eventIndex() < eventCount; i++) {
             Change change = changes.get(i);
-            BooleanSupplier isKept = i < syncIndexes.size() && syncIndexes.get(i) < eventCount ? () -> true : isPersisted;
+            BooleanSupplier isKept =
+                    i < syncIndexes.size() && syncIndexes.get(i) < eventCount ? () -> true : isPersisted;
             if (change.data() == null) {
                 cached = Arrays.copyOf(cached, change.offset());
                 stored = isKept.getAsBoolean() ? Arrays.copyOf(stored, change.offset()) : stored;

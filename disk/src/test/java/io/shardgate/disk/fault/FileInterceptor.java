@@ -1,5 +1,12 @@
 package io.shardgate.disk.fault;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -13,12 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 /** Controls src/test/c/file_interceptor.c, which the build preloads. One instance may be open at a time. */
 public final class FileInterceptor implements AutoCloseable {
     public static final int EPERM = 1;
@@ -27,7 +29,20 @@ public final class FileInterceptor implements AutoCloseable {
     public static final int EMFILE = 24;
     public static final int ENOSPC = 28;
 
-    public enum CallKind { OPEN, STAT, LIST, BUFFERED_READ, DIRECT_READ, WRITE, TRUNCATE, SYNC, MKDIR, RENAME, LINK, UNLINK }
+    public enum CallKind {
+        OPEN,
+        STAT,
+        LIST,
+        BUFFERED_READ,
+        DIRECT_READ,
+        WRITE,
+        TRUNCATE,
+        SYNC,
+        MKDIR,
+        RENAME,
+        LINK,
+        UNLINK
+    }
 
     /** A successful change, or any sync. The C file describes {@code argument} and {@code data}. */
     record Event(CallKind kind, boolean isSuccessful, long inode, long argument, String path, byte[] data) {}
@@ -41,10 +56,13 @@ public final class FileInterceptor implements AutoCloseable {
     public FileInterceptor(Path root) throws IOException {
         this.root = root;
         String libraryPath = System.getenv().getOrDefault("LD_PRELOAD", "");
-        boolean isAvailable = libraryPath.endsWith("file_interceptor.so") && Files.exists(Path.of(libraryPath))
+        boolean isAvailable = libraryPath.endsWith("file_interceptor.so")
+                && Files.exists(Path.of(libraryPath))
                 && DirectIo.detectSupport(root).isSupported();
         String reason = "this test needs Linux, gcc, and O_DIRECT in directory=" + root;
-        assertThat(isAvailable || System.getenv("SHARDGATE_TEST_SKIP_NOTHING") == null).as(reason).isTrue();
+        assertThat(isAvailable || System.getenv("SHARDGATE_TEST_SKIP_NOTHING") == null)
+                .as(reason)
+                .isTrue();
         assumeTrue(isAvailable, reason);
         library = SymbolLookup.libraryLookup(Path.of(libraryPath), Arena.global());
         stopTrace();
@@ -105,20 +123,29 @@ public final class FileInterceptor implements AutoCloseable {
     }
 
     private void configureLibrary(String rootPath, String tracePath) {
-        callFunction("configure", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS), arena.allocateFrom(rootPath), arena.allocateFrom(tracePath));
+        callFunction(
+                "configure",
+                FunctionDescriptor.ofVoid(ADDRESS, ADDRESS),
+                arena.allocateFrom(rootPath),
+                arena.allocateFrom(tracePath));
     }
 
     @SuppressWarnings("EnumOrdinal")
     private long setFault(CallKind[] kinds, String pathPart, long skipCount, long failureCount, int errorNumber) {
-        int kindMask = Arrays.stream(kinds).mapToInt(kind -> 1 << kind.ordinal()).sum();
-        FunctionDescriptor descriptor = FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT);
-        return (long) callFunction("set_fault", descriptor, kindMask, arena.allocateFrom(pathPart), skipCount, failureCount, errorNumber);
+        int kindMask =
+                Arrays.stream(kinds).mapToInt(kind -> 1 << kind.ordinal()).sum();
+        FunctionDescriptor descriptor =
+                FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        return (long) callFunction(
+                "set_fault", descriptor, kindMask, arena.allocateFrom(pathPart), skipCount, failureCount, errorNumber);
     }
 
     @SuppressWarnings("restricted")
     private Object callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {
         try {
-            return Linker.nativeLinker().downcallHandle(library.findOrThrow("interceptor_" + name), descriptor).invokeWithArguments(arguments);
+            return Linker.nativeLinker()
+                    .downcallHandle(library.findOrThrow("interceptor_" + name), descriptor)
+                    .invokeWithArguments(arguments);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call function=" + name, e);
         }

@@ -1,6 +1,15 @@
 package io.shardgate.disk.fault;
 
+import static io.shardgate.disk.DiskFixtures.createKey;
+import static io.shardgate.disk.DiskFixtures.listKeys;
+import static io.shardgate.disk.DiskFixtures.waitForState;
+import static io.shardgate.disk.DiskFixtures.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.transfer.TransferNode;
 import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.CheckpointFailedException;
@@ -14,14 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static io.shardgate.disk.DiskFixtures.createKey;
-import static io.shardgate.disk.DiskFixtures.listKeys;
-import static io.shardgate.disk.DiskFixtures.waitForState;
-import static io.shardgate.disk.DiskFixtures.writeRows;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
-import io.shardgate.disk.fault.FileInterceptor.CallKind;
 
 /** Errors that last are damage only if they are confined to a store. */
 class PersistentErrorTest extends InterceptorTestBase {

@@ -1,13 +1,12 @@
 package io.shardgate.disk.fault;
 
+import io.shardgate.disk.fault.DiskWorkload.Operation;
+import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import java.io.IOException;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.shardgate.disk.fault.DiskWorkload.Operation;
-import io.shardgate.disk.fault.FileInterceptor.CallKind;
 
 /** A seed determines the operations and the random choices, but not the timing of the background threads. */
 class PowerLossTest extends InterceptorTestBase {
@@ -16,7 +15,8 @@ class PowerLossTest extends InterceptorTestBase {
     private static final int CRASH_STATES_PER_ROUND = 70;
 
     static LongStream listSeeds() {
-        return LongStream.iterate(Long.getLong("shardgate.diskSeed", 1), seed -> seed + 1).limit(Long.getLong("shardgate.diskSeedCount", 4));
+        return LongStream.iterate(Long.getLong("shardgate.diskSeed", 1), seed -> seed + 1)
+                .limit(Long.getLong("shardgate.diskSeedCount", 4));
     }
 
     /** Each round starts from a crash state of the previous one, so recoveries are interrupted too. */
@@ -26,7 +26,12 @@ class PowerLossTest extends InterceptorTestBase {
         Random random = new Random(seed);
         AllowedContent allowed = AllowedContent.createForEmptyDisk();
         for (int round = 0; round < ROUND_COUNT; round++) {
-            RecordedRun run = new RecordedRun(interceptor, directory.resolve("round-" + round), allowed, random.nextLong(), workload -> runOperations(workload, random));
+            RecordedRun run = new RecordedRun(
+                    interceptor,
+                    directory.resolve("round-" + round),
+                    allowed,
+                    random.nextLong(),
+                    workload -> runOperations(workload, random));
             run.checkCrashStates(CRASH_STATES_PER_ROUND);
             allowed = run.writeCrashState(directory.resolve("round-" + (round + 1)));
         }
@@ -37,7 +42,11 @@ class PowerLossTest extends InterceptorTestBase {
         for (int i = 0; i < OPERATIONS_PER_ROUND; i++) {
             workload.runOperation(Operation.chooseOperation(random), interceptor, () -> {
                 if (random.nextInt(5) == 0) {
-                    interceptor.failLaterCalls(random.nextInt(2 << random.nextInt(8)), Long.MAX_VALUE, FileInterceptor.EIO, CallKind.values());
+                    interceptor.failLaterCalls(
+                            random.nextInt(2 << random.nextInt(8)),
+                            Long.MAX_VALUE,
+                            FileInterceptor.EIO,
+                            CallKind.values());
                 }
             });
         }

@@ -1,5 +1,11 @@
 package io.shardgate.disk.fault;
 
+import static io.shardgate.disk.DiskFixtures.deleteDirectory;
+import static io.shardgate.disk.DiskFixtures.listFiles;
+import static io.shardgate.disk.DiskFixtures.openDisk;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import io.shardgate.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,11 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import static io.shardgate.disk.DiskFixtures.deleteDirectory;
-import static io.shardgate.disk.DiskFixtures.listFiles;
-import static io.shardgate.disk.DiskFixtures.openDisk;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+
 /** A traced run of a {@link DiskWorkload}, whose crash states can then be created and checked. */
 final class RecordedRun {
     private static final double[] PERSIST_PROBABILITIES = {0, 0.2, 0.5, 0.8, 0.95};
@@ -25,14 +27,24 @@ final class RecordedRun {
     private final TreeMap<Integer, AllowedContent> allowedByEventCount = new TreeMap<>();
 
     /** Runs {@code script} on the disk in {@code directory}. Other files get names that start with its name. */
-    RecordedRun(FileInterceptor interceptor, Path directory, AllowedContent initialContent, long seed, Consumer<DiskWorkload> script) throws IOException {
+    RecordedRun(
+            FileInterceptor interceptor,
+            Path directory,
+            AllowedContent initialContent,
+            long seed,
+            Consumer<DiskWorkload> script)
+            throws IOException {
         this.directory = Files.createDirectories(directory);
         random = new Random(seed);
         model = new CrashModel(directory);
         allowedByEventCount.put(0, initialContent);
         Path tracePath = Path.of(directory + "-trace");
         interceptor.startTrace(tracePath);
-        try (DiskWorkload workload = new DiskWorkload(directory, random, initialContent, allowed -> allowedByEventCount.put(interceptor.getEventCount(), allowed))) {
+        try (DiskWorkload workload = new DiskWorkload(
+                directory,
+                random,
+                initialContent,
+                allowed -> allowedByEventCount.put(interceptor.getEventCount(), allowed))) {
             script.accept(workload);
         } finally {
             interceptor.stopTrace();
@@ -40,7 +52,9 @@ final class RecordedRun {
         FileInterceptor.readTrace(tracePath).forEach(model::addEvent);
         Path replayDirectory = Path.of(directory + "-replay");
         model.writeImage(model.getEventCount(), () -> true, replayDirectory);
-        assertThat(hashFiles(replayDirectory)).as("the files that the whole trace yields").isEqualTo(hashFiles(directory));
+        assertThat(hashFiles(replayDirectory))
+                .as("the files that the whole trace yields")
+                .isEqualTo(hashFiles(directory));
     }
 
     /** Creates the state after a power loss at a random time, and returns what it may hold. */
@@ -57,10 +71,13 @@ final class RecordedRun {
         for (int i = 0; i < stateCount; i++) {
             AllowedContent allowed = writeCrashState(image);
             assertThatCode(() -> {
-                try (FileDisk disk = openDisk(image)) {
-                    allowed.checkContent(DiskContent.readContent(disk, disk.openLog(DiskContent.SEGMENT_SIZES), new HashMap<>()));
-                }
-            }).as("crash state %d in %s", i, image).doesNotThrowAnyException();
+                        try (FileDisk disk = openDisk(image)) {
+                            allowed.checkContent(DiskContent.readContent(
+                                    disk, disk.openLog(DiskContent.SEGMENT_SIZES), new HashMap<>()));
+                        }
+                    })
+                    .as("crash state %d in %s", i, image)
+                    .doesNotThrowAnyException();
             deleteDirectory(image);
         }
     }

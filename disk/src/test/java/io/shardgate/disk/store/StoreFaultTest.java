@@ -1,7 +1,13 @@
 package io.shardgate.disk.store;
 
+import static io.shardgate.disk.DiskFixtures.findFile;
+import static io.shardgate.disk.DiskFixtures.listKeys;
+import static io.shardgate.disk.DiskFixtures.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.fault.FileInterceptor;
+import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.fault.InterceptorTestBase;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.storage.disk.ShardStore;
@@ -10,11 +16,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import static io.shardgate.disk.DiskFixtures.findFile;
-import static io.shardgate.disk.DiskFixtures.listKeys;
-import static io.shardgate.disk.DiskFixtures.writeRows;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.shardgate.disk.fault.FileInterceptor.CallKind;
 
 class StoreFaultTest extends InterceptorTestBase {
     private static final StoreId STORE_ID = new StoreId(1, 0);
@@ -48,7 +49,11 @@ class StoreFaultTest extends InterceptorTestBase {
             store.flushStore();
             Path table = findFile(directory, ".sst");
             interceptor.failCalls(".sst", FileInterceptor.EIO, CallKind.BUFFERED_READ);
-            new FileVerifier(new DirectIo(true)).verifyFile(table.getParent(), new CheckpointFile(table.getFileName().toString(), Files.size(table), CheckpointFile.NO_CHECKSUM));
+            new FileVerifier(new DirectIo(true))
+                    .verifyFile(
+                            table.getParent(),
+                            new CheckpointFile(
+                                    table.getFileName().toString(), Files.size(table), CheckpointFile.NO_CHECKSUM));
             assertThat(interceptor.clearFault()).isZero();
         }
     }

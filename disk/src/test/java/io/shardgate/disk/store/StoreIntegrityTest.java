@@ -1,6 +1,5 @@
 package io.shardgate.disk.store;
 
-import java.util.Arrays;
 import static io.shardgate.disk.DiskFixtures.createKey;
 import static io.shardgate.disk.DiskFixtures.createPut;
 import static io.shardgate.disk.DiskFixtures.encodeText;
@@ -26,6 +25,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
