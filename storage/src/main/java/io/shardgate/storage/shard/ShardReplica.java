@@ -287,6 +287,7 @@ public final class ShardReplica {
     }
 
     private void handleDamage() {
+        unflushedIndex = NO_INDEX;
         clearTail();
         owner.handleDamage(this);
         continueApply();
