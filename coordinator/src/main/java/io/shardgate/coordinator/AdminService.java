@@ -23,6 +23,7 @@ import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import io.shardgate.core.admin.AdminCommand.SetLag;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.admin.AdminCommand.UpgradeCluster;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Failed;
 import io.shardgate.core.admin.AdminResult.NotElected;
@@ -49,6 +50,7 @@ final class AdminService {
     private record OpenRequest(Peer sender, AdminRequest request, long deadlineMillis) {}
 
     private final CoordinatorContext context;
+    private final FormatLevelManager formatLevels;
     private final TopologyCommands topology;
     private final MaintenanceCommands maintenance;
     private final RecoveryCommands recovery;
@@ -65,8 +67,10 @@ final class AdminService {
             MaintenanceCommands maintenance,
             RecoveryCommands recovery,
             MoveCommands moves,
-            StatusBuilder statusBuilder) {
+            StatusBuilder statusBuilder,
+            FormatLevelManager formatLevels) {
         this.context = context;
+        this.formatLevels = formatLevels;
         this.topology = topology;
         this.maintenance = maintenance;
         this.recovery = recovery;
@@ -156,7 +160,11 @@ final class AdminService {
         }
         return switch (command) {
             case GetStatus _ -> new AdminResult.Status(statusBuilder.buildStatus());
-            case InitCluster init -> topology.initCluster(init);
+            case InitCluster init -> {
+                formatLevels.chooseInitialLevel();
+                yield topology.initCluster(init);
+            }
+            case UpgradeCluster _ -> formatLevels.upgradeCluster();
             case AddGroup add -> topology.addGroup(add);
             case RemoveGroup remove -> topology.removeGroup(remove);
             case ReplaceNode replace -> topology.replaceNode(replace);
@@ -180,7 +188,7 @@ final class AdminService {
     /** Returns whether the command would draw a wrong conclusion from a node that has not reported yet. */
     private static boolean dependsOnDiscovery(AdminCommand command) {
         return switch (command) {
-            case InitCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
+            case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;
             default -> false;
         };

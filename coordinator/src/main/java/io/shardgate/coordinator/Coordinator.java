@@ -2,6 +2,7 @@ package io.shardgate.coordinator;
 
 import io.shardgate.core.admin.AdminResult.NotElected;
 import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.Message;
@@ -23,7 +24,7 @@ public final class Coordinator implements StateMachine {
     private final MetadataStore store;
     private final CoordinatorSettings settings;
     private final CoordinatorMetrics metrics;
-    private List<String> candidateIds = List.of();
+    private List<ElectionCandidate> candidates = List.of();
     private @Nullable ElectedCoordinator elected;
 
     public Coordinator(Environment environment, MetadataStore store, CoordinatorSettings settings) {
@@ -67,9 +68,11 @@ public final class Coordinator implements StateMachine {
             LOGGER.info("coordinator {} is elected: keyCount={}", settings.nodeId(), contents.size());
             metrics.elections.accept(1);
             CoordinatorContext context = new CoordinatorContext(environment, store, settings, metrics);
+            int formatLevel = checkFormatLevel(contents.get(MetadataStore.FORMAT_KEY));
+            context.writer.setFormatLevel(formatLevel);
             StoredMetadata stored = StoredMetadata.decodeEntries(contents);
             StoredMetadata.listFormat1Entries(contents).forEach(context.writer::putEntry);
-            elected = new ElectedCoordinator(context, stored, () -> candidateIds);
+            elected = new ElectedCoordinator(context, stored, formatLevel, () -> candidates);
         }
 
         @Override
@@ -83,12 +86,24 @@ public final class Coordinator implements StateMachine {
 
         @Override
         public String getCandidateId() {
-            return settings.nodeId();
+            return new ElectionCandidate(settings.nodeId(), environment.getMaxFormatLevel()).formatName();
         }
 
         @Override
         public void handleCandidates(List<String> newCandidateIds) {
-            candidateIds = newCandidateIds;
+            candidates =
+                    newCandidateIds.stream().map(ElectionCandidate::parseName).toList();
+        }
+
+        @Override
+        public void handleFormatEntry(byte[] value) {
+            checkFormatLevel(value);
+        }
+
+        private int checkFormatLevel(byte @Nullable [] formatEntry) {
+            int formatLevel = StoredMetadata.decodeFormatLevel(formatEntry);
+            FormatLevels.checkSupported("the cluster", formatLevel, environment.getMaxFormatLevel());
+            return formatLevel;
         }
     }
 }

@@ -15,6 +15,7 @@ final class CoordinatorContext {
     final CoordinatorMetrics metrics;
     final MetadataWriter writer;
     final int quorumSize;
+    final int coordinatorCount;
     private final Environment environment;
     private final long electedAtNanos;
     private boolean isStopped;
@@ -26,12 +27,17 @@ final class CoordinatorContext {
         this.metrics = metrics;
         this.electedAtNanos = environment.getNanoTime();
         this.quorumSize = store.getQuorumSize();
+        this.coordinatorCount = store.getCoordinatorCount();
         this.writer = new MetadataWriter(store, this::createCoalescedTask);
     }
 
     /** Returns monotonic milliseconds since the election. */
     long getMillis() {
         return NANOSECONDS.toMillis(environment.getNanoTime() - electedAtNanos);
+    }
+
+    int getMaxFormatLevel() {
+        return environment.getMaxFormatLevel();
     }
 
     long getWallClockMillis() {

@@ -22,6 +22,7 @@ final class ElectedCoordinator {
     private final CoordinatorContext context;
     private final MapPublisher publisher;
     private final ClusterState state;
+    private final FormatLevelManager formatLevels;
     private final NodeRegistry registry;
     private final GroupSupervisors supervisors;
     private final NodeAdmission admission;
@@ -31,10 +32,17 @@ final class ElectedCoordinator {
     private final StatusBuilder statusBuilder;
     private final AdminService adminService;
 
-    ElectedCoordinator(CoordinatorContext context, StoredMetadata stored, Supplier<List<String>> coordinatorIds) {
+    ElectedCoordinator(
+            CoordinatorContext context,
+            StoredMetadata stored,
+            int formatLevel,
+            Supplier<List<ElectionCandidate>> candidates) {
+        Supplier<List<String>> coordinatorIds =
+                () -> candidates.get().stream().map(ElectionCandidate::nodeId).toList();
         this.context = context;
         publisher = new MapPublisher(context);
         state = new ClusterState(context, publisher, stored);
+        formatLevels = new FormatLevelManager(context, state, formatLevel, candidates);
         registry = new NodeRegistry(context, state);
         tracker = new MoveTracker(context, state, stored.moves());
         recoveries = new GroupRecoveries(context, state, tracker);
@@ -42,7 +50,7 @@ final class ElectedCoordinator {
         admission = new NodeAdmission(state, registry, supervisors);
 
         balancer = new Balancer(context, state, tracker);
-        statusBuilder = new StatusBuilder(context, state, tracker, balancer, publisher);
+        statusBuilder = new StatusBuilder(context, state, tracker, balancer, publisher, formatLevels);
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
         adminService = new AdminService(
                 context,
@@ -50,7 +58,8 @@ final class ElectedCoordinator {
                 new MaintenanceCommands(state, supervisors, coordinatorIds, context.quorumSize),
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new MoveCommands(state, tracker, scheduler, balancer),
-                statusBuilder);
+                statusBuilder,
+                formatLevels);
         tracker.setEndListener(() -> {
             scheduler.requestDrainStep();
             adminService.handleStateChange();
@@ -59,7 +68,8 @@ final class ElectedCoordinator {
 
     void handleMessage(Peer sender, Message message) {
         switch (message) {
-            case Heartbeat heartbeat -> handleHeartbeat(sender, heartbeat);
+            case Heartbeat heartbeat
+            when formatLevels.admitProcess(sender, heartbeat.maxFormatLevel()) -> handleHeartbeat(sender, heartbeat);
             case StallReport report -> registry.recordStall(report);
             case FenceReply reply -> findSupervisor(reply.nodeId()).ifPresent(group -> group.handleFenceReply(reply));
             case FenceRefusal refusal ->
@@ -68,7 +78,9 @@ final class ElectedCoordinator {
                 findSupervisor(ready.nodeId()).ifPresent(group -> group.handleSwitchoverReady(ready));
             case Holdings holdings -> recoveries.handleHoldings(holdings);
             case FaultReply reply -> handleFaultReply(sender, reply);
-            case MapSubscribe request -> publisher.handleSubscribe(sender, request);
+            case MapSubscribe request
+            when formatLevels.admitRouter(sender, request.maxFormatLevel()) ->
+                publisher.handleSubscribe(sender, request);
             case AdminRequest request -> adminService.handleRequest(sender, request);
             // A node may answer a relayed move message on the connection that delivered it.
             default -> {}
@@ -77,6 +89,7 @@ final class ElectedCoordinator {
 
     void handleDisconnect(Peer peer) {
         publisher.handleDisconnect(peer);
+        formatLevels.handleDisconnect(peer);
         adminService.handleDisconnect(peer);
         Group group = registry.handleDisconnect(peer);
         if (group != null) {
@@ -118,6 +131,7 @@ final class ElectedCoordinator {
         Group group = admission.admitNode(node);
         boolean needsShardReports = false;
         if (group != null) {
+            formatLevels.handleMemberHeartbeat(node);
             supervisors.getSupervisor(group).handleHeartbeat(node);
             if (heartbeat.isServing() && node.isPrimaryOf(group.getAllocatedTerm())) {
                 needsShardReports = tracker.handlePrimaryHeartbeat(group, heartbeat);

@@ -5,6 +5,9 @@ import java.util.Map;
 
 /** The coordinator's replicated storage and election. Methods and callbacks run on the state machine's thread. */
 public interface MetadataStore {
+    /** The key of the format level. */
+    String FORMAT_KEY = "format";
+
     /** Receives the changes of this process's election state. */
     interface Listener {
         /** {@code contents} includes every durable write of earlier coordinators, none of which can write again. */
@@ -18,10 +21,16 @@ public interface MetadataStore {
 
         /** Lists the processes that take part in the election. A store without that list never calls it. */
         void handleCandidates(List<String> candidateIds);
+
+        /** Receives each value of {@link #FORMAT_KEY}, also while this process is not elected. */
+        default void handleFormatEntry(byte[] value) {}
     }
 
     /** Returns how many coordinators must run for the store to work. */
     int getQuorumSize();
+
+    /** Returns how many coordinators the cluster has, running or not. */
+    int getCoordinatorCount();
 
     /** Joins the election, and joins it again after each deposition. */
     void joinElection(Listener listener);

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.runtime.CoalescedTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,15 +21,21 @@ final class MetadataWriter {
     private Set<String> deletedKeys = new TreeSet<>();
     private List<Runnable> callbacks = new ArrayList<>();
     private int pendingWriteCount;
+    private int formatLevel = FormatLevels.MIN_SUPPORTED;
 
     MetadataWriter(MetadataStore store, Function<Runnable, CoalescedTask> taskFactory) {
         this.store = store;
         this.flushTask = taskFactory.apply(this::flushEntries);
     }
 
+    /** Permits the tags of {@code formatLevel} in later entries. */
+    void setFormatLevel(int formatLevel) {
+        this.formatLevel = formatLevel;
+    }
+
     void putEntry(StoredMetadata.Entry entry) {
         deletedKeys.remove(entry.getKey());
-        updates.put(entry.getKey(), StoredMetadata.encodeEntry(entry));
+        updates.put(entry.getKey(), StoredMetadata.encodeEntry(entry, formatLevel));
         requestFlush();
     }
 

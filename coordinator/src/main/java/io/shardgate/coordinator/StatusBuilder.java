@@ -20,6 +20,7 @@ final class StatusBuilder {
     private static final int MAX_ENDED_MOVE_COUNT = 200;
 
     private final CoordinatorContext context;
+    private final FormatLevelManager formatLevels;
     private final ClusterState state;
     private final MoveTracker tracker;
     private final Balancer balancer;
@@ -30,8 +31,10 @@ final class StatusBuilder {
             ClusterState state,
             MoveTracker tracker,
             Balancer balancer,
-            MapPublisher publisher) {
+            MapPublisher publisher,
+            FormatLevelManager formatLevels) {
         this.context = context;
+        this.formatLevels = formatLevels;
         this.state = state;
         this.tracker = tracker;
         this.balancer = balancer;
@@ -52,7 +55,8 @@ final class StatusBuilder {
                 shards,
                 describeMoves(),
                 balancer.getStatus(),
-                listProblems());
+                listProblems(),
+                formatLevels.getFormatLevel());
     }
 
     private List<String> listProblems() {
@@ -106,7 +110,8 @@ final class StatusBuilder {
                                 0,
                                 0,
                                 0,
-                                ""));
+                                "",
+                                0));
             }
         }
         return List.copyOf(statuses.values());
@@ -129,7 +134,8 @@ final class StatusBuilder {
                 heartbeat.commitIndex(),
                 primary == null ? 0 : Math.max(0, primary.heartbeat.commitIndex() - heartbeat.lastIndex()),
                 heartbeat.unappliedEntryCount(),
-                node.refusalReason);
+                node.refusalReason,
+                heartbeat.maxFormatLevel());
     }
 
     private static Role getRole(Group group, String nodeId) {

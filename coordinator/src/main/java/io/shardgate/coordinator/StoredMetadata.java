@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.migration.Format1Migration;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of the metadata store. Each value starts with a format version. All of it may be old or lost: the groups
@@ -28,7 +30,8 @@ record StoredMetadata(
 
     /** A value in the store. */
     sealed interface Entry
-            permits ClusterRecord,
+            permits FormatRecord,
+                    ClusterRecord,
                     GroupRecord,
                     ShardRecord,
                     MoveRecord,
@@ -54,6 +57,7 @@ record StoredMetadata(
         List<RecoveryRecords.LostRangesRecord> lostRanges = new ArrayList<>();
         for (Map.Entry<String, byte[]> pair : new TreeMap<>(contents).entrySet()) {
             switch (decodeEntry(pair.getKey(), pair.getValue())) {
+                case FormatRecord _ -> {}
                 case ClusterRecord entry -> cluster = entry;
                 case GroupRecord entry -> groups.add(entry);
                 case ShardRecord entry -> shardRoutes.add(entry.route());
@@ -65,8 +69,15 @@ record StoredMetadata(
         return new StoredMetadata(cluster, groups, shardRoutes, moves, appointments, lostRanges);
     }
 
-    static byte[] encodeEntry(Entry entry) {
-        byte[] body = CODEC.encodeRecord(entry);
+    /** Decodes the value of {@link MetadataStore#FORMAT_KEY}, which every release can read. */
+    static int decodeFormatLevel(byte @Nullable [] value) {
+        return value == null
+                ? FormatLevels.MIN_SUPPORTED
+                : ((FormatRecord) decodeEntry(MetadataStore.FORMAT_KEY, value)).formatLevel();
+    }
+
+    static byte[] encodeEntry(Entry entry, int formatLevel) {
+        byte[] body = CODEC.encodeRecord(entry, formatLevel);
         byte[] value = new byte[1 + body.length];
         value[0] = FORMAT_VERSION;
         System.arraycopy(body, 0, value, 1, body.length);

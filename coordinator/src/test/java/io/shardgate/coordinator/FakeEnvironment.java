@@ -65,6 +65,11 @@ final class FakeEnvironment implements Environment, Metrics, MetadataStore {
     }
 
     @Override
+    public int getCoordinatorCount() {
+        return 3;
+    }
+
+    @Override
     public int getQuorumSize() {
         return quorumSize;
     }

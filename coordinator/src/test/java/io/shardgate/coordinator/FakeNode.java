@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.Fence;
@@ -135,7 +136,9 @@ final class FakeNode extends RecordingPeer {
                 excludedPosition,
                 false,
                 listStoredShardIds(),
-                null));
+                null,
+                FormatLevels.MIN_SUPPORTED,
+                FormatLevels.MAX_SUPPORTED));
     }
 
     @Override

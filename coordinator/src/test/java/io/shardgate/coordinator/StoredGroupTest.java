@@ -3,6 +3,7 @@ package io.shardgate.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.topology.GroupRoute;
@@ -104,7 +105,7 @@ class StoredGroupTest {
                 .withAppointedTerm(0)
                 .withRoute(new GroupRoute(
                         0, route.term(), 0, route.primary(), route.syncFollower(), route.asyncFollower(), 0));
-        contents.put(group.getKey(), StoredMetadata.encodeEntry(migrated));
+        contents.put(group.getKey(), StoredMetadata.encodeEntry(migrated, FormatLevels.MIN_SUPPORTED));
         membership.members().forEach(member -> cluster.restartNode(member.nodeId()).membership = membership);
         cluster.environment.reelectWith(contents);
     }

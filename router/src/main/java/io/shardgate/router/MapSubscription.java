@@ -81,7 +81,8 @@ final class MapSubscription {
     }
 
     private void sendSubscription() {
-        MapSubscribe subscription = new MapSubscribe(streamId, version, routes.listChecksums());
+        MapSubscribe subscription =
+                new MapSubscribe(streamId, version, routes.listChecksums(), environment.getMaxFormatLevel());
         if (electedCoordinator != null && !isAwaitingAnswer) {
             isAwaitingAnswer = true;
             electedCoordinator.sendMessage(subscription);

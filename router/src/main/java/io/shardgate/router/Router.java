@@ -2,6 +2,8 @@ package io.shardgate.router;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.ControlMessage.FormatNotice;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RouteReply;
@@ -136,6 +138,9 @@ public final class Router implements StateMachine {
     public void handleMessage(Peer sender, Message message) {
         if (message instanceof MapUpdate update) {
             handleMapUpdate(sender, update);
+            return;
+        } else if (message instanceof FormatNotice notice) {
+            FormatLevels.checkSupported("the cluster", notice.formatLevel(), environment.getMaxFormatLevel());
             return;
         }
         Node node = routes.findNode(sender);

@@ -2,6 +2,7 @@ package io.shardgate.server;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.transport.MessageSamples;
 import io.shardgate.transport.NettyEnvironment;
@@ -156,6 +157,6 @@ public abstract class ServerProcess implements AutoCloseable {
     public static void warmUpCodecs() {
         MessageSamples.warmUpCodec();
         MessageSamples.createSamples(ControlEntry.class)
-                .forEach(entry -> ControlEntry.decodePayload(entry.encodePayload()));
+                .forEach(entry -> ControlEntry.decodePayload(entry.encodePayload(FormatLevels.MAX_SUPPORTED)));
     }
 }

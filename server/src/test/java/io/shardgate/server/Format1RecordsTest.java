@@ -114,7 +114,7 @@ class Format1RecordsTest {
             case "Saved" ->
                 new RecordCodec<>(Class.forName("io.shardgate.storage.state.LocalMember$Saved"))
                         .decodeRecord(Format1Migration.convertStateFile("member", bytes));
-            case "GroupSnapshot" -> GroupSnapshot.CODEC.decodeRecord(Format1Migration.convertStateFile("group", bytes));
+            case "GroupSnapshot" -> GroupSnapshot.decodeSnapshot(Format1Migration.convertStateFile("group", bytes), 2);
             case "ControlEntry" ->
                 ControlEntry.decodePayload(ByteBuffer.allocate(1 + bytes.length)
                         .put((byte) 1)

@@ -1,10 +1,12 @@
 package io.shardgate.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.disk.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +20,15 @@ import org.junit.jupiter.api.Test;
 /** Keeps the files in {@code schema/} equal to the records, so that each change of a message or file format shows in a diff. */
 class FormatSchemaTest {
     private static final Path SCHEMA_DIRECTORY = Path.of("../schema");
+    private static final List<Class<?>> ENCODED_TYPES = listEncodedTypes();
+
+    @Test
+    void everyTaggedTypeHasUniqueTagsAndSupportedComponents() {
+        assertThat(ENCODED_TYPES)
+                .isNotEmpty()
+                .allSatisfy(
+                        type -> assertThatCode(() -> new RecordCodec<>(type)).doesNotThrowAnyException());
+    }
 
     @Test
     void schemaFilesDescribeTheRecords() throws IOException {
@@ -45,14 +56,19 @@ class FormatSchemaTest {
     }
 
     private static Map<String, String> createSchemaFiles() {
+        return ENCODED_TYPES.stream()
+                .collect(Collectors.groupingBy(
+                        ProtoFile::getFileName,
+                        Collectors.collectingAndThen(Collectors.toList(), ProtoFile::formatTypes)));
+    }
+
+    private static List<Class<?>> listEncodedTypes() {
         return new ClassFileImporter()
                 .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("io.shardgate").stream()
                         .filter(type -> type.isRecord() || type.isEnum() || type.isInterface())
                         .<Class<?>>map(JavaClass::reflect)
                         .filter(ProtoFile::isEncoded)
                         .sorted(Comparator.comparing(Class::getName))
-                        .collect(Collectors.groupingBy(
-                                ProtoFile::getFileName,
-                                Collectors.collectingAndThen(Collectors.toList(), ProtoFile::formatTypes)));
+                        .toList();
     }
 }

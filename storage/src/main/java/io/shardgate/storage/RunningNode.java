@@ -1,10 +1,12 @@
 package io.shardgate.storage;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.AbortMove;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.Fence;
+import io.shardgate.core.message.ControlMessage.FormatNotice;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.HeartbeatAck;
 import io.shardgate.core.message.ControlMessage.InjectLag;
@@ -203,8 +205,18 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             }
             case StartMove start when moves != null -> moves.startMove(start.plan());
             case AbortMove abort when moves != null -> moves.abortMove(abort.plan(), abort.reason());
+            case FormatNotice notice -> adoptFormatLevel(notice.formatLevel());
             case InjectLag lag -> injectLag(sender, lag);
             default -> {}
+        }
+    }
+
+    private void adoptFormatLevel(int formatLevel) {
+        FormatLevels.checkSupported(
+                "the cluster", formatLevel, context.environment().getMaxFormatLevel());
+        Primary primary = roles.findServingPrimary();
+        if (primary != null) {
+            primary.raiseFormatLevel(formatLevel);
         }
     }
 

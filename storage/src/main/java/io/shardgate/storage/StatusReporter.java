@@ -88,7 +88,9 @@ final class StatusReporter {
                 roles.getExcludedPosition(),
                 role instanceof Primary primary && primary.needsNewTerm(),
                 includesShards || !member.hasJoined() ? listStoredShardIds() : null,
-                storeHealth);
+                storeHealth,
+                data.state().getFormatLevel(),
+                context.environment().getMaxFormatLevel());
     }
 
     void reportReadLoad() {

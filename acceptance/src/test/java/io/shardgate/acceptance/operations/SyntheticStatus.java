@@ -46,7 +46,8 @@ final class SyntheticStatus {
                         .mapToObj(this::createMove)
                         .toList(),
                 new BalancerStatus(true, 1.7, RUNNING_MOVE_COUNT, ""),
-                List.of());
+                List.of(),
+                2);
     }
 
     private String getNodeId(int nodeIndex) {
@@ -88,7 +89,8 @@ final class SyntheticStatus {
                 0,
                 lagEntryCount,
                 random.nextInt(400),
-                "");
+                "",
+                2);
     }
 
     private ShardStatus createShard(int shardId) {

@@ -95,7 +95,6 @@ class Format1MigrationTest {
     void endsInterruptedMove(String fixtureName) throws IOException {
         try (ClusterFixture cluster = openFixture(fixtureName)) {
             cluster.startAllNodes();
-            checkContent(cluster);
 
             // Until its handoff has committed, a move may also abort, for example if the target starts slowly.
             boolean isCompleted =

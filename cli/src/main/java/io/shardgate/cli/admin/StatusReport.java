@@ -23,6 +23,7 @@ final class StatusReport {
                 .put("clusterId", Long.toHexString(status.clusterId()))
                 .put("coordinator", status.coordinatorId())
                 .put("ready", status.isReady())
+                .put("formatLevel", status.formatLevel())
                 .put("routerConnectionCount", status.subscribedRouterCount());
         status.problems().forEach(json.putArray("problems")::add);
         json.putArray("groups")
@@ -45,13 +46,14 @@ final class StatusReport {
 
     static String formatStatus(ClusterStatus status) {
         List<String> sections = new ArrayList<>(List.of(
-                "Cluster %x: %s, %d groups, %d shards, %d router connections; elected coordinator %s\n%s"
+                "Cluster %x: %s, %d groups, %d shards, %d router connections; format level %d; elected coordinator %s\n%s"
                         .formatted(
                                 status.clusterId(),
                                 status.shardCount() == 0 ? "not initialized" : status.isReady() ? "ready" : "NOT READY",
                                 status.groups().size(),
                                 status.shardCount(),
                                 status.subscribedRouterCount(),
+                                status.formatLevel(),
                                 Table.escapeControlCharacters(status.coordinatorId()),
                                 formatBalancer(status.balancer())),
                 formatGroups(status.groups()),
@@ -93,6 +95,7 @@ final class StatusReport {
         return Output.createObject()
                 .put("id", node.nodeId())
                 .put("address", node.address())
+                .put("maxFormatLevel", node.maxFormatLevel())
                 .put("group", node.groupId())
                 .put("role", getRoleName(node))
                 .put("running", node.isRunning())

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cluster",
-        description = "Run a local cluster, or initialize a deployed one.",
+        description = "Run a local cluster, or initialize or upgrade a deployed one.",
         subcommands = ClusterUpCommand.class)
 public final class ClusterCommand {
     static final class DirectoryOption {
@@ -37,6 +37,14 @@ public final class ClusterCommand {
         output.printResult(
                 Output.createObject().put("stoppedProcessCount", stoppedCount),
                 "Stopped " + stoppedCount + " processes");
+    }
+
+    @Command(
+            name = "upgrade",
+            description =
+                    "Raise the format level once every process runs the new release. Earlier releases then cannot start.")
+    void upgradeCluster(@Mixin AdminOptions admin) {
+        admin.executeAndPrint(new AdminCommand.UpgradeCluster());
     }
 
     @Command(name = "init", description = "Fix the shard count, and spread the shards over the groups added so far.")

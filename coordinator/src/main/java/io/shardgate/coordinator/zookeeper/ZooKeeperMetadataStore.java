@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperMetadataStore.class);
     private static final String ELECTION_PATH = "/shardgate/election";
+    private static final String FORMAT_PATH = FencedSession.METADATA_PATH + "/" + FORMAT_KEY;
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -53,6 +54,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         this.settings = settings;
         this.executor = executor;
         this.failureHandler = failureHandler;
+    }
+
+    @Override
+    public int getCoordinatorCount() {
+        return settings.coordinatorAddresses().size();
     }
 
     @Override
@@ -130,12 +136,20 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private void runClient(Listener listener) throws Exception {
         try (CuratorFramework client = ZooKeeperClients.createClient(settings);
                 CuratorCache candidates = CuratorCache.build(client, ELECTION_PATH);
+                CuratorCache formatEntry =
+                        CuratorCache.build(client, FORMAT_PATH, CuratorCache.Options.SINGLE_NODE_CACHE);
                 AutoCloseable _ = this::clearInterrupt) {
             client.getConnectionStateListenable().addListener((_, state) -> isConnected = state.isConnected());
             candidates.listenable().addListener((_, _, _) -> reportCandidates(candidates, listener));
+            formatEntry
+                    .listenable()
+                    .addListener((_, _, _) -> formatEntry
+                            .get(FORMAT_PATH)
+                            .ifPresent(node -> postTask(() -> listener.handleFormatEntry(node.getData()))));
             client.start();
             client.blockUntilConnected();
             candidates.start();
+            formatEntry.start();
             while (!isClosed) {
                 try (LeaderLatch latch = new LeaderLatch(client, ELECTION_PATH, listener.getCandidateId())) {
                     latch.start();

@@ -137,6 +137,13 @@ public sealed interface AdminCommand {
     @Tag(17)
     record GetBalancer() implements AdminCommand {}
 
+    /**
+     * Raises the format level to the newest one that the processes support. It fails if some run an earlier release, and is
+     * pending while a member or coordinator is stopped, and until every group has logged the level.
+     */
+    @Tag(50)
+    record UpgradeCluster() implements AdminCommand {}
+
     /** Sets a storage node's injected delays. 0 clears a delay, and {@link #UNCHANGED} keeps its last value. */
     @Tag(18)
     record SetLag(

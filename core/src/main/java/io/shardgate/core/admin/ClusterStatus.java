@@ -24,7 +24,8 @@ public record ClusterStatus(
         @Tag(8) List<ShardStatus> shards,
         @Tag(9) List<MoveStatus> moves,
         @Tag(10) BalancerStatus balancer,
-        @Tag(20) List<String> problems) {
+        @Tag(20) List<String> problems,
+        @Tag(30) int formatLevel) {
     /**
      * A storage group. The roles are those of {@code term}, and absent before the first appointment.
      *
@@ -52,6 +53,7 @@ public record ClusterStatus(
      * @param silenceMillis the time since the last heartbeat, or -1 if there was none
      * @param lagEntryCount committed entries of the group that the node has not logged
      * @param problem why the node was refused; otherwise empty
+     * @param maxFormatLevel the newest level that the node's release supports, or 0 if it has sent no heartbeat
      */
     public record NodeStatus(
             @Tag(1) String nodeId,
@@ -66,7 +68,8 @@ public record ClusterStatus(
             @Tag(10) long commitIndex,
             @Tag(11) long lagEntryCount,
             @Tag(12) long unappliedEntryCount,
-            @Tag(13) String problem) {}
+            @Tag(13) String problem,
+            @Tag(30) int maxFormatLevel) {}
 
     public enum Role {
         @Tag(1)

@@ -12,4 +12,11 @@ public final class FormatLevels {
     public static final int MAX_SUPPORTED = 2;
 
     private FormatLevels() {}
+
+    /** {@code subject} names what has {@code formatLevel}, for the error message. */
+    public static void checkSupported(String subject, int formatLevel, int maxFormatLevel) {
+        if (formatLevel > maxFormatLevel) {
+            throw new UnsupportedFormatException(subject, formatLevel, maxFormatLevel);
+        }
+    }
 }

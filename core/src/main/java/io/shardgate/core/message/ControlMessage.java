@@ -36,6 +36,8 @@ public sealed interface ControlMessage extends Message {
      * @param needsNewTerm the node is a primary that can commit only with the follower that it has excluded
      * @param storedShardIds the shards with a store in the data directory; present once a second, and until the join
      * @param storeHealth absent if no file of the node needs attention
+     * @param formatLevel the level in the member's committed state
+     * @param maxFormatLevel the newest level that the process supports
      */
     @Tag(70)
     record Heartbeat(
@@ -66,7 +68,9 @@ public sealed interface ControlMessage extends Message {
             @Tag(25) int excludedPosition,
             @Tag(26) boolean needsNewTerm,
             @Tag(27) @Nullable List<Integer> storedShardIds,
-            @Tag(40) @Nullable StoreHealth storeHealth)
+            @Tag(40) @Nullable StoreHealth storeHealth,
+            @Tag(50) int formatLevel,
+            @Tag(51) int maxFormatLevel)
             implements ControlMessage {}
 
     /**
@@ -216,6 +220,10 @@ public sealed interface ControlMessage extends Message {
     /** Asks the source primary to abort. Ignored after the handoff is appended. A move that has not begun never will. */
     @Tag(83)
     record AbortMove(@Tag(1) MovePlan plan, @Tag(2) String reason) implements ControlMessage {}
+
+    /** The cluster's durable format level. A primary logs it, and a storage node or router that does not support it stops. */
+    @Tag(119)
+    record FormatNotice(@Tag(1) int formatLevel) implements ControlMessage {}
 
     /** Sets injected delays; 0 clears one. The node answers with {@link FaultReply}. */
     @Tag(84)

@@ -1,5 +1,6 @@
 package io.shardgate.core.message;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MapChecksums;
@@ -18,7 +19,13 @@ public sealed interface MapMessage extends Message {
     record MapSubscribe(
             @Tag(1) long streamId,
             @Tag(2) long version,
-            @Tag(3) List<Integer> checksums) implements MapMessage {}
+            @Tag(3) List<Integer> checksums,
+            @Tag(4) int maxFormatLevel) implements MapMessage {
+        /** Creates the subscription of a router of this release. */
+        public MapSubscribe(long streamId, long version, List<Integer> checksums) {
+            this(streamId, version, checksums, FormatLevels.MAX_SUPPORTED);
+        }
+    }
 
     /**
      * The routes that changed after {@code baseVersion}, or, if that is 0, all routes of the buckets whose checksums

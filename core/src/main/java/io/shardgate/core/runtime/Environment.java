@@ -1,5 +1,6 @@
 package io.shardgate.core.runtime;
 
+import io.shardgate.core.codec.FormatLevels;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -42,4 +43,9 @@ public interface Environment {
     double getUtilization();
 
     Metrics getMetrics();
+
+    /** Returns the newest format level that this process supports. The simulator varies it to model other releases. */
+    default int getMaxFormatLevel() {
+        return FormatLevels.MAX_SUPPORTED;
+    }
 }

@@ -1,6 +1,7 @@
 package io.shardgate.simulator.cluster;
 
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.MetadataStore;
 import io.shardgate.simulator.runtime.SimulatedProcess;
@@ -17,6 +18,7 @@ public final class MetadataEnsemble {
 
     private final SimulationContext context;
     private final List<Client> candidates = new ArrayList<>();
+    private final List<Client> runningClients = new ArrayList<>();
     private Map<String, byte[]> contents = new TreeMap<>();
     private @Nullable Client leader;
     private long electionNumber;
@@ -72,6 +74,7 @@ public final class MetadataEnsemble {
     private void runElection() {
         context.scheduler().scheduleAction(ELECTION_INTERVAL_NANOS, this::runElection);
         candidates.removeIf(candidate -> candidate.process.isStopped());
+        reportCandidates();
         if (leader != null && !leader.isResponsive() && context.random().nextBoolean(0.3)) {
             deposeLeader(0);
         }
@@ -89,6 +92,19 @@ public final class MetadataEnsemble {
         }
     }
 
+    private void reportCandidates() {
+        runningClients.removeIf(client -> client.process.isStopped());
+        List<String> candidateIds = runningClients.stream()
+                .map(client -> requireNonNull(client.listener).getCandidateId())
+                .toList();
+        for (Client client : runningClients) {
+            if (!candidateIds.equals(client.knownCandidateIds)) {
+                client.knownCandidateIds = candidateIds;
+                client.process.runEvent(() -> requireNonNull(client.listener).handleCandidates(candidateIds));
+            }
+        }
+    }
+
     private long chooseLatencyNanos() {
         return context.random()
                 .nextLogUniform(
@@ -98,12 +114,18 @@ public final class MetadataEnsemble {
     private final class Client implements MetadataStore {
         final SimulatedProcess process;
         private @Nullable Listener listener;
+        private List<String> knownCandidateIds = List.of();
         private long knownElectionNumber;
         private long lastWriteNanos;
         private long lastNoticeNanos;
 
         Client(SimulatedProcess process) {
             this.process = process;
+        }
+
+        @Override
+        public int getCoordinatorCount() {
+            return 3;
         }
 
         @Override
@@ -114,6 +136,7 @@ public final class MetadataEnsemble {
         @Override
         public void joinElection(Listener newListener) {
             listener = newListener;
+            runningClients.add(this);
             candidates.add(this);
         }
 

@@ -2,6 +2,7 @@ package io.shardgate.simulator.runtime;
 
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.runtime.StateMachine;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -22,6 +23,7 @@ public abstract class Host {
     private @Nullable SimulatedProcess process;
     private long clockOffsetMillis;
     private long taskDelayNanos;
+    private int maxFormatLevel = FormatLevels.MAX_SUPPORTED;
     private boolean isCpuMeasured;
     private long cpuNanos;
     private Runnable exitListener = () -> {};
@@ -124,6 +126,15 @@ public abstract class Host {
         long startNanos = isCpuMeasured ? THREADS.getCurrentThreadCpuTime() : 0;
         event.run();
         cpuNanos += isCpuMeasured ? THREADS.getCurrentThreadCpuTime() - startNanos : 0;
+    }
+
+    /** Models the installation of another release, which the next process runs. */
+    public final void setMaxFormatLevel(int maxFormatLevel) {
+        this.maxFormatLevel = maxFormatLevel;
+    }
+
+    final int getMaxFormatLevel() {
+        return maxFormatLevel;
     }
 
     final long getTaskDelayNanos() {

@@ -3,6 +3,7 @@ package io.shardgate.simulator.runtime;
 import static io.shardgate.simulator.runtime.Durations.MICROSECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.codec.UnsupportedFormatException;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.Peer;
@@ -39,6 +40,7 @@ public final class SimulatedProcess implements Environment {
     private final SimulationContext context;
     private final SeededRandom processRandom;
     private final long nanoTimeOrigin;
+    private final int maxFormatLevel;
     private final WorkerLanes lanes;
     private final SimulatedMetrics metrics;
     private final Map<OutboundPeer.Target, Peer> peersByTarget = new HashMap<>();
@@ -52,6 +54,7 @@ public final class SimulatedProcess implements Environment {
     SimulatedProcess(Host host) {
         this.host = host;
         this.context = host.context;
+        this.maxFormatLevel = host.getMaxFormatLevel();
         this.processRandom = new SeededRandom(context.random().nextLong());
         this.nanoTimeOrigin = context.random().nextLong(-1L << 55, 1L << 55);
         this.lanes = new WorkerLanes(this, host);
@@ -119,6 +122,9 @@ public final class SimulatedProcess implements Environment {
             context.coverage().countEvent("process.stoppedInsideDiskCall");
         } catch (DiscardedHistoryException _) {
             context.recordEvent("process.discardedHistory", host);
+            host.killProcess();
+        } catch (UnsupportedFormatException _) {
+            context.recordEvent("process.unsupportedFormat", host);
             host.killProcess();
         } catch (SupersededException _) {
             context.recordEvent("process.superseded", host);
@@ -199,6 +205,11 @@ public final class SimulatedProcess implements Environment {
     @Override
     public <T> void runBlocking(WorkerLane lane, Callable<T> task, Consumer<T> callback) {
         lanes.submitTask(lane, task, callback);
+    }
+
+    @Override
+    public int getMaxFormatLevel() {
+        return maxFormatLevel;
     }
 
     @Override

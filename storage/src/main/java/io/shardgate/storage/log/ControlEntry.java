@@ -3,7 +3,6 @@ package io.shardgate.storage.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
@@ -36,15 +35,19 @@ public sealed interface ControlEntry {
         };
     }
 
-    default byte[] encodePayload() {
+    default byte[] encodePayload(int formatLevel) {
         ByteBuf output = Unpooled.buffer().writeByte(FORMAT_VERSION);
-        CODEC.writeRecord(output, this, FormatLevels.MIN_SUPPORTED);
+        CODEC.writeRecord(output, this, formatLevel);
         return ByteBufUtil.getBytes(output);
     }
 
     /** The first entry of each term. The first entry of a group also creates its shards. */
     @Tag(1)
     record TermBegin(@Tag(1) List<Integer> createdShardIds) implements ControlEntry {}
+
+    /** Once it has committed, the group may store the tags of {@code formatLevel}. A member that lacks that level stops at it. */
+    @Tag(30)
+    record FormatLevelRaise(@Tag(1) int formatLevel) implements ControlEntry {}
 
     /** Measures the commit latency of an idle group. */
     @Tag(2)

@@ -171,7 +171,8 @@ final class FollowerSession {
         sessionMessageNanos = context.getNanoTime();
         verificationIndex = Math.min(verificationIndex, reply.logEndIndex());
         if (snapshot != null) {
-            startSnapshot(GroupSnapshot.CODEC.decodeRecord(snapshot));
+            startSnapshot(
+                    GroupSnapshot.decodeSnapshot(snapshot, context.environment().getMaxFormatLevel()));
         } else {
             startStreaming(reply);
         }

@@ -72,6 +72,7 @@ public final class Primary implements Role {
     private long requestedProbeId;
     private long confirmedProbeId;
 
+    private int appendedFormatLevel;
     private boolean isClosed;
 
     Primary(NodeContext context, MemberData data, Listener listener, PrimaryMetrics metrics, Appoint appointment) {
@@ -200,7 +201,15 @@ public final class Primary implements Role {
 
     public long appendControlEntry(ControlEntry entry) {
         expediteFlush();
-        return appendEntry(entry.encodePayload());
+        return appendEntry(entry.encodePayload(state.getFormatLevel()));
+    }
+
+    /** Logs {@code formatLevel} unless the group has reached it, or this term has logged it. */
+    public void raiseFormatLevel(int formatLevel) {
+        if (formatLevel > Math.max(appendedFormatLevel, state.getFormatLevel())) {
+            appendedFormatLevel = formatLevel;
+            appendControlEntry(new ControlEntry.FormatLevelRaise(formatLevel));
+        }
     }
 
     /**

@@ -42,7 +42,9 @@ final class RecoveredLog {
         long keptIndex = recovery.keptEnd().index();
         data.state().advanceCommit(Math.min(log.getDurableIndex(), keptIndex + 1));
         if (data.state().getCommitIndex() == keptIndex && log.getLastIndex() == keptIndex) {
-            log.appendEntry(new LogEntry(data.member().getTerm(), createEntry().encodePayload()));
+            log.appendEntry(new LogEntry(
+                    data.member().getTerm(),
+                    createEntry().encodePayload(data.state().getFormatLevel())));
             log.submitBatch();
         }
         return data.state().getCommitIndex() > keptIndex;

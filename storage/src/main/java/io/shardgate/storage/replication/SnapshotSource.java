@@ -27,7 +27,7 @@ final class SnapshotSource {
     }
 
     byte[] encodeState() {
-        return GroupSnapshot.CODEC.encodeRecord(state);
+        return state.encodeSnapshot();
     }
 
     /**

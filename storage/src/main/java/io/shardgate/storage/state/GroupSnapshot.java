@@ -1,5 +1,6 @@
 package io.shardgate.storage.state;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param replayIndex the first log index whose write may be missing from a store
  * @param recoveryTerm the term of the last forced recovery, or 0
  * @param recoveries oldest first; format 1 did not record them
+ * @param formatLevel 0 if the state was migrated from format 1
  */
 public record GroupSnapshot(
         @Tag(1) long index,
@@ -29,8 +31,9 @@ public record GroupSnapshot(
         @Tag(3) long replayIndex,
         @Tag(4) long recoveryTerm,
         @Tag(5) List<Shard> shards,
-        @Tag(10) List<RecoveryPoint> recoveries) {
-    public static final RecordCodec<GroupSnapshot> CODEC = new RecordCodec<>(GroupSnapshot.class);
+        @Tag(10) List<RecoveryPoint> recoveries,
+        @Tag(30) int formatLevel) {
+    private static final RecordCodec<GroupSnapshot> CODEC = new RecordCodec<>(GroupSnapshot.class);
     public static final String FILE_NAME = "group";
 
     /** The fields of a {@link ShardState}. */
@@ -57,6 +60,17 @@ public record GroupSnapshot(
         return recoveries.isEmpty() && recoveryTerm > 0
                 ? List.of(new RecoveryPoint(recoveryTerm, new LogPosition(0, 0)))
                 : recoveries;
+    }
+
+    /** Refuses a state above {@code maxFormatLevel}, whose unknown fields the next save would lose. */
+    public static GroupSnapshot decodeSnapshot(byte[] content, int maxFormatLevel) {
+        GroupSnapshot snapshot = CODEC.decodeRecord(content);
+        FormatLevels.checkSupported("the group state", snapshot.formatLevel(), maxFormatLevel);
+        return snapshot;
+    }
+
+    public byte[] encodeSnapshot() {
+        return CODEC.encodeRecord(this, formatLevel);
     }
 
     public long getTerm() {

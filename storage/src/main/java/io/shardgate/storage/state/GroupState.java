@@ -2,6 +2,7 @@ package io.shardgate.storage.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.RecoveryPoint;
@@ -10,6 +11,7 @@ import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
+import io.shardgate.storage.log.ControlEntry.FormatLevelRaise;
 import io.shardgate.storage.log.ControlEntry.MoveEntry;
 import io.shardgate.storage.log.ControlEntry.NoOperation;
 import io.shardgate.storage.log.ControlEntry.RecoveredShard;
@@ -47,6 +49,7 @@ public final class GroupState {
     private final ReplicaSet replicas;
     private final LocalMember member;
     private final Listener listener;
+    private final int maxFormatLevel;
     private final LogCursor cursor;
     private @Nullable ShardState[] shardsById = new ShardState[0];
     private final List<ShardState> shards = new ArrayList<>();
@@ -55,16 +58,23 @@ public final class GroupState {
 
     private long knownCommitIndex;
     private List<RecoveryPoint> recoveries = List.of();
+    private int formatLevel;
     private long changeCount;
     private boolean isAdvancing;
     private int pendingStoreCount;
 
-    GroupState(ReplicatedLog log, ReplicaSet replicas, LocalMember member, Listener listener) {
+    GroupState(ReplicatedLog log, ReplicaSet replicas, LocalMember member, Listener listener, int maxFormatLevel) {
         this.log = log;
         this.replicas = replicas;
         this.member = member;
         this.listener = listener;
+        this.maxFormatLevel = maxFormatLevel;
         this.cursor = new LogCursor(log, this::resumeCommit);
+    }
+
+    /** Returns the level whose tags this group may log and store. */
+    public int getFormatLevel() {
+        return formatLevel;
     }
 
     public long getCommitIndex() {
@@ -120,7 +130,8 @@ public final class GroupState {
                 replayIndex,
                 getRecoveryTerm(),
                 shards.stream().map(ShardState::createSnapshot).toList(),
-                recoveries);
+                recoveries,
+                formatLevel);
     }
 
     /** Replaces the state. A shard whose store the node lacks is damaged. */
@@ -128,6 +139,7 @@ public final class GroupState {
         shards.clear();
         Arrays.fill(shardsById, null);
         snapshot.shards().forEach(saved -> attachReplica(addShard(new ShardState(saved))));
+        formatLevel = Math.max(FormatLevels.MIN_SUPPORTED, snapshot.formatLevel());
         commitIndex = snapshot.index();
         knownCommitIndex = commitIndex;
         recoveries = snapshot.listAllRecoveries();
@@ -229,6 +241,7 @@ public final class GroupState {
         ShardTransitions.applyControlEntry(control, commitIndex, member.getGroupId(), this::changeShard);
         switch (control) {
             case TermBegin _, NoOperation _, CommitSetChange _, MoveEntry _ -> {}
+            case FormatLevelRaise entry -> raiseFormatLevel(entry.formatLevel());
             case RecoveryBegin entry -> commitRecovery(entry, term);
             case ControlEntry.ScrubEntry entry -> commitScrubEntry(entry);
         }
@@ -279,6 +292,13 @@ public final class GroupState {
             storeIds.forEach(storeId -> createStore(storeId, () -> {}));
         }
         return storeIds.isEmpty();
+    }
+
+    /** The change count makes the member save its state, so that an earlier release refuses the directory at its start. */
+    private void raiseFormatLevel(int newLevel) {
+        FormatLevels.checkSupported("the group's log", newLevel, maxFormatLevel);
+        formatLevel = Math.max(formatLevel, newLevel);
+        changeCount++;
     }
 
     private void changeShard(int shardId, Consumer<ShardState> transition) {

@@ -82,10 +82,7 @@ public final class LogCompactor {
     public void saveSnapshot(GroupSnapshot snapshot, WorkerLane lane, Runnable callback) {
         isSaving = true;
         context.runBlocking(
-                lane,
-                () -> context.disk()
-                        .writeStateFile(GroupSnapshot.FILE_NAME, GroupSnapshot.CODEC.encodeRecord(snapshot)),
-                () -> {
+                lane, () -> context.disk().writeStateFile(GroupSnapshot.FILE_NAME, snapshot.encodeSnapshot()), () -> {
                     isSaving = false;
                     saved = snapshot;
                     callback.run();

@@ -1,5 +1,6 @@
 package io.shardgate.storage.state;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.disk.CorruptionException;
@@ -21,8 +22,8 @@ public record MemberData(
         LocalMember member = new LocalMember(context);
         byte[] content = context.disk().readStateFile(GroupSnapshot.FILE_NAME);
         GroupSnapshot saved = content == null
-                ? new GroupSnapshot(0, List.of(), 1, 0, List.of(), List.of())
-                : GroupSnapshot.CODEC.decodeRecord(content);
+                ? new GroupSnapshot(0, List.of(), 1, 0, List.of(), List.of(), FormatLevels.MIN_SUPPORTED)
+                : GroupSnapshot.decodeSnapshot(content, context.environment().getMaxFormatLevel());
         LogStore store = openLog(context.disk(), saved);
         if (member.getClusterId() == 0 && store.getLastIndex() > 0) {
             throw new CorruptionException(
@@ -30,7 +31,8 @@ public record MemberData(
         }
         ReplicatedLog log = new ReplicatedLog(context, store, saved.index(), saved.termStarts());
         ReplicaSet replicas = new ReplicaSet(context);
-        GroupState state = new GroupState(log, replicas, member, listener);
+        GroupState state = new GroupState(
+                log, replicas, member, listener, context.environment().getMaxFormatLevel());
         state.restoreSnapshot(saved);
         long index = saved.replayIndex();
         while (index <= store.getLastIndex()) {

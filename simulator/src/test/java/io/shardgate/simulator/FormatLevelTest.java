@@ -1,0 +1,211 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.Scenario.hasReceiver;
+import static io.shardgate.simulator.Scenario.hasType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.admin.AdminCommand.UpgradeCluster;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.AdminResult.Done;
+import io.shardgate.core.admin.AdminResult.Failed;
+import io.shardgate.core.message.ControlMessage.FormatNotice;
+import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.RouterHost;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.SimulationContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rolling upgrades between a release that supports format level 2 and one that also supports level 3. */
+class FormatLevelTest {
+    private final Scenario scenario = new Scenario(2, 2);
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final List<Host> servers = Stream.<Host>concat(
+                    cluster.getCoordinators().stream(), cluster.listStorageHosts().stream())
+            .toList();
+
+    @Test
+    void raisesLevelInEveryMemberAndKeepsItAcrossRestartsAndRebuilds() {
+        scenario.submitDeposit();
+        upgradeCluster();
+
+        scenario.getAsyncFollower(0).killProcess();
+        StorageHost rebuilt = scenario.getAsyncFollower(1);
+        rebuilt.killProcess();
+        rebuilt.replaceImage(new DiskImage());
+        servers.forEach(Host::startProcess);
+        cluster.waitUntilHealthy();
+
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(3);
+        assertThat(cluster.listStorageHosts()).allMatch(host -> host.getStatus().formatLevel() == 3);
+        assertThat(requestUpgrade()).isEqualTo(new Done("The cluster is at format level 3"));
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void succeedsWithoutChangeIfLevelIsCurrent() {
+        assertThat(requestUpgrade()).isEqualTo(new Done("The cluster is at format level 2"));
+    }
+
+    @Test
+    void namesEachKindOfProcessThatRunsEarlierRelease() {
+        installOnAllHosts(3);
+        for (Host host : List.of(servers.getFirst(), servers.getLast(), scenario.router)) {
+            restartWithLevel(host, 2);
+
+            assertThat(requestUpgrade())
+                    .isEqualTo(new Failed("formatLevel=3 needs a later release on "
+                            + (host instanceof RouterHost ? "the routers of 1 connections" : host.getNodeId())));
+
+            assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(2);
+            restartWithLevel(host, 3);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForStoppedProcess(boolean isCoordinator) {
+        installOnAllHosts(3);
+        Host host = isCoordinator ? servers.getFirst() : servers.getLast();
+        host.killProcess();
+        scenario.runForMillis(3_000);
+
+        List<AdminResult> results = startUpgrade();
+        scenario.runForMillis(5_000);
+        assertThat(results).isEmpty();
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(2);
+
+        host.startProcess();
+        assertThat(scenario.awaitFirst(results)).isEqualTo(new Done("The cluster is at format level 3"));
+    }
+
+    @Test
+    void rebuildsLevelAfterLossOfMetadata() {
+        upgradeCluster();
+
+        cluster.getMetadata().restoreContents(Map.of());
+        scenario.runForMillis(5_000);
+
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void coordinatorsOfEarlierReleaseStop(boolean isMetadataLost) {
+        upgradeCluster();
+        cluster.getCoordinators().forEach(Host::killProcess);
+        if (isMetadataLost) {
+            cluster.getMetadata().restoreContents(Map.of());
+        } else {
+            cluster.listStorageHosts().forEach(Host::killProcess);
+        }
+
+        cluster.getCoordinators().forEach(host -> startWithLevel(host, 2));
+
+        scenario.runUntil(() -> cluster.getCoordinators().stream().noneMatch(Host::isRunning));
+    }
+
+    @Test
+    void earlierReleaseRefusesItsDataDirectoryWithoutAnyCoordinator() {
+        upgradeCluster();
+        StorageHost follower = scenario.getAsyncFollower(0);
+        cluster.getCoordinators().forEach(Host::killProcess);
+
+        startWithLevel(follower, 2);
+
+        assertThat(follower.isRunning()).isFalse();
+        follower.setMaxFormatLevel(3);
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void blankMemberAndRouterOfEarlierReleaseStopWithoutJoining() {
+        upgradeCluster();
+        StorageHost follower = scenario.getAsyncFollower(0);
+        follower.killProcess();
+        follower.replaceImage(new DiskImage());
+        List<Envelope> grants = scenario.recordMessages(hasType(JoinGrant.class).and(hasReceiver(follower)));
+        Fault noticeDelay = scenario.network.holdMessages(hasType(FormatNotice.class));
+
+        startWithLevel(follower, 2);
+        startWithLevel(scenario.router, 2);
+        scenario.runForMillis(5_000);
+        noticeDelay.endFault();
+
+        scenario.runUntil(() -> !follower.isRunning() && !scenario.router.isRunning());
+        assertThat(grants).isEmpty();
+    }
+
+    @Test
+    void followersOfEarlierReleaseStopAtTheLogEntry() {
+        StorageHost primary = scenario.getAsyncFollower(0);
+        restartWithLevel(primary, 3);
+        cluster.runCommand(new SwitchPrimary(0, primary.getNodeId()), Done.class);
+        cluster.waitUntilHealthy();
+        cluster.getCoordinators().forEach(Host::killProcess);
+
+        scenario.sendProbe(primary, new FormatNotice(3));
+        scenario.runForMillis(1_000);
+
+        assertThat(cluster.getGroupHosts(0)).filteredOn(Host::isRunning).containsExactly(primary);
+    }
+
+    @Test
+    void newClusterStartsAtHighestLevel() {
+        SimulatedCluster newCluster =
+                new SimulatedCluster(new SimulationContext(1, null), ClusterSettings.createDefault(1, 1, 1));
+        newCluster.getHosts().forEach(host -> host.setMaxFormatLevel(3));
+
+        newCluster.createCluster();
+        newCluster.waitUntilHealthy();
+
+        assertThat(newCluster.fetchStatus().formatLevel()).isEqualTo(3);
+    }
+
+    private void upgradeCluster() {
+        installOnAllHosts(3);
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(2);
+        assertThat(requestUpgrade()).isInstanceOf(Done.class);
+        scenario.runForMillis(2_000);
+    }
+
+    private AdminResult requestUpgrade() {
+        return scenario.awaitFirst(startUpgrade());
+    }
+
+    private List<AdminResult> startUpgrade() {
+        List<AdminResult> results = new ArrayList<>();
+        cluster.getAdmin().sendCommand(new UpgradeCluster(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS, results::add);
+        return results;
+    }
+
+    private void installOnAllHosts(int maxFormatLevel) {
+        servers.forEach(host -> restartWithLevel(host, maxFormatLevel));
+        cluster.getRouters().forEach(host -> restartWithLevel(host, maxFormatLevel));
+    }
+
+    private void restartWithLevel(Host host, int maxFormatLevel) {
+        startWithLevel(host, maxFormatLevel);
+        scenario.runForMillis(3_000);
+        cluster.waitUntilHealthy();
+    }
+
+    private static void startWithLevel(Host host, int maxFormatLevel) {
+        host.killProcess();
+        host.setMaxFormatLevel(maxFormatLevel);
+        host.startProcess();
+    }
+}
