@@ -72,6 +72,7 @@ class ErrorSequenceTest {
     }
 
     private void assertExcludesLaggingFollower(long raisedSequence) {
+        assertThat(raisedSequence).isGreaterThan(getSequence(token));
         StorageHost follower = scenario.getAsyncFollower(0);
         assertThat(scenario.awaitFirst(scenario.probeRead(follower, getSequence(token))))
                 .isInstanceOf(DataReply.class);
