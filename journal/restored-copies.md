@@ -53,3 +53,6 @@ On the new protocol, 4 of 2,000 such seeds failed, none with a loss:
 - In two, the only disk of a needed member was refused with the advice to keep it, and nothing said how to continue. The refusal now
   says to start the node on a new directory.
 - In one, the simulator restarted a process that it had retired.
+
+A temporary fault also erased the coordinators' metadata amid these faults, in a run of 1,500 seeds. No seed without a forced recovery
+broke a safety invariant; 171 ended with a group that waits for all three listed processes or a forced recovery, as designed.
