@@ -45,15 +45,19 @@ record DataDirectory(Path path) {
 
     /** Inverts bytes of {@code file}, from the offset that {@code offsetByLength} computes. */
     static void corruptFile(Path file, LongUnaryOperator offsetByLength) throws IOException {
+        long firstOffset = offsetByLength.applyAsLong(Files.size(file));
+        long endOffset = Math.min(Files.size(file), firstOffset + CORRUPTED_BYTE_COUNT);
+        for (long offset = firstOffset; offset < endOffset; offset++) {
+            flipBits(file, offset, 0xFF);
+        }
+    }
+
+    static void flipBits(Path file, long offset, int mask) throws IOException {
         try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
-            long firstOffset = offsetByLength.applyAsLong(content.length());
-            long endOffset = Math.min(content.length(), firstOffset + CORRUPTED_BYTE_COUNT);
-            for (long offset = firstOffset; offset < endOffset; offset++) {
-                content.seek(offset);
-                int value = content.read();
-                content.seek(offset);
-                content.write(~value);
-            }
+            content.seek(offset);
+            int value = content.read();
+            content.seek(offset);
+            content.write(value ^ mask);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.acceptance.faults;
 
+import java.nio.file.Files;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -73,7 +74,7 @@ class ShardRepairTest {
     }
 
     /** Moves shard 0, which arrives as table files, and returns its new group. */
-    private static int moveFirstShard(ClusterFixture cluster) {
+    static int moveFirstShard(ClusterFixture cluster) {
         int groupId = 1 - cluster.getStatus().at("/shards/0/group").asInt();
         cluster.runCommand("move", "--shard", 0, "--to-group", groupId, "--max-freeze", "1s")
                 .assertSuccess();
@@ -84,11 +85,6 @@ class ShardRepairTest {
         Path file = DataDirectory.findDirectory(cluster, nodeId)
                 .listFiles("live/stores/*/*.sst")
                 .getFirst();
-        try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
-            content.seek(content.length() / 3);
-            int value = content.read();
-            content.seek(content.length() / 3);
-            content.write(value ^ 1);
-        }
+        DataDirectory.flipBits(file, Files.size(file) / 3, 1);
     }
 }

@@ -27,7 +27,6 @@ public final class Quarantines {
     private static final Pattern NAME_PATTERN =
             Pattern.compile(NAME_PREFIX + "([0-9]{1,18})(?:-node|-shard-([0-9]{1,9})-move-(-?[0-9]{1,19}))?");
     private static final String REASON_FILE_NAME = "REASON";
-    private static final String UNKNOWN_REASON = "the reason was not recorded";
 
     private final Path root;
     private final FileDeleter deleter;
@@ -90,7 +89,7 @@ public final class Quarantines {
         try {
             return Files.readString(quarantine.resolve(REASON_FILE_NAME));
         } catch (IOException e) {
-            return UNKNOWN_REASON;
+            return Quarantine.UNKNOWN_REASON;
         }
     }
 
