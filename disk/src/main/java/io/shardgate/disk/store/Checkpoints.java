@@ -118,10 +118,13 @@ public final class Checkpoints {
         }
     }
 
-    /** Returns CURRENT and the manifest. Opening a store does not need the empty WAL or the OPTIONS file. */
+    /**
+     * Returns the manifest and then CURRENT, which a receiver can verify only once it has the manifest. Opening a store
+     * does not need the empty WAL or the OPTIONS file.
+     */
     private List<CheckpointFile> verifyMetadataFiles(Path directory) throws IOException {
         List<CheckpointFile> files = new ArrayList<>();
-        for (Path path : List.of(directory.resolve(FileVerifier.CURRENT_FILE_NAME), verifier.findManifest(directory))) {
+        for (Path path : List.of(verifier.findManifest(directory), directory.resolve(FileVerifier.CURRENT_FILE_NAME))) {
             files.add(new CheckpointFile(path.getFileName().toString(), Files.size(path), CheckpointFile.NO_CHECKSUM));
             verifier.verifyFile(directory, files.getLast());
         }

@@ -89,6 +89,14 @@ class TransferServiceTest {
         assertThat(listKeys(copyAndInstall())).isEmpty();
     }
 
+    /** At this rate, each file is verified before the next one arrives. */
+    @Test
+    void completesCopyWhoseFilesArriveOneAtATime() {
+        location =
+                source.resolveLocation(source.disk.openStore(new StoreId(5, 0)).createCheckpoint());
+        waitForState(target.disk.startCopy(location, 100), State.COMPLETED);
+    }
+
     @Test
     void replacesExistingStoreDurably() {
         ShardStore oldStore = target.disk.openStore(STORE_ID);
