@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.message.RecoveryMessage.MoveRole;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.HoldingsSurvey.Answer;
@@ -114,7 +115,8 @@ final class GroupRecovery {
         RecoveryPlan plan = advanceSurvey(term);
         if (plan == null
                 || !consent.listMissingOptions(requireNonNull(preview)).isEmpty()
-                || !plan.awaitedGroupIds.isEmpty()
+                || plan.candidates.size() < group.listNodes(Node::isRunning).size()
+|| !plan.awaitedGroupIds.isEmpty()
                 || !plan.candidates.stream().allMatch(candidate -> isFenced(candidate.holdings(), replies))) {
             return null;
         }
@@ -122,15 +124,14 @@ final class GroupRecovery {
         if (!missingCopies.isEmpty()) {
             missingCopies.getFirst().requestFetch(plan.primary);
         }
-        for (MovePlan move : plan.undecidedMoves) {
-            if (move.target().groupId() == group.id) {
-                sendToPrimary(move.source(), new AbortMove(move, "the target group was recovered"));
-            } else if (missingCopies.isEmpty() && !plan.isTargetCommitting(move)) {
-                // The target deletes its copy when it aborts, so this waits until that copy is not needed.
-                sendToPrimary(move.target(), new AbortNotice(move.getIdentity()));
-            }
-        }
-        return missingCopies.isEmpty() && plan.undecidedMoves.isEmpty() ? commitPlan(plan) : null;
+        for (RecoveryPlan.UndecidedMove move : plan.undecidedMoves) {
+if (move.view().moveRole() != MoveRole.TARGET) {
+move.group().sendToPrimary(new AbortMove(move.plan(), "the target group was recovered"));
+} else if (!isCopyNeeded(plan, move)) {
+move.group().sendToPrimary(new AbortNotice(move.plan().getIdentity()));
+}
+}
+return missingCopies.isEmpty() && plan.undecidedMoves.isEmpty() ? commitPlan(plan) : null;
     }
 
     private static boolean isFenced(Holdings holdings, List<FenceReply> replies) {
@@ -145,9 +146,11 @@ final class GroupRecovery {
                 .toList();
     }
 
-    private void sendToPrimary(GroupRoute route, Message message) {
-        requireNonNull(state.groups.get(route.groupId())).sendToPrimary(message);
-    }
+    /** A target deletes its copy when it aborts, so only the shard's new owner makes it abort, after it has fetched that copy. */
+private static boolean isCopyNeeded(RecoveryPlan plan, RecoveryPlan.UndecidedMove move) {
+return move.view().hasUncommittedWrites() || !listMissingCopies(plan).isEmpty()
+|| plan.isRecoveredElsewhere(move.plan().shardId());
+}
 
     private boolean isSurveyIdle() {
         return context.getMillis() - surveyUsedAtMillis > SURVEY_IDLE_TIMEOUT_MILLIS;
@@ -174,8 +177,8 @@ final class GroupRecovery {
                 : null;
         preview = plan == null
                 ? new RecoveryPreview(
-                        group.id, "", List.of(), group.listMemberIds(), List.of(), describeUnadmittedMembers())
-                : createPreview(plan, listAbsentMemberIds(current, group));
+                        group.id, "", List.of(), listAbsentMemberIds(group), List.of(), describeUnadmittedMembers())
+                : createPreview(plan, listAbsentMemberIds(group));
         previewAtMillis = context.getMillis();
         return plan;
     }
@@ -196,7 +199,7 @@ final class GroupRecovery {
     /** Returns whether {@code other} is being recovered too, and every member that it still has is fenced. */
     private boolean isAwaitingAppointment(HoldingsSurvey current, Group other, List<Answer> answers) {
         return other.isRecovering()
-                && answers.size() >= 2
+                && answers.size() >= Math.max(2, other.listNodes(Node::isRunning).size())
                 && answers.stream().allMatch(answer -> answer.holdings().term() == other.getAllocatedTerm())
                 && state.recoveryRecords.listAppointments(other).stream()
                         .noneMatch(appointment -> appointment.term() == other.getAllocatedTerm())
@@ -204,13 +207,11 @@ final class GroupRecovery {
                         .getRecovery(other)
                         .consent
                         .abandonedMemberIds()
-                        .containsAll(listAbsentMemberIds(current, other));
+                        .containsAll(listAbsentMemberIds(other));
     }
 
-    private static List<String> listAbsentMemberIds(HoldingsSurvey current, Group other) {
-        return other.listMemberIds().stream()
-                .filter(nodeId -> current.findAnswer(nodeId) == null)
-                .toList();
+    private static List<String> listAbsentMemberIds(Group other) { List<String> runningIds = other.listNodes(Node::isRunning).stream().map(Node::getId).toList();
+return other.listMemberIds().stream().filter(nodeId -> !runningIds.contains(nodeId)).toList();
     }
 
     private RecoveryPreview createPreview(RecoveryPlan plan, List<String> absentMemberIds) {
@@ -236,11 +237,11 @@ final class GroupRecovery {
         }
         List<String> waitReasons = new ArrayList<>(describeUnadmittedMembers());
         plan.awaitedGroupIds.forEach(groupId -> waitReasons.add("group " + groupId
-                + " may hold a shard of this group and has no primary; start its members, or recover it too"));
+                + " shares a shard with this group and has no primary; start its members, or recover it too"));
         listMissingCopies(plan)
                 .forEach(copy -> waitReasons.add("shard " + copy.shardId() + " must be copied from "
                         + copy.holder().node().getId()));
-        plan.undecidedMoves.forEach(move -> waitReasons.add("move " + move.moveId() + " must end"));
+        plan.undecidedMoves.forEach(move -> waitReasons.add("move " + move.plan().moveId() + " must end"));
         return new RecoveryPreview(
                 group.id, plan.primary.node().getId(), candidates, absentMemberIds, shards, waitReasons);
     }
@@ -257,7 +258,7 @@ final class GroupRecovery {
     private Decision commitPlan(RecoveryPlan plan) {
         LOGGER.warn("groupId={}: forced recovery with {}", group.id, preview);
         List<RecoveredStore> stores =
-                plan.keptShards.stream().map(kept -> createStore(plan, kept)).toList();
+                plan.keptShards.stream().filter(kept -> !kept.isUnchanged()).map(kept -> createStore(plan, kept)).toList();
         stores.forEach(
                 store -> state.recoveryRecords.recordLostRanges(store.route().shardId(), store.lostRanges()));
         plan.routesByShardId.values().forEach(state::learnShardRoute);

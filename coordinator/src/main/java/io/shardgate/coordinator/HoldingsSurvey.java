@@ -80,7 +80,7 @@ final class HoldingsSurvey {
         boolean isComplete = true;
         for (Group each : state.groups.values()) {
             // These members may have to read much of their log, and no plan is possible without them.
-            boolean isCandidate = each.equals(group) || each.isRecovering();
+            boolean isCandidate = each.equals(group) || !each.isServing();
             for (Node node : each.listNodes(member -> member.isActive() && findAnswer(member.getId()) == null)) {
                 isComplete &= hasTimedOut && !isCandidate;
                 if (isResendDue) {

@@ -76,14 +76,13 @@ final class RecoveryCommands {
     private static void checkCommand(Group group, RecoverGroup command, RecoveryPreview preview)
             throws CommandException {
         List<Integer> shardIdsWithoutCopy = preview.listShardIdsWithoutCopy();
-        List<String> runningIds =
-                group.listNodes(Node::isRunning).stream().map(Node::getId).toList();
+        int runningCount = group.listNodes(Node::isRunning).size();
         if (group.isLive()
                 && !group.isRebuilding()
                 && preview.shards().stream().allMatch(shard -> isServable(group, shard))) {
             throw new CommandException("groupId=" + group.id + " needs no recovery: " + group.getPrimaryId()
                     + " is its primary, and each of its shards has an intact copy");
-        } else if (runningIds.size() < 2) {
+        } else if (runningCount < 2) {
             throw new CommandException("groupId=" + group.id + " needs two running members to commit; start the lost "
                     + "ones under their node IDs with empty data directories: " + group.describeProblem());
         } else if (!preview.absentMemberIds().containsAll(command.abandonedMemberIds())) {
@@ -95,10 +94,7 @@ final class RecoveryCommands {
         }
         // A replaced disk, for example, is admitted only once the recovery has begun. Every later plan is checked
         // again.
-        List<String> unnamedIds = preview.absentMemberIds().stream()
-                .filter(nodeId -> !command.abandonedMemberIds().contains(nodeId))
-                .toList();
-        boolean awaitsAdmission = !unnamedIds.isEmpty() && runningIds.containsAll(unnamedIds);
+        boolean awaitsAdmission = preview.candidates().size() < runningCount && command.abandonedMemberIds().containsAll(preview.absentMemberIds());
         if (!awaitsAdmission && !command.listMissingOptions(preview).isEmpty()) {
             throw new CommandException(
                     "groupId=" + group.id + " was not recovered: " + describeRefusal(command, preview));

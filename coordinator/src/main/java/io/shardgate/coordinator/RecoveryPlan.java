@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.topology.GroupRoute;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.HoldingsSurvey.Answer;
@@ -32,8 +33,14 @@ final class RecoveryPlan {
     /** The lost entries may have handed the shard off, so routers may know one generation more than any survivor. */
     private static final long GENERATION_STEP = 2;
 
-    /** {@code copy} is null if no running node has one. */
-    record KeptShard(ShardRoute route, @Nullable ShardCopy copy) {}
+    /**
+ * @param copy null if no running node has one
+ * @param isUnchanged the shard keeps its generation and skips no sequence
+ */
+record KeptShard(ShardRoute route, @Nullable ShardCopy copy, boolean isUnchanged) {}
+
+/** A move that {@code group}, which serves, has yet to decide. */
+record UndecidedMove(MovePlan plan, Group group, ShardView view) {}
 
     final List<Answer> candidates;
     final Answer primary;
@@ -42,8 +49,7 @@ final class RecoveryPlan {
     /** The owner of every shard that has a known one, after the recovery. */
     final Map<Integer, ShardRoute> routesByShardId = new TreeMap<>();
 
-    /** The moves that the other group, which serves, has yet to decide. */
-    final List<MovePlan> undecidedMoves = new ArrayList<>();
+    final List<UndecidedMove> undecidedMoves = new ArrayList<>();
 
     /** The other groups whose state is needed and unknown. While there is one, the plan is only an estimate. */
     final Set<Integer> awaitedGroupIds = new TreeSet<>();
@@ -92,7 +98,12 @@ final class RecoveryPlan {
                 .orElseThrow();
     }
 
-    /** Returns the highest sequence of the shard that anyone knows of, in any history. */
+    boolean isRecoveredElsewhere(int shardId) {
+Group owner = state.groups.get(requireNonNull(routesByShardId.get(shardId)).groupId());
+return owner != null && owner.isRecovering() && !owner.equals(group);
+}
+
+/** Returns the highest sequence of the shard that anyone knows of, in any history. */
     long findHighestSequence(int shardId) {
         return Stream.of(
                         Stream.of(state.shards.get(shardId).sequence),
@@ -112,61 +123,94 @@ final class RecoveryPlan {
         if (route.generation() == 0) {
             return;
         }
-        List<MovePlan> moves = listCurrentMoves(shard, route);
         routesByShardId.put(shard.id, route);
-        if (route.groupId() != group.id && moves.isEmpty()) {
-            return;
-        }
-        ShardCopy copy = ShardCopy.findBestCopy(shard.id, primary, answers);
-        int newOwnerId = route.groupId() == group.id ? group.id : -1;
-        for (MovePlan move : moves) {
-            int otherGroupId = (move.source().groupId() == group.id ? move.target() : move.source()).groupId();
-            Answer other = requireGroupState(otherGroupId);
-            if (other == null) {
-                continue;
-            }
-            ShardView view = other.findView(shard.id);
-            boolean isOtherOwner = route.groupId() == otherGroupId;
-            if (!other.group().isRecovering()) {
-                if (view != null && isUndecided(view, move)) {
-                    undecidedMoves.add(move);
-                }
-                if (isOtherOwner
-                        && move.source().groupId() == group.id
-                        && (view == null || view.route().generation() < route.generation())) {
-                    // The handoff has committed, but its target has not activated the shard.
-                    newOwnerId = group.id;
-                }
-            } else if (isOtherOwner || route.groupId() == group.id) {
-                // Both groups are being recovered, and only the other one can keep its own uncommitted entries.
-                long otherSequence = other.listStores(shard.id).stream()
-                        .filter(StoreView::isRetained)
-                        .mapToLong(StoreView::sequence)
-                        .max()
-                        .orElse(-1);
-                long ownSequence = copy == null ? -1 : copy.sequence();
-                newOwnerId = otherSequence > ownSequence || (otherSequence == ownSequence && isOtherOwner)
-                        ? otherGroupId
-                        : group.id;
-            }
-        }
-        if (newOwnerId >= 0) {
-            ShardRoute newRoute = new ShardRoute(shard.id, route.generation() + GENERATION_STEP, newOwnerId);
-            routesByShardId.put(shard.id, newRoute);
-            if (newOwnerId == group.id) {
-                keptShards.add(new KeptShard(newRoute, copy));
-            }
-        }
-    }
+List<MovePlan> moves = listCurrentMoves(shard, route);
+boolean hasCopy = candidates.stream().anyMatch(candidate -> !candidate.listStores(shard.id).isEmpty());
+if (route.groupId() != group.id && !hasCopy && moves.stream().noneMatch(this::involvesGroup)) {
+return;
+}
+// The recovery deletes its copies of other groups' shards, so it must know that their owners do not need them.
+Answer owner = requireGroupState(route.groupId());
+boolean isOwnerRecovering = owner != null && isRecovering(owner);
+moves.stream().filter(move -> isOwnerRecovering || involvesGroup(move)).forEach(this::planMove);
+if (owner == null || !(isOwnerRecovering || isHandoffUnactivated(route, owner, moves))) {
+return;
+}
+ShardCopy copy = ShardCopy.findBestCopy(shard.id, primary, answers);
+if (copy != null && moves.isEmpty() && isIntact(route, copy)) {
+keptShards.add(new KeptShard(route, copy, true));
+return;
+}
+ShardRoute newRoute = new ShardRoute(shard.id, route.generation() + GENERATION_STEP, chooseOwner(shard.id, isOwnerRecovering ? owner : primary).id);
+routesByShardId.put(shard.id, newRoute);
+if (newRoute.groupId() == group.id) {
+keptShards.add(new KeptShard(newRoute, copy, false));
+}
+}
 
-    /** Lists the group's moves that anyone considers unfinished, and that lead to {@code route} or away from it. */
-    private List<MovePlan> listCurrentMoves(Shard shard, ShardRoute route) {
+private void planMove(MovePlan move) {
+for (GroupRoute route : List.of(move.source(), move.target())) {
+Answer answer = requireGroupState(route.groupId());
+ShardView view = answer == null || isRecovering(answer) ? null : answer.findView(move.shardId());
+if (answer != null && view != null && isUndecided(view, move)) {
+undecidedMoves.add(new UndecidedMove(move, answer.group(), view));
+}
+}
+}
+
+private boolean isHandoffUnactivated(ShardRoute route, Answer target, List<MovePlan> moves) {
+ShardView view = target.findView(route.shardId());
+return (view == null || view.route().generation() < route.generation())
+&& moves.stream().anyMatch(move -> move.source().groupId() == group.id && move.target().groupId() == route.groupId());
+}
+
+/** Returns whether the shard has lost nothing, as when a group with an intact log abandons another shard. */
+private boolean isIntact(ShardRoute route, ShardCopy copy) {
+ShardView view = primary.findView(route.shardId());
+return candidates.stream().filter(candidate -> candidate.node().isVerified()).count() >= 2
+&& primary.holdings().isKeptLogCertain()
+&& route.groupId() == group.id
+&& view != null && view.route().equals(route) && view.storeMoveId() == copy.storeMoveId() && view.sequence() == copy.sequence()
+&& !copy.needsFetch();
+}
+
+/** Only a member's own group can keep its uncommitted entries, so among recovering groups the one that keeps most owns the shard. */
+private Group chooseOwner(int shardId, Answer preferred) {
+Answer best = preferred;
+long bestSequence = findBestSequence(shardId, preferred);
+for (Answer holder : answers) {
+long heldSequence = holder.listStores(shardId).stream().mapToLong(StoreView::sequence).max().orElse(-1);
+Answer other = heldSequence > bestSequence ? requireGroupState(holder.group().id) : null;
+if (other != null && isRecovering(other) && findBestSequence(shardId, other) > bestSequence) {
+best = other;
+bestSequence = findBestSequence(shardId, other);
+}
+}
+return best.group();
+}
+
+/** Another group cannot use this group's copies, because this recovery deletes them if that group gets the shard. */
+private long findBestSequence(int shardId, Answer appointee) {
+List<Answer> holders = answers.stream().filter(holder -> appointee.group().equals(group) || !holder.group().equals(group)).toList();
+ShardCopy copy = ShardCopy.findBestCopy(shardId, appointee, holders);
+return copy == null ? -1 : copy.sequence();
+}
+
+private boolean isRecovering(Answer answer) {
+return answer.group().equals(group) || answer.group().isRecovering();
+}
+
+private boolean involvesGroup(MovePlan move) {
+return move.source().groupId() == group.id || move.target().groupId() == group.id;
+}
+
+/** Lists the moves that anyone considers unfinished, and that lead to {@code route} or away from it. */
+private List<MovePlan> listCurrentMoves(Shard shard, ShardRoute route) {
         return Stream.concat(
                         shard.moves.stream().map(Move::getPlan),
                         streamViews(primariesByGroupId.values(), shard.id)
                                 .flatMap(view -> Stream.ofNullable(view.plan())))
-                .filter(plan ->
-                        plan.source().groupId() == group.id || plan.target().groupId() == group.id)
+                
                 .filter(plan -> plan.generation() >= route.generation()
                         || (plan.generation() + 1 == route.generation()
                                 && plan.target().groupId() == route.groupId()))
@@ -179,11 +223,7 @@ final class RecoveryPlan {
                 && (view.moveRole() != MoveRole.SOURCE_AFTER_HANDOFF || view.hasUncommittedWrites());
     }
 
-    /** Returns whether the target of {@code move} has logged writes that no copy of its store would include yet. */
-    boolean isTargetCommitting(MovePlan move) {
-        Answer target = requireNonNull(primariesByGroupId.get(move.target().groupId()));
-        return requireNonNull(target.findView(move.shardId())).hasUncommittedWrites();
-    }
+    
 
     private @Nullable Answer requireGroupState(int groupId) {
         Answer answer = primariesByGroupId.get(groupId);

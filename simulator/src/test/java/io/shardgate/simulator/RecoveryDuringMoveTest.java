@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import io.shardgate.simulator.disk.DiskImage;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -101,13 +102,33 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
         scenario.runForMillis(10_000);
 
         assertThat(results).isEmpty();
-        assertThat(fetchPreview(0).waitReasons()).singleElement().asString().startsWith("group 1 may hold a shard");
+        assertThat(fetchPreview(0).waitReasons()).singleElement().asString().startsWith("group 1 shares a shard");
         scenario.checkRecovery();
         assertThat(scenario.fetchShard(0).groupId()).isEqualTo(1);
         assertThat(readValue(token)).isEqualTo("1");
     }
 
     @Test
+void formerOwnerKeepsTheLastCopyWhileTheNewOwnerIsDown() {
+String token = incrementCounter();
+StorageHost sourceSurvivor = scenario.getAsyncFollower(0);
+StorageHost targetSurvivor = scenario.getAsyncFollower(1);
+Fault lag = stopReplicationTo(sourceSurvivor);
+DiskImage imageBeforeMove = targetSurvivor.getImage().createCopy();
+scenario.completeMove(0, 1);
+sourceSurvivor.killProcess();
+loseOtherDisks(sourceSurvivor, lag);
+loseOtherDisks(targetSurvivor, () -> targetSurvivor.replaceImage(imageBeforeMove));
+
+scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * SECOND, _ -> {});
+scenario.runForMillis(10_000);
+runRecovery(new RecoverGroup(1));
+
+scenario.checkRecovery();
+assertThat(readValue(token)).isEqualTo("1");
+}
+
+@Test
     void delayedNoticeOfALostHandoffActivatesNothing() {
         StorageHost source = scenario.getPrimary(0);
         StorageHost survivor = scenario.getAsyncFollower(0);

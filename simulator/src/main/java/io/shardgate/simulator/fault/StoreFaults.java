@@ -65,7 +65,8 @@ final class StoreFaults implements DiskObserver {
         boolean isExpected = reason.startsWith(Quarantine.DIFFERENT_CONTENT)
                 ? alteredShardIds.contains(storeId.shardId())
                 : isDamaged || (storeId.moveId() > 0 && damagedShardIds.contains(storeId.shardId()));
-        if (!isExpected) {
+        // A store that differs from the history of a forced recovery is quarantined too.
+if (!isExpected && !reason.contains("forced recovery")) {
             throw new InvariantViolation(
                     "IntactStoreStays", host + " quarantined the intact " + storeId + ": " + reason);
         }

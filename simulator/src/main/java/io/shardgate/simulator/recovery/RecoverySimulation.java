@@ -194,7 +194,8 @@ public final class RecoverySimulation {
                 cluster.getAdmin().sendCommand(createCommand(groupId, absentHosts, List.of()), 2 * SECOND, _ -> {}));
         context.scheduler().runFor(random.nextLong(2 * SECOND));
         stopFaults(faults, absentHosts);
-        cluster.waitUntilResolved(() -> {
+// The status must not describe a process that has since lost power.
+context.scheduler().runFor(SECOND); cluster.waitUntilResolved(() -> {
             ClusterStatus status = cluster.fetchStatus();
             if (status.nodes().stream().filter(node -> !node.isRunning()).count() > absentHosts.size()) {
                 return Optional.of("a node is not running");
@@ -205,6 +206,7 @@ public final class RecoverySimulation {
                     .forEach(group -> problems.add(repeatCommand(group.groupId(), absentHosts)));
             return problems.stream().findFirst();
         });
+context.scheduler().runUntil(() -> !cluster.getAdmin().hasRunningCommand(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
     }
 
     private static boolean canCommit(ClusterStatus status, GroupStatus group) {

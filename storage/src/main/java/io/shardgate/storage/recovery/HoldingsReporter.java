@@ -24,8 +24,7 @@ final class HoldingsReporter {
     private record Report(
             Peer coordinator,
             long surveyId,
-            long term,
-            LogPosition keptEnd,
+            long term, boolean isServing, LogPosition keptEnd,
             boolean isKeptLogCertain,
             LogProjection projection) {}
 
@@ -48,7 +47,8 @@ final class HoldingsReporter {
         }
         long keptIndex = data.state().getCommitIndex();
         boolean isCertain = true;
-        if (request.includesUncommitted()) {
+        // The coordinator takes the answer of a serving primary for its group's committed state.
+if (request.includesUncommitted() && roles.findServingPrimary() == null) {
             long chainIndex = AppointmentChain.findKeptIndex(
                             request.appointments(), log.getTerms().listStarts(log.getLastIndex()), log.getLastIndex())
                     .orElse(-1);
@@ -58,7 +58,7 @@ final class HoldingsReporter {
         continueReport(new Report(
                 coordinator,
                 request.surveyId(),
-                data.member().getTerm(),
+                data.member().getTerm(), roles.findServingPrimary() != null,
                 new LogPosition(log.getTerms().getTerm(keptIndex), keptIndex),
                 isCertain,
                 new LogProjection(data)));
@@ -97,8 +97,7 @@ final class HoldingsReporter {
                         report.surveyId(),
                         data.member().getNodeId(),
                         data.member().getIncarnation(),
-                        report.term(),
-                        roles.findServingPrimary() != null,
+                        report.term(), report.isServing(),
                         log.getFirstIndex(),
                         new LogPosition(log.getLastTerm(), log.getLastIndex()),
                         report.keptEnd(),

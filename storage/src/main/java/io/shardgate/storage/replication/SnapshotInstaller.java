@@ -1,5 +1,6 @@
 package io.shardgate.storage.replication;
 
+import io.shardgate.storage.shard.LostRanges;
 import static io.shardgate.storage.NodeContext.MILLISECOND;
 
 import io.shardgate.core.message.RepairMessage.StoreReply;
@@ -86,7 +87,10 @@ final class SnapshotInstaller {
             fetcher.cancelFetch();
             isWaitingForDisk = true;
             replica.persistWrites(this::finishShard);
-        } else if (shard.sequence() == 0) {
+        } else if (replica != null && LostRanges.isSequenceSkipped(shard.lostRanges(), replica.getCommittedSequence())) {
+isWaitingForDisk = true;
+replica.quarantineLostWrites(this::resumeInstallation);
+} else if (shard.sequence() == 0) {
             isWaitingForDisk = true;
             data.state().createStore(shard.getStoreId(), this::resumeInstallation);
         } else {

@@ -21,7 +21,9 @@ public record LostRanges(List<SequenceRange> ranges) implements LostHistory {
         return false;
     }
 
-    @Override
+    public static boolean isSequenceSkipped(List<SequenceRange> ranges, long sequence) { return ranges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last()); }
+
+@Override
     public boolean hasLossAfter(long sequence) {
         return !ranges.isEmpty() && sequence <= ranges.getLast().last();
     }

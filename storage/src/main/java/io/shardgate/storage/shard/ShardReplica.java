@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.commands.LostHistory;
 import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowReader;
@@ -236,7 +237,15 @@ public final class ShardReplica {
         runWhenApplied(() -> handle.runAction(WorkerLane.MAINTENANCE, ShardStore::flushStore, callback));
     }
 
-    /** Opens a snapshot of exactly the writes that are committed now. There is none if the store is damaged. */
+    /** Takes the store out of use, with all of its writes, because a forced recovery did not keep the last ones. */
+public void quarantineLostWrites(Runnable callback) {
+persistWrites(() -> {
+handle.reportDamage(Quarantine.DIFFERENT_CONTENT + ": a forced recovery did not keep sequence=" + committedSequence);
+callback.run();
+});
+}
+
+/** Opens a snapshot of exactly the writes that are committed now. There is none if the store is damaged. */
     public void openSnapshot(Consumer<Optional<StoreSnapshot>> callback) {
         BlockingReader pin = openBlockingReader(committedSequence, 0);
         runWhenApplied(() -> handle.runTask(WorkerLane.APPLY, store -> Optional.of(store.openSnapshot()), snapshot -> {

@@ -129,7 +129,7 @@ public final class ShardState {
     }
 
     public boolean isSequenceSkipped(long writeSequence) {
-        return lostRanges.stream().anyMatch(range -> range.first() <= writeSequence && writeSequence <= range.last());
+        return LostRanges.isSequenceSkipped(lostRanges, writeSequence);
     }
 
     /** Returns whether a token with this entry may stand for a write that a forced recovery lost. */
