@@ -66,6 +66,11 @@ chose a weaker disk must not truncate a better one that returns.
 If the chain is lost with the coordinators' disks, the tail is kept and its tokens are refused, as before. Its key versions are
 then shown shifted to the end of the skipped range, which no history has reached.
 
+## What is not kept
+
+A source that has logged the end of its move deletes its store as soon as it applies that entry. Such a store is used if it is
+still there, but without the writes that are only in the log before that entry. The simulator's check allows for that.
+
 ## A member that returns with more
 
 It used to quarantine its files as damaged, even if it was merely behind and needed a snapshot. It now compares its log end with
@@ -78,5 +83,9 @@ the only copy of acknowledged writes would then sit in a directory that operator
   hands off only after it has timed a write through the target, and that write follows every checkpoint.
 - The first fix failed only a `WATCH` whose own sequence was lost. Two of the first 200 random runs had a `WATCH` at a kept sequence,
   followed by a read of a write that was then lost. A recovery now fails every earlier `WATCH` of its shards.
+- Only the two groups of an unfinished move seemed to matter. In 900 random runs, five lost writes because two groups were down, and the
+  first recovery deleted or ignored an old copy that the second one needed. A recovery now waits for the owner of every shard that it
+  has a copy of. The first form of that rule gave a shard to the group that would have to fetch it from the one being recovered, and
+  10 of 1,200 runs lost writes.
 - The first plan ended the recovery when the primary had logged it. Two members that never saw that entry could then be appointed
   at the old generations. It now ends when a follower has the entry too.

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.core.message.RecoveryMessage.MoveRole;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.HoldingsSurvey.Answer;
@@ -11,12 +10,11 @@ import io.shardgate.core.message.ControlMessage.AbortMove;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.ForcedRecovery;
 import io.shardgate.core.message.ControlMessage.RecoveredStore;
-import io.shardgate.core.message.Message;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
+import io.shardgate.core.message.RecoveryMessage.MoveRole;
 import io.shardgate.core.topology.GroupRoute;
-import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,7 +114,7 @@ final class GroupRecovery {
         if (plan == null
                 || !consent.listMissingOptions(requireNonNull(preview)).isEmpty()
                 || plan.candidates.size() < group.listNodes(Node::isRunning).size()
-|| !plan.awaitedGroupIds.isEmpty()
+                || !plan.awaitedGroupIds.isEmpty()
                 || !plan.candidates.stream().allMatch(candidate -> isFenced(candidate.holdings(), replies))) {
             return null;
         }
@@ -125,13 +123,13 @@ final class GroupRecovery {
             missingCopies.getFirst().requestFetch(plan.primary);
         }
         for (RecoveryPlan.UndecidedMove move : plan.undecidedMoves) {
-if (move.view().moveRole() != MoveRole.TARGET) {
-move.group().sendToPrimary(new AbortMove(move.plan(), "the target group was recovered"));
-} else if (!isCopyNeeded(plan, move)) {
-move.group().sendToPrimary(new AbortNotice(move.plan().getIdentity()));
-}
-}
-return missingCopies.isEmpty() && plan.undecidedMoves.isEmpty() ? commitPlan(plan) : null;
+            if (move.view().moveRole() != MoveRole.TARGET) {
+                move.group().sendToPrimary(new AbortMove(move.plan(), "the target group was recovered"));
+            } else if (!isCopyNeeded(plan, move)) {
+                move.group().sendToPrimary(new AbortNotice(move.plan().getIdentity()));
+            }
+        }
+        return missingCopies.isEmpty() && plan.undecidedMoves.isEmpty() ? commitPlan(plan) : null;
     }
 
     private static boolean isFenced(Holdings holdings, List<FenceReply> replies) {
@@ -147,10 +145,11 @@ return missingCopies.isEmpty() && plan.undecidedMoves.isEmpty() ? commitPlan(pla
     }
 
     /** A target deletes its copy when it aborts, so only the shard's new owner makes it abort, after it has fetched that copy. */
-private static boolean isCopyNeeded(RecoveryPlan plan, RecoveryPlan.UndecidedMove move) {
-return move.view().hasUncommittedWrites() || !listMissingCopies(plan).isEmpty()
-|| plan.isRecoveredElsewhere(move.plan().shardId());
-}
+    private static boolean isCopyNeeded(RecoveryPlan plan, RecoveryPlan.UndecidedMove move) {
+        return move.view().hasUncommittedWrites()
+                || !listMissingCopies(plan).isEmpty()
+                || plan.isRecoveredElsewhere(move.plan().shardId());
+    }
 
     private boolean isSurveyIdle() {
         return context.getMillis() - surveyUsedAtMillis > SURVEY_IDLE_TIMEOUT_MILLIS;
@@ -186,7 +185,7 @@ return move.view().hasUncommittedWrites() || !listMissingCopies(plan).isEmpty()
     /** Returns the answer that stands for the state of {@code other}, if one does. */
     private Optional<Answer> findPrimary(HoldingsSurvey current, Group other) {
         List<Answer> answers = current.listAnswers(other.listMemberIds());
-        if (other.equals(group) || isAwaitingAppointment(current, other, answers)) {
+        if (other.equals(group) || isAwaitingAppointment(other, answers)) {
             return answers.stream().max(Answer.LOG_ORDER);
         }
         return answers.stream()
@@ -197,21 +196,22 @@ return move.view().hasUncommittedWrites() || !listMissingCopies(plan).isEmpty()
     }
 
     /** Returns whether {@code other} is being recovered too, and every member that it still has is fenced. */
-    private boolean isAwaitingAppointment(HoldingsSurvey current, Group other, List<Answer> answers) {
+    private boolean isAwaitingAppointment(Group other, List<Answer> answers) {
         return other.isRecovering()
-                && answers.size() >= Math.max(2, other.listNodes(Node::isRunning).size())
+                && answers.size()
+                        >= Math.max(2, other.listNodes(Node::isRunning).size())
                 && answers.stream().allMatch(answer -> answer.holdings().term() == other.getAllocatedTerm())
                 && state.recoveryRecords.listAppointments(other).stream()
                         .noneMatch(appointment -> appointment.term() == other.getAllocatedTerm())
-                && recoveries
-                        .getRecovery(other)
-                        .consent
-                        .abandonedMemberIds()
-                        .containsAll(listAbsentMemberIds(other));
+                && recoveries.getRecovery(other).consent.abandonedMemberIds().containsAll(listAbsentMemberIds(other));
     }
 
-    private static List<String> listAbsentMemberIds(Group other) { List<String> runningIds = other.listNodes(Node::isRunning).stream().map(Node::getId).toList();
-return other.listMemberIds().stream().filter(nodeId -> !runningIds.contains(nodeId)).toList();
+    private static List<String> listAbsentMemberIds(Group other) {
+        List<String> runningIds =
+                other.listNodes(Node::isRunning).stream().map(Node::getId).toList();
+        return other.listMemberIds().stream()
+                .filter(nodeId -> !runningIds.contains(nodeId))
+                .toList();
     }
 
     private RecoveryPreview createPreview(RecoveryPlan plan, List<String> absentMemberIds) {
@@ -241,7 +241,8 @@ return other.listMemberIds().stream().filter(nodeId -> !runningIds.contains(node
         listMissingCopies(plan)
                 .forEach(copy -> waitReasons.add("shard " + copy.shardId() + " must be copied from "
                         + copy.holder().node().getId()));
-        plan.undecidedMoves.forEach(move -> waitReasons.add("move " + move.plan().moveId() + " must end"));
+        plan.undecidedMoves.forEach(
+                move -> waitReasons.add("move " + move.plan().moveId() + " must end"));
         return new RecoveryPreview(
                 group.id, plan.primary.node().getId(), candidates, absentMemberIds, shards, waitReasons);
     }
@@ -257,8 +258,10 @@ return other.listMemberIds().stream().filter(nodeId -> !runningIds.contains(node
     /** Stores the new owners and the skipped sequences, so that every later recovery builds on them. */
     private Decision commitPlan(RecoveryPlan plan) {
         LOGGER.warn("groupId={}: forced recovery with {}", group.id, preview);
-        List<RecoveredStore> stores =
-                plan.keptShards.stream().filter(kept -> !kept.isUnchanged()).map(kept -> createStore(plan, kept)).toList();
+        List<RecoveredStore> stores = plan.keptShards.stream()
+                .filter(kept -> !kept.isUnchanged())
+                .map(kept -> createStore(plan, kept))
+                .toList();
         stores.forEach(
                 store -> state.recoveryRecords.recordLostRanges(store.route().shardId(), store.lostRanges()));
         plan.routesByShardId.values().forEach(state::learnShardRoute);

@@ -94,7 +94,8 @@ final class RecoveryCommands {
         }
         // A replaced disk, for example, is admitted only once the recovery has begun. Every later plan is checked
         // again.
-        boolean awaitsAdmission = preview.candidates().size() < runningCount && command.abandonedMemberIds().containsAll(preview.absentMemberIds());
+        boolean awaitsAdmission = preview.candidates().size() < runningCount
+                && command.abandonedMemberIds().containsAll(preview.absentMemberIds());
         if (!awaitsAdmission && !command.listMissingOptions(preview).isEmpty()) {
             throw new CommandException(
                     "groupId=" + group.id + " was not recovered: " + describeRefusal(command, preview));

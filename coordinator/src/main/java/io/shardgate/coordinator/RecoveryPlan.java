@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.core.topology.GroupRoute;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.HoldingsSurvey.Answer;
@@ -8,6 +7,7 @@ import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.RecoveryMessage.MoveRole;
 import io.shardgate.core.message.RecoveryMessage.ShardView;
 import io.shardgate.core.message.RecoveryMessage.StoreView;
+import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
@@ -34,13 +34,13 @@ final class RecoveryPlan {
     private static final long GENERATION_STEP = 2;
 
     /**
- * @param copy null if no running node has one
- * @param isUnchanged the shard keeps its generation and skips no sequence
- */
-record KeptShard(ShardRoute route, @Nullable ShardCopy copy, boolean isUnchanged) {}
+     * @param copy null if no running node has one
+     * @param isUnchanged the shard keeps its generation and skips no sequence
+     */
+    record KeptShard(ShardRoute route, @Nullable ShardCopy copy, boolean isUnchanged) {}
 
-/** A move that {@code group}, which serves, has yet to decide. */
-record UndecidedMove(MovePlan plan, Group group, ShardView view) {}
+    /** A move that {@code group}, which serves, has yet to decide. */
+    record UndecidedMove(MovePlan plan, Group group, ShardView view) {}
 
     final List<Answer> candidates;
     final Answer primary;
@@ -99,11 +99,12 @@ record UndecidedMove(MovePlan plan, Group group, ShardView view) {}
     }
 
     boolean isRecoveredElsewhere(int shardId) {
-Group owner = state.groups.get(requireNonNull(routesByShardId.get(shardId)).groupId());
-return owner != null && owner.isRecovering() && !owner.equals(group);
-}
+        Group owner =
+                state.groups.get(requireNonNull(routesByShardId.get(shardId)).groupId());
+        return owner != null && owner.isRecovering() && !owner.equals(group);
+    }
 
-/** Returns the highest sequence of the shard that anyone knows of, in any history. */
+    /** Returns the highest sequence of the shard that anyone knows of, in any history. */
     long findHighestSequence(int shardId) {
         return Stream.of(
                         Stream.of(state.shards.get(shardId).sequence),
@@ -124,93 +125,110 @@ return owner != null && owner.isRecovering() && !owner.equals(group);
             return;
         }
         routesByShardId.put(shard.id, route);
-List<MovePlan> moves = listCurrentMoves(shard, route);
-boolean hasCopy = candidates.stream().anyMatch(candidate -> !candidate.listStores(shard.id).isEmpty());
-if (route.groupId() != group.id && !hasCopy && moves.stream().noneMatch(this::involvesGroup)) {
-return;
-}
-// The recovery deletes its copies of other groups' shards, so it must know that their owners do not need them.
-Answer owner = requireGroupState(route.groupId());
-boolean isOwnerRecovering = owner != null && isRecovering(owner);
-moves.stream().filter(move -> isOwnerRecovering || involvesGroup(move)).forEach(this::planMove);
-if (owner == null || !(isOwnerRecovering || isHandoffUnactivated(route, owner, moves))) {
-return;
-}
-ShardCopy copy = ShardCopy.findBestCopy(shard.id, primary, answers);
-if (copy != null && moves.isEmpty() && isIntact(route, copy)) {
-keptShards.add(new KeptShard(route, copy, true));
-return;
-}
-ShardRoute newRoute = new ShardRoute(shard.id, route.generation() + GENERATION_STEP, chooseOwner(shard.id, isOwnerRecovering ? owner : primary).id);
-routesByShardId.put(shard.id, newRoute);
-if (newRoute.groupId() == group.id) {
-keptShards.add(new KeptShard(newRoute, copy, false));
-}
-}
+        List<MovePlan> moves = listCurrentMoves(shard, route);
+        boolean hasCopy = candidates.stream()
+                .anyMatch(candidate -> !candidate.listStores(shard.id).isEmpty());
+        if (route.groupId() != group.id && !hasCopy && moves.stream().noneMatch(this::involvesGroup)) {
+            return;
+        }
+        // The recovery deletes its copies of other groups' shards, so it must know that their owners do not need them.
+        Answer owner = requireGroupState(route.groupId());
+        boolean isOwnerRecovering = owner != null && isRecovering(owner);
+        moves.stream().filter(move -> isOwnerRecovering || involvesGroup(move)).forEach(this::planMove);
+        if (owner == null || !(isOwnerRecovering || isHandoffUnactivated(route, owner, moves))) {
+            return;
+        }
+        ShardCopy copy = ShardCopy.findBestCopy(shard.id, primary, answers);
+        if (copy != null && moves.isEmpty() && isIntact(route, copy)) {
+            keptShards.add(new KeptShard(route, copy, true));
+            return;
+        }
+        ShardRoute newRoute = new ShardRoute(
+                shard.id,
+                route.generation() + GENERATION_STEP,
+                chooseOwner(shard.id, isOwnerRecovering ? owner : primary).id);
+        routesByShardId.put(shard.id, newRoute);
+        if (newRoute.groupId() == group.id) {
+            keptShards.add(new KeptShard(newRoute, copy, false));
+        }
+    }
 
-private void planMove(MovePlan move) {
-for (GroupRoute route : List.of(move.source(), move.target())) {
-Answer answer = requireGroupState(route.groupId());
-ShardView view = answer == null || isRecovering(answer) ? null : answer.findView(move.shardId());
-if (answer != null && view != null && isUndecided(view, move)) {
-undecidedMoves.add(new UndecidedMove(move, answer.group(), view));
-}
-}
-}
+    private void planMove(MovePlan move) {
+        for (GroupRoute route : List.of(move.source(), move.target())) {
+            Answer answer = requireGroupState(route.groupId());
+            ShardView view = answer == null || isRecovering(answer) ? null : answer.findView(move.shardId());
+            if (answer != null && view != null && isUndecided(view, move)) {
+                undecidedMoves.add(new UndecidedMove(move, answer.group(), view));
+            }
+        }
+    }
 
-private boolean isHandoffUnactivated(ShardRoute route, Answer target, List<MovePlan> moves) {
-ShardView view = target.findView(route.shardId());
-return (view == null || view.route().generation() < route.generation())
-&& moves.stream().anyMatch(move -> move.source().groupId() == group.id && move.target().groupId() == route.groupId());
-}
+    private boolean isHandoffUnactivated(ShardRoute route, Answer target, List<MovePlan> moves) {
+        ShardView view = target.findView(route.shardId());
+        return (view == null || view.route().generation() < route.generation())
+                && moves.stream()
+                        .anyMatch(move -> move.source().groupId() == group.id
+                                && move.target().groupId() == route.groupId());
+    }
 
-/** Returns whether the shard has lost nothing, as when a group with an intact log abandons another shard. */
-private boolean isIntact(ShardRoute route, ShardCopy copy) {
-ShardView view = primary.findView(route.shardId());
-return candidates.stream().filter(candidate -> candidate.node().isVerified()).count() >= 2
-&& primary.holdings().isKeptLogCertain()
-&& route.groupId() == group.id
-&& view != null && view.route().equals(route) && view.storeMoveId() == copy.storeMoveId() && view.sequence() == copy.sequence()
-&& !copy.needsFetch();
-}
+    /** Returns whether the shard has lost nothing, as when a group with an intact log abandons another shard. */
+    private boolean isIntact(ShardRoute route, ShardCopy copy) {
+        ShardView view = primary.findView(route.shardId());
+        return candidates.stream()
+                                .filter(candidate -> candidate.node().isVerified())
+                                .count()
+                        >= 2
+                && primary.holdings().isKeptLogCertain()
+                && route.groupId() == group.id
+                && view != null
+                && view.route().equals(route)
+                && view.storeMoveId() == copy.storeMoveId()
+                && view.sequence() == copy.sequence()
+                && !copy.needsFetch();
+    }
 
-/** Only a member's own group can keep its uncommitted entries, so among recovering groups the one that keeps most owns the shard. */
-private Group chooseOwner(int shardId, Answer preferred) {
-Answer best = preferred;
-long bestSequence = findBestSequence(shardId, preferred);
-for (Answer holder : answers) {
-long heldSequence = holder.listStores(shardId).stream().mapToLong(StoreView::sequence).max().orElse(-1);
-Answer other = heldSequence > bestSequence ? requireGroupState(holder.group().id) : null;
-if (other != null && isRecovering(other) && findBestSequence(shardId, other) > bestSequence) {
-best = other;
-bestSequence = findBestSequence(shardId, other);
-}
-}
-return best.group();
-}
+    /** Only a member's own group can keep its uncommitted entries, so among recovering groups the one that keeps most owns the shard. */
+    private Group chooseOwner(int shardId, Answer preferred) {
+        Answer best = preferred;
+        long bestSequence = findBestSequence(shardId, preferred);
+        for (Answer holder : answers) {
+            long heldSequence = holder.listStores(shardId).stream()
+                    .mapToLong(StoreView::sequence)
+                    .max()
+                    .orElse(-1);
+            Answer other = heldSequence > bestSequence ? requireGroupState(holder.group().id) : null;
+            if (other != null && isRecovering(other) && findBestSequence(shardId, other) > bestSequence) {
+                best = other;
+                bestSequence = findBestSequence(shardId, other);
+            }
+        }
+        return best.group();
+    }
 
-/** Another group cannot use this group's copies, because this recovery deletes them if that group gets the shard. */
-private long findBestSequence(int shardId, Answer appointee) {
-List<Answer> holders = answers.stream().filter(holder -> appointee.group().equals(group) || !holder.group().equals(group)).toList();
-ShardCopy copy = ShardCopy.findBestCopy(shardId, appointee, holders);
-return copy == null ? -1 : copy.sequence();
-}
+    /** Another group cannot use this group's copies, because this recovery deletes them if that group gets the shard. */
+    private long findBestSequence(int shardId, Answer appointee) {
+        List<Answer> holders = answers.stream()
+                .filter(holder ->
+                        appointee.group().equals(group) || !holder.group().equals(group))
+                .toList();
+        ShardCopy copy = ShardCopy.findBestCopy(shardId, appointee, holders);
+        return copy == null ? -1 : copy.sequence();
+    }
 
-private boolean isRecovering(Answer answer) {
-return answer.group().equals(group) || answer.group().isRecovering();
-}
+    private boolean isRecovering(Answer answer) {
+        return answer.group().equals(group) || answer.group().isRecovering();
+    }
 
-private boolean involvesGroup(MovePlan move) {
-return move.source().groupId() == group.id || move.target().groupId() == group.id;
-}
+    private boolean involvesGroup(MovePlan move) {
+        return move.source().groupId() == group.id || move.target().groupId() == group.id;
+    }
 
-/** Lists the moves that anyone considers unfinished, and that lead to {@code route} or away from it. */
-private List<MovePlan> listCurrentMoves(Shard shard, ShardRoute route) {
+    /** Lists the moves that anyone considers unfinished, and that lead to {@code route} or away from it. */
+    private List<MovePlan> listCurrentMoves(Shard shard, ShardRoute route) {
         return Stream.concat(
                         shard.moves.stream().map(Move::getPlan),
                         streamViews(primariesByGroupId.values(), shard.id)
                                 .flatMap(view -> Stream.ofNullable(view.plan())))
-                
                 .filter(plan -> plan.generation() >= route.generation()
                         || (plan.generation() + 1 == route.generation()
                                 && plan.target().groupId() == route.groupId()))
@@ -222,8 +240,6 @@ private List<MovePlan> listCurrentMoves(Shard shard, ShardRoute route) {
         return move.equals(view.plan())
                 && (view.moveRole() != MoveRole.SOURCE_AFTER_HANDOFF || view.hasUncommittedWrites());
     }
-
-    
 
     private @Nullable Answer requireGroupState(int groupId) {
         Answer answer = primariesByGroupId.get(groupId);

@@ -1,8 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.message.ControlMessage.JoinGrant;
-import io.shardgate.simulator.runtime.Host;
-import java.util.Map;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,13 +8,16 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A forced recovery gives up only the members and shards that the operator names. */
@@ -132,57 +132,60 @@ class RecoveryConsentTest extends RecoveryFixture {
     }
 
     @Test
-void replacedDiskReturnsWhenNoOtherIsLeft() {
-String keptToken = incrementCounter();
-StorageHost survivor = scenario.getAsyncFollower(0);
-scenario.runForMillis(100);
-DiskImage formerImage = survivor.getImage();
-survivor.replaceImage(new DiskImage());
-scenario.checkRecovery();
-String lostToken = incrementCounter();
+    void replacedDiskReturnsWhenNoOtherIsLeft() {
+        String keptToken = incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        scenario.runForMillis(100);
+        DiskImage formerImage = survivor.getImage();
+        survivor.replaceImage(new DiskImage());
+        scenario.checkRecovery();
+        String lostToken = incrementCounter();
 
-recoverFrom(survivor, () -> survivor.replaceImage(formerImage));
+        recoverFrom(survivor, () -> survivor.replaceImage(formerImage));
 
-assertThat(readValue(keptToken)).isEqualTo("1");
-assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
-}
+        assertThat(readValue(keptToken)).isEqualTo("1");
+        assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
+    }
 
-@Test
-void emptyCoordinatorsRecoverAGroupWithoutItsThirdMember() {
-String token = incrementCounter();
-StorageHost absentHost = scenario.getAsyncFollower(0);
-scenario.cluster.getHosts().forEach(Host::killProcess);
-scenario.cluster.getMetadata().restoreContents(Map.of());
-scenario.cluster.getHosts().stream().filter(host -> !host.equals(absentHost)).forEach(Host::startProcess);
-scenario.runForMillis(5_000);
+    @Test
+    void emptyCoordinatorsRecoverAGroupWithoutItsThirdMember() {
+        String token = incrementCounter();
+        StorageHost absentHost = scenario.getAsyncFollower(0);
+        scenario.cluster.getHosts().forEach(Host::killProcess);
+        scenario.cluster.getMetadata().restoreContents(Map.of());
+        scenario.cluster.getHosts().stream()
+                .filter(host -> !host.equals(absentHost))
+                .forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
 
-assertThat(runRefusedRecovery(new RecoverGroup(0))).endsWith("--abandon-member " + absentHost.getNodeId());
-runRecovery(new RecoverGroup(0, List.of(absentHost.getNodeId()), List.of()));
+        assertThat(runRefusedRecovery(new RecoverGroup(0))).endsWith("--abandon-member " + absentHost.getNodeId());
+        runRecovery(new RecoverGroup(0, List.of(absentHost.getNodeId()), List.of()));
 
-scenario.checkRecovery();
-assertThat(readValue(token)).isEqualTo("1");
-}
+        scenario.checkRecovery();
+        assertThat(readValue(token)).isEqualTo("1");
+    }
 
-@Test
-void recoveryWaitsForARunningMemberThatHasNotJoined() {
-StorageHost primary = scenario.getPrimary(0);
-StorageHost syncFollower = scenario.getSyncFollower(0);
-Fault lag = stopReplicationTo(scenario.getAsyncFollower(0));
-String token = incrementCounter();
-primary.killProcess();
-syncFollower.replaceImage(new DiskImage());
-lag.endFault();
-Fault joinDelay = scenario.network.dropMessages(Scenario.hasType(JoinGrant.class).and(Scenario.hasReceiver(primary)));
-scenario.cluster.getGroupHosts(0).forEach(Host::startProcess);
-scenario.runForMillis(2_000);
-scenario.context.scheduler().scheduleAction(10 * SECOND, joinDelay::endFault);
+    @Test
+    void recoveryWaitsForARunningMemberThatHasNotJoined() {
+        StorageHost primary = scenario.getPrimary(0);
+        StorageHost syncFollower = scenario.getSyncFollower(0);
+        Fault lag = stopReplicationTo(scenario.getAsyncFollower(0));
+        String token = incrementCounter();
+        primary.killProcess();
+        syncFollower.replaceImage(new DiskImage());
+        lag.endFault();
+        Fault joinDelay =
+                scenario.network.dropMessages(Scenario.hasType(JoinGrant.class).and(Scenario.hasReceiver(primary)));
+        scenario.cluster.getGroupHosts(0).forEach(Host::startProcess);
+        scenario.runForMillis(2_000);
+        scenario.context.scheduler().scheduleAction(10 * SECOND, joinDelay::endFault);
 
-runRecovery(new RecoverGroup(0));
+        runRecovery(new RecoverGroup(0));
 
-assertThat(readValue(token)).isEqualTo("1");
-}
+        assertThat(readValue(token)).isEqualTo("1");
+    }
 
-private void recoverWithout(StorageHost absentHost, StorageHost survivor, Fault lag) {
+    private void recoverWithout(StorageHost absentHost, StorageHost survivor, Fault lag) {
         absentHost.killProcess();
         survivor.killProcess();
         DiskImage image = absentHost.getImage();

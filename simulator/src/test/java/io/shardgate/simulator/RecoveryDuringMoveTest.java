@@ -1,6 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.disk.DiskImage;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -109,26 +109,26 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
     }
 
     @Test
-void formerOwnerKeepsTheLastCopyWhileTheNewOwnerIsDown() {
-String token = incrementCounter();
-StorageHost sourceSurvivor = scenario.getAsyncFollower(0);
-StorageHost targetSurvivor = scenario.getAsyncFollower(1);
-Fault lag = stopReplicationTo(sourceSurvivor);
-DiskImage imageBeforeMove = targetSurvivor.getImage().createCopy();
-scenario.completeMove(0, 1);
-sourceSurvivor.killProcess();
-loseOtherDisks(sourceSurvivor, lag);
-loseOtherDisks(targetSurvivor, () -> targetSurvivor.replaceImage(imageBeforeMove));
+    void formerOwnerKeepsTheLastCopyWhileTheNewOwnerIsDown() {
+        String token = incrementCounter();
+        StorageHost sourceSurvivor = scenario.getAsyncFollower(0);
+        StorageHost targetSurvivor = scenario.getAsyncFollower(1);
+        Fault lag = stopReplicationTo(sourceSurvivor);
+        DiskImage imageBeforeMove = targetSurvivor.getImage().createCopy();
+        scenario.completeMove(0, 1);
+        sourceSurvivor.killProcess();
+        loseOtherDisks(sourceSurvivor, lag);
+        loseOtherDisks(targetSurvivor, () -> targetSurvivor.replaceImage(imageBeforeMove));
 
-scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * SECOND, _ -> {});
-scenario.runForMillis(10_000);
-runRecovery(new RecoverGroup(1));
+        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * SECOND, _ -> {});
+        scenario.runForMillis(10_000);
+        runRecovery(new RecoverGroup(1));
 
-scenario.checkRecovery();
-assertThat(readValue(token)).isEqualTo("1");
-}
+        scenario.checkRecovery();
+        assertThat(readValue(token)).isEqualTo("1");
+    }
 
-@Test
+    @Test
     void delayedNoticeOfALostHandoffActivatesNothing() {
         StorageHost source = scenario.getPrimary(0);
         StorageHost survivor = scenario.getAsyncFollower(0);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the commands that repair a group, under load and during moves. */
@@ -62,6 +63,54 @@ class OperatorRecoveryTest {
             load.waitForRecovery();
 
             load.stopAndVerify();
+        }
+    }
+
+    @Test
+    void recoversAShardFromTheTargetOfItsMove() {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 1)) {
+            try (Jedis jedis = cluster.connectJedis(0)) {
+                jedis.set("gold", "100");
+            }
+            // No commit fits this budget, so the move stays in its catch-up phase.
+            cluster.runCommand("move", "--shard", 0, "--to-group", 1, "--max-freeze", "1us", "--no-wait")
+                    .assertSuccess();
+            cluster.waitForStatus(
+                    status -> status.at("/moves/0/phase").asString().startsWith("catching"));
+            List<String> memberIds = cluster.getStatus()
+                    .at("/groups/0/members")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .toList();
+            String absentId = memberIds.getFirst();
+            memberIds.forEach(cluster::killNode);
+            for (String nodeId : memberIds.subList(1, 3)) {
+                cluster.deleteNodeData(nodeId);
+                cluster.startNode(nodeId);
+            }
+            cluster.waitForStatus(status -> status.get("nodes")
+                    .valueStream()
+                    .allMatch(node -> node.get("running").asBoolean()
+                            != node.get("id").asString().equals(absentId)));
+
+            JsonNode preview = cluster.runCommand("group", "recover", "--group", 0, "--dry-run", "--json")
+                    .assertSuccess()
+                    .parseJson();
+            assertThat(preview.at("/absentMembers/0").asString()).isEqualTo(absentId);
+            assertThat(preview.at("/shards/0/holder").asString())
+                    .isIn(cluster.getStatus()
+                            .at("/groups/1/members")
+                            .valueStream()
+                            .map(JsonNode::asString)
+                            .toList());
+            cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
+                    .assertFailure("KEPT COPY", "--abandon-member " + absentId);
+            cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss", "--abandon-member", absentId)
+                    .assertSuccess();
+
+            try (Jedis jedis = cluster.connectJedis(0)) {
+                assertThat(jedis.get("gold")).isEqualTo("100");
+            }
         }
     }
 

@@ -66,7 +66,7 @@ final class StoreFaults implements DiskObserver {
                 ? alteredShardIds.contains(storeId.shardId())
                 : isDamaged || (storeId.moveId() > 0 && damagedShardIds.contains(storeId.shardId()));
         // A store that differs from the history of a forced recovery is quarantined too.
-if (!isExpected && !reason.contains("forced recovery")) {
+        if (!isExpected && !reason.contains("forced recovery")) {
             throw new InvariantViolation(
                     "IntactStoreStays", host + " quarantined the intact " + storeId + ": " + reason);
         }

@@ -194,8 +194,9 @@ public final class RecoverySimulation {
                 cluster.getAdmin().sendCommand(createCommand(groupId, absentHosts, List.of()), 2 * SECOND, _ -> {}));
         context.scheduler().runFor(random.nextLong(2 * SECOND));
         stopFaults(faults, absentHosts);
-// The status must not describe a process that has since lost power.
-context.scheduler().runFor(SECOND); cluster.waitUntilResolved(() -> {
+        // The status must not describe a process that has since lost power.
+        context.scheduler().runFor(SECOND);
+        cluster.waitUntilResolved(() -> {
             ClusterStatus status = cluster.fetchStatus();
             if (status.nodes().stream().filter(node -> !node.isRunning()).count() > absentHosts.size()) {
                 return Optional.of("a node is not running");
@@ -206,7 +207,8 @@ context.scheduler().runFor(SECOND); cluster.waitUntilResolved(() -> {
                     .forEach(group -> problems.add(repeatCommand(group.groupId(), absentHosts)));
             return problems.stream().findFirst();
         });
-context.scheduler().runUntil(() -> !cluster.getAdmin().hasRunningCommand(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
+        context.scheduler()
+                .runUntil(() -> !cluster.getAdmin().hasRunningCommand(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
     }
 
     private static boolean canCommit(ClusterStatus status, GroupStatus group) {

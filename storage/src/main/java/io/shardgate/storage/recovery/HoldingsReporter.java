@@ -24,7 +24,9 @@ final class HoldingsReporter {
     private record Report(
             Peer coordinator,
             long surveyId,
-            long term, boolean isServing, LogPosition keptEnd,
+            long term,
+            boolean isServing,
+            LogPosition keptEnd,
             boolean isKeptLogCertain,
             LogProjection projection) {}
 
@@ -48,7 +50,7 @@ final class HoldingsReporter {
         long keptIndex = data.state().getCommitIndex();
         boolean isCertain = true;
         // The coordinator takes the answer of a serving primary for its group's committed state.
-if (request.includesUncommitted() && roles.findServingPrimary() == null) {
+        if (request.includesUncommitted() && roles.findServingPrimary() == null) {
             long chainIndex = AppointmentChain.findKeptIndex(
                             request.appointments(), log.getTerms().listStarts(log.getLastIndex()), log.getLastIndex())
                     .orElse(-1);
@@ -58,7 +60,8 @@ if (request.includesUncommitted() && roles.findServingPrimary() == null) {
         continueReport(new Report(
                 coordinator,
                 request.surveyId(),
-                data.member().getTerm(), roles.findServingPrimary() != null,
+                data.member().getTerm(),
+                roles.findServingPrimary() != null,
                 new LogPosition(log.getTerms().getTerm(keptIndex), keptIndex),
                 isCertain,
                 new LogProjection(data)));
@@ -97,7 +100,8 @@ if (request.includesUncommitted() && roles.findServingPrimary() == null) {
                         report.surveyId(),
                         data.member().getNodeId(),
                         data.member().getIncarnation(),
-                        report.term(), report.isServing(),
+                        report.term(),
+                        report.isServing(),
                         log.getFirstIndex(),
                         new LogPosition(log.getLastTerm(), log.getLastIndex()),
                         report.keptEnd(),

@@ -1,6 +1,5 @@
 package io.shardgate.storage.replication;
 
-import io.shardgate.storage.shard.LostRanges;
 import static io.shardgate.storage.NodeContext.MILLISECOND;
 
 import io.shardgate.core.message.RepairMessage.StoreReply;
@@ -10,6 +9,7 @@ import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.repair.StoreFetcher;
+import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.GroupSnapshot;
 import io.shardgate.storage.state.MemberData;
@@ -87,10 +87,11 @@ final class SnapshotInstaller {
             fetcher.cancelFetch();
             isWaitingForDisk = true;
             replica.persistWrites(this::finishShard);
-        } else if (replica != null && LostRanges.isSequenceSkipped(shard.lostRanges(), replica.getCommittedSequence())) {
-isWaitingForDisk = true;
-replica.quarantineLostWrites(this::resumeInstallation);
-} else if (shard.sequence() == 0) {
+        } else if (replica != null
+                && LostRanges.isSequenceSkipped(shard.lostRanges(), replica.getCommittedSequence())) {
+            isWaitingForDisk = true;
+            replica.quarantineLostWrites(this::resumeInstallation);
+        } else if (shard.sequence() == 0) {
             isWaitingForDisk = true;
             data.state().createStore(shard.getStoreId(), this::resumeInstallation);
         } else {

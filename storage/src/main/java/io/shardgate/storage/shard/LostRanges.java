@@ -21,9 +21,11 @@ public record LostRanges(List<SequenceRange> ranges) implements LostHistory {
         return false;
     }
 
-    public static boolean isSequenceSkipped(List<SequenceRange> ranges, long sequence) { return ranges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last()); }
+    public static boolean isSequenceSkipped(List<SequenceRange> ranges, long sequence) {
+        return ranges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last());
+    }
 
-@Override
+    @Override
     public boolean hasLossAfter(long sequence) {
         return !ranges.isEmpty() && sequence <= ranges.getLast().last();
     }

@@ -1,6 +1,5 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.commands.LostHistory;
 import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowReader;
@@ -8,6 +7,7 @@ import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
@@ -238,14 +238,15 @@ public final class ShardReplica {
     }
 
     /** Takes the store out of use, with all of its writes, because a forced recovery did not keep the last ones. */
-public void quarantineLostWrites(Runnable callback) {
-persistWrites(() -> {
-handle.reportDamage(Quarantine.DIFFERENT_CONTENT + ": a forced recovery did not keep sequence=" + committedSequence);
-callback.run();
-});
-}
+    public void quarantineLostWrites(Runnable callback) {
+        persistWrites(() -> {
+            handle.reportDamage(
+                    Quarantine.DIFFERENT_CONTENT + ": a forced recovery did not keep sequence=" + committedSequence);
+            callback.run();
+        });
+    }
 
-/** Opens a snapshot of exactly the writes that are committed now. There is none if the store is damaged. */
+    /** Opens a snapshot of exactly the writes that are committed now. There is none if the store is damaged. */
     public void openSnapshot(Consumer<Optional<StoreSnapshot>> callback) {
         BlockingReader pin = openBlockingReader(committedSequence, 0);
         runWhenApplied(() -> handle.runTask(WorkerLane.APPLY, store -> Optional.of(store.openSnapshot()), snapshot -> {

@@ -127,17 +127,22 @@ public final class LogCompactor {
                     && -storeId.moveId() <= saved.recoveryTerm()
                     && !isUsed(storeId, shard)
                     && !isUsed(storeId, current.createSnapshot())) {
-                deleteUnlessLost(replica, current); } else if (current == null && storeId.moveId() < 0 && -storeId.moveId() <= saved.recoveryTerm()) {
-// It was copied for a recovery that then gave the shard to another group.
-replicas.deleteReplica(storeId);
-} } }
+                deleteUnlessLost(replica, current);
+            } else if (current == null && storeId.moveId() < 0 && -storeId.moveId() <= saved.recoveryTerm()) {
+                // It was copied for a recovery that then gave the shard to another group.
+                replicas.deleteReplica(storeId);
+            }
+        }
+    }
 
-/** A member that was absent from a forced recovery may have the only copy of the writes that were given up. */
-private void deleteUnlessLost(ShardReplica replica, ShardState shard) {
-if (shard.isSequenceSkipped(replica.getCommittedSequence())) { replica.quarantineLostWrites(() -> {}); } else {
-replicas.deleteReplica(replica.getStoreId());
-}
-}
+    /** A member that was absent from a forced recovery may have the only copy of the writes that were given up. */
+    private void deleteUnlessLost(ShardReplica replica, ShardState shard) {
+        if (shard.isSequenceSkipped(replica.getCommittedSequence())) {
+            replica.quarantineLostWrites(() -> {});
+        } else {
+            replicas.deleteReplica(replica.getStoreId());
+        }
+    }
 
     private static boolean isUsed(StoreId storeId, GroupSnapshot.Shard shard) {
         return shard.phase() != ShardPhase.ABSENT && shard.getStoreId().equals(storeId);
