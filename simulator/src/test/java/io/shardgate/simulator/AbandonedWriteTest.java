@@ -78,6 +78,16 @@ class AbandonedWriteTest {
         assertThat(readSettledValue()).isEqualTo("0");
     }
 
+    @Test
+    void dropsAWriteBehindAReadThatWaitedForAPausedPrimary() {
+        scenario.getPrimary(0).setPaused(true);
+        connection.sendCommand(List.of("HLEN", "inventory"), replies::add);
+        sendWrite();
+        scenario.runForMillis(200);
+        connection.closeConnection();
+        assertThat(readSettledValue()).isEqualTo("0");
+    }
+
     private Host getHost(String role) {
         return role.equals("router") ? firstRouter : scenario.getPrimary(0);
     }

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.router.Router;
 import io.shardgate.router.connection.StallGuard.Decision;
@@ -165,7 +166,7 @@ final class CommandPipeline {
             barrier = null;
         }
         boolean isRetryable = PipelineFailures.isRetryableError(reply);
-        command.hasFailed |= isRetryable && command.isWrite;
+        command.hasFailed |= command.isWrite ? isRetryable : isAbandonedRead(command);
         // If each part of a long pipeline waited for an unavailable shard, the client would time out and resend it.
         if (command.hasFailed || (isRetryable && router.isDeadlineNear(command.deadlineNanos))) {
             failures.refuseSlots(command.slots);
@@ -230,6 +231,12 @@ final class CommandPipeline {
         isClosed = true;
         stallGuard.recordClientClose();
         resumeCommands();
+    }
+
+    /** Returns whether the client left while a stalled node delayed {@code read}, and with it the writes behind it. */
+    private boolean isAbandonedRead(PendingCommand read) {
+        return stallGuard.isClientClosed()
+                && router.computeDeadlineNanos() - read.deadlineNanos >= StallDetector.MIN_STALL_NANOS;
     }
 
     private void countUnfinished(PendingCommand command, int delta) {

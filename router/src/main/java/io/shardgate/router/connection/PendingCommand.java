@@ -50,7 +50,7 @@ final class PendingCommand {
 
     private @Nullable List<PendingCommand> successors;
 
-    /** Whether this write, or a write that this command had to follow, ended in {@code TRYAGAIN} or {@code TIMEOUT}. */
+    /** Whether the commands behind this one must not run. Before it starts, whether that holds for a predecessor. */
     boolean hasFailed;
 
     byte @Nullable [] replyPrefix;
