@@ -312,7 +312,7 @@ final class CallDispatcher {
     private void holdExcessWrite(Call call, long nowNanos) {
         call.delayReason = "the primary is overloaded";
         if (!call.isOutcomeUnknown && nowNanos - call.startNanos > call.deadlineNanos - nowNanos) {
-            completeCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
+            shedCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
         } else {
             retries.holdCall(call, nowNanos);
         }

@@ -17,6 +17,7 @@ import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.Slots;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,11 @@ public final class Router implements StateMachine {
 
     public RouterSettings getSettings() {
         return settings;
+    }
+
+    /** Returns the last known owner of {@code slot}. Valid once {@link #isReady}. */
+    public int getGroupId(int slot) {
+        return routes.getShard(Slots.getShardId(slot, getShardCount())).groupId;
     }
 
     public Environment getEnvironment() {

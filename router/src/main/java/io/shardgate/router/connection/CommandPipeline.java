@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,8 @@ final class CommandPipeline {
     /** Bounds the commands that wait for an earlier one, and with that the size of a batch. */
     private static final int MAX_WAITING_COUNT = 32;
 
-    /** A primary executes few large writes at once, so further ones would only use up their timeout. */
-    private static final long MAX_UNFINISHED_WRITE_BYTES = 2 << 20;
+    /** A connection sends more only while its commands take less than the request timeout divided by this. */
+    private static final int LATENCY_LIMIT_DIVISOR = 10;
 
     private static final int MAX_BATCH_REQUEST_BYTES = 256 << 10;
 
@@ -45,6 +46,7 @@ final class CommandPipeline {
     private final Runnable progressListener;
     private final PipelineFailures failures;
     private final StallGuard stallGuard;
+    private final CongestionWindow congestionWindow;
     private final ArrayDeque<PendingCommand> pendingCommands = new ArrayDeque<>();
     private final ArrayDeque<PendingCommand> readyCommands = new ArrayDeque<>();
     private final Map<Integer, PendingCommand> lastCommandsBySlot = new HashMap<>();
@@ -52,7 +54,6 @@ final class CommandPipeline {
     private int waitingCount;
     private int unfinishedCount;
     private long unfinishedBytes;
-    private long unfinishedWriteBytes;
 
     /** The number of commands since the connection was last idle. */
     private long addedCount;
@@ -66,7 +67,9 @@ final class CommandPipeline {
         this.channel = channel;
         this.memory = memory;
         this.progressListener = progressListener;
-        failures = new PipelineFailures(channel);
+        congestionWindow = new CongestionWindow(
+                TimeUnit.MILLISECONDS.toNanos(router.getSettings().requestTimeoutMillis()) / LATENCY_LIMIT_DIVISOR);
+        failures = new PipelineFailures(router, channel);
         stallGuard = new StallGuard(router, channel, this::resumeCommands);
     }
 
@@ -96,7 +99,7 @@ final class CommandPipeline {
         return barrier == null
                 && waitingCount < MAX_WAITING_COUNT
                 && pendingCommands.size() < MAX_PENDING_COUNT
-                && unfinishedWriteBytes < MAX_UNFINISHED_WRITE_BYTES
+                && congestionWindow.hasCapacity()
                 && router.getPipelineWindow().hasCapacity(unfinishedCount, unfinishedBytes)
                 && memory.hasCapacity(pendingCommands.size(), pendingCommands.size());
     }
@@ -160,6 +163,9 @@ final class CommandPipeline {
     void completeCommand(PendingCommand command, byte @Nullable [] replyPrefix, byte[] reply) {
         command.action = null;
         command.batchableCommand = null;
+        if (congestionWindow.isUtilized() || channel.hasUnparsedInput()) {
+            congestionWindow.recordLatency(command.bufferedBytes, measureLatencyNanos(command));
+        }
         countUnfinished(command, -1);
         storeReply(command, replyPrefix, reply);
         if (command.equals(barrier)) {
@@ -167,9 +173,14 @@ final class CommandPipeline {
         }
         boolean isRetryable = PipelineFailures.isRetryableError(reply);
         command.hasFailed |= command.isWrite ? isRetryable : isAbandonedRead(command);
-        // If each part of a long pipeline waited for an unavailable shard, the client would time out and resend it.
-        if (command.hasFailed || (isRetryable && router.isDeadlineNear(command.deadlineNanos))) {
+        if (command.hasFailed) {
             failures.refuseSlots(command.slots);
+        }
+        if (isRetryable
+                && command.isSubmitted
+                && command.slots.length == 1
+                && router.isDeadlineNear(command.deadlineNanos)) {
+            failures.refuseGroup(command.slots[0]);
         }
         for (PendingCommand successor : command.getSuccessors()) {
             successor.hasFailed |= command.hasFailed;
@@ -235,15 +246,19 @@ final class CommandPipeline {
 
     /** Returns whether the client left while a stalled node delayed {@code read}, and with it the writes behind it. */
     private boolean isAbandonedRead(PendingCommand read) {
-        return stallGuard.isClientClosed()
-                && router.computeDeadlineNanos() - read.deadlineNanos >= StallDetector.MIN_STALL_NANOS;
+        return stallGuard.isClientClosed() && measureLatencyNanos(read) >= StallDetector.MIN_STALL_NANOS;
+    }
+
+    /** Returns the time since the timeout of {@code command} began. */
+    private long measureLatencyNanos(PendingCommand command) {
+        return router.computeDeadlineNanos() - command.deadlineNanos;
     }
 
     private void countUnfinished(PendingCommand command, int delta) {
         long deltaBytes = delta * command.windowBytes;
         unfinishedCount += delta;
         unfinishedBytes += deltaBytes;
-        unfinishedWriteBytes += command.isWrite ? deltaBytes : 0;
+        congestionWindow.addRequests(delta, command.bufferedBytes);
         router.getPipelineWindow().addCommands(delta, deltaBytes);
     }
 

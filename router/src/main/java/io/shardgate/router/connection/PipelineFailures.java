@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.Slots;
+import io.shardgate.router.Router;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +24,18 @@ final class PipelineFailures {
     private static final byte[] TRYAGAIN_PREFIX = "-TRYAGAIN".getBytes(ISO_8859_1);
     private static final byte[] TIMEOUT_PREFIX = "-TIMEOUT".getBytes(ISO_8859_1);
 
+    /** This is enough to refuse the rest of a client library's pipeline, and spares most of a bulk load. */
+    private static final long GROUP_REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Router router;
     private final ClientChannel channel;
+    private final Set<Integer> refusedGroupIds = new HashSet<>();
+    private long groupRefusalEndNanos;
     private @Nullable BitSet refusedSlots;
     private boolean arePlainWritesRefused;
 
-    PipelineFailures(ClientChannel channel) {
+    PipelineFailures(Router router, ClientChannel channel) {
+        this.router = router;
         this.channel = channel;
     }
 
@@ -39,6 +50,19 @@ final class PipelineFailures {
         }
     }
 
+    /**
+     * Briefly refuses the unhandled commands for the group of {@code slot}, which has let a command time out. If each part of
+     * a long pipeline waited for it in turn, the client would time out and resend the pipeline.
+     */
+    void refuseGroup(int slot) {
+        long nowNanos = router.getEnvironment().getNanoTime();
+        if (nowNanos - groupRefusalEndNanos >= 0) {
+            refusedGroupIds.clear();
+        }
+        refusedGroupIds.add(router.getGroupId(slot));
+        groupRefusalEndNanos = nowNanos + GROUP_REFUSAL_NANOS;
+    }
+
     void refuseAllSlots() {
         getRefusedSlots().set(0, Slots.SLOT_COUNT);
     }
@@ -46,15 +70,14 @@ final class PipelineFailures {
     /** Ends the refusals, because the next input may be the client's reaction to the errors. */
     void clearRefusals() {
         refusedSlots = null;
+        refusedGroupIds.clear();
         arePlainWritesRefused = false;
     }
 
     boolean isRefused(PendingCommand command) {
-        if (refusedSlots != null) {
-            for (int slot : command.slots) {
-                if (refusedSlots.get(slot)) {
-                    return true;
-                }
+        for (int slot : command.slots) {
+            if ((refusedSlots != null && refusedSlots.get(slot)) || isGroupRefused(slot)) {
+                return true;
             }
         }
         return arePlainWritesRefused && command.isPlainWrite();
@@ -83,6 +106,12 @@ final class PipelineFailures {
         return command.isPlainWrite()
                 && (command.reply == null
                         || (command.isSubmitted && !RespValues.hasPrefix(command.reply, TRYAGAIN_PREFIX)));
+    }
+
+    private boolean isGroupRefused(int slot) {
+        return !refusedGroupIds.isEmpty()
+                && refusedGroupIds.contains(router.getGroupId(slot))
+                && router.getEnvironment().getNanoTime() - groupRefusalEndNanos < 0;
     }
 
     private BitSet getRefusedSlots() {

@@ -69,7 +69,8 @@ final class FlowControl {
         if (queuedBytes < MAX_INPUT_BYTES) {
             return queuedBytes == 0 || budget.admitsInput();
         }
-        boolean isBlocked = connection.isCheckingForClose() || (blockedCheckCount > 0 && connection.isAuthenticated() && !connection.isMultiplexed());
+        boolean isBlocked = connection.isCheckingForClose()
+                || (blockedCheckCount > 0 && connection.isAuthenticated() && !connection.isMultiplexed());
         long maxBytes = isBlocked
                 ? MAX_INPUT_BYTES_WHILE_BLOCKED
                 : output.getBufferedBytes() > 0 ? MAX_INPUT_BYTES_WHILE_SENDING : 0;

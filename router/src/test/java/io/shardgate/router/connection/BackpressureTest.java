@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.shardgate.router.RouterFixture;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,13 +37,20 @@ class BackpressureTest {
     }
 
     @Test
-    void runsFewLargeWritesAtOnce() {
+    void adaptsTheNumberOfLargeWritesInFlightToTheirLatency() {
         String value = "x".repeat(300_000);
         client.queueCommands(IntStream.range(0, 50)
                 .mapToObj(index -> "SET " + index + " " + value)
                 .toArray(String[]::new));
-        client.parseQueuedCommands();
-        assertThat(fixture.takeRequests().size()).isEqualTo(7);
+        List<Integer> requestCounts = new ArrayList<>();
+        for (int latencyMillis : List.of(1, 1, 1, 1, 400, 1)) {
+            client.parseQueuedCommands();
+            var requests = fixture.takeRequests();
+            requestCounts.add(requests.size());
+            fixture.environment.advanceMillis(latencyMillis);
+            requests.forEach(request -> fixture.sendReply(request, "+OK\r\n", 1));
+        }
+        assertThat(requestCounts).containsExactly(1, 2, 4, 7, 7, 1);
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.RouterFixture;
 import java.util.Collections;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,21 @@ class PipelineFailureTest {
         assertThat(client.takeOutput()).matches("(-TRYAGAIN .*\r\n){101}");
         assertThat(fixture.takeRequests())
                 .noneMatch(request -> request.message().requestId() != null);
+    }
+
+    @Test
+    void waitsOnlyOnceForAnUnavailableGroup() {
+        RouterFixture singleGroup = RouterFixture.createWithShardCount(16);
+        RecordingClient pipeliningClient = new RecordingClient(singleGroup.router);
+        pipeliningClient.queueCommands(
+                IntStream.range(0, 2_000).mapToObj(index -> "GET " + index).toArray(String[]::new));
+        pipeliningClient.parseQueuedCommands();
+        singleGroup.environment.advanceMillis(1_500);
+        pipeliningClient.parseQueuedCommands();
+        assertThat(pipeliningClient.takeOutput().lines())
+                .hasSize(2_000)
+                .allMatch(reply -> reply.startsWith("-TRYAGAIN"));
+        assertThat(pipeliningClient.sendCommands("GET 0")).isEmpty();
     }
 
     @Test
