@@ -11,6 +11,7 @@ import io.shardgate.disk.file.FileFunction;
 import io.shardgate.disk.file.FileTask;
 import io.shardgate.disk.file.Quarantines;
 import io.shardgate.disk.file.StateFiles;
+import io.shardgate.disk.file.VolumeMonitor;
 import io.shardgate.disk.log.SegmentSizes;
 import io.shardgate.disk.log.SegmentedLog;
 import io.shardgate.disk.store.StoreCatalog;
@@ -22,6 +23,7 @@ import io.shardgate.storage.disk.LogStore;
 import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.disk.VolumeSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -41,6 +43,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final StateFiles stateFiles;
     private final StoreCatalog stores;
     private final Quarantines quarantines;
+    private final VolumeMonitor volume;
     private final CloseGuard guard = new CloseGuard("disk");
     private volatile @Nullable SegmentedLog log;
     private volatile @Nullable TransferService transferService;
@@ -49,6 +52,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.dataDirectory = dataDirectory;
         this.deleter = deleter;
         Path liveDirectory = dataDirectory.getLiveDirectory();
+        volume = new VolumeMonitor(dataDirectory.getRoot());
         quarantines = new Quarantines(dataDirectory.getRoot(), deleter);
         temporaryDirectory = liveDirectory.resolve("temporary");
         deleter.deleteIfExists(temporaryDirectory);
@@ -97,6 +101,11 @@ public final class FileDisk implements Disk, AutoCloseable {
                 new TransferService(environment, executor, stores.getCheckpoints(), temporaryDirectory, deleter);
         transferService = service;
         return service;
+    }
+
+    @Override
+    public VolumeSpace getVolumeSpace() {
+        return volume.getSpace();
     }
 
     @Override
@@ -210,7 +219,8 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private void closeFiles() throws IOException {
         guard.waitForCalls();
-        try (deleter;
+        try (volume;
+                deleter;
                 stores) {
             SegmentedLog openedLog = log;
             if (openedLog != null) {

@@ -9,11 +9,14 @@ import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.disk.VolumeSpace;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, and the faults of that disk. */
 public abstract class DiskHost extends Host {
+    private static final VolumeSpace UNLIMITED_SPACE = new VolumeSpace(1L << 40, 1L << 40);
+
     final DiskSettings diskSettings;
     final List<DiskObserver> diskObservers;
     DiskImage image = new DiskImage();
@@ -24,6 +27,8 @@ public abstract class DiskHost extends Host {
     boolean isCorrupt;
     private @Nullable SimulatedDisk disk;
     private int imageVersion;
+    private long volumeBytes;
+    private long foreignBytes;
 
     protected DiskHost(Network network, String nodeId, DiskSettings diskSettings, List<DiskObserver> diskObservers) {
         super(network, nodeId);
@@ -72,6 +77,22 @@ public abstract class DiskHost extends Host {
         image = newImage;
         imageVersion++;
         isCorrupt = false;
+    }
+
+    /** Limits the size of the volume; 0 removes the limit. Once it is full, every write that needs space throws. */
+    public final void setVolumeBytes(long byteCount) {
+        volumeBytes = byteCount;
+    }
+
+    /** Sets the space that the files of other programs take on a limited volume. */
+    public final void setForeignBytes(long byteCount) {
+        foreignBytes = byteCount;
+    }
+
+    public final VolumeSpace getVolumeSpace() {
+        return volumeBytes == 0
+                ? UNLIMITED_SPACE
+                : new VolumeSpace(Math.max(0, volumeBytes - foreignBytes - image.getUsedBytes()), volumeBytes);
     }
 
     /** Sets the probability that a write throws, as after a failed fsync; 1 is a full disk. */

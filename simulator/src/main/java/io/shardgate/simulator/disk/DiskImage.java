@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.log.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,13 @@ public final class DiskImage {
         copy.logEntries.addAll(logEntries);
         copy.firstLogIndex = firstLogIndex;
         return copy;
+    }
+
+    /** Returns the size of the log, the flushed stores and the quarantines. */
+    public long getUsedBytes() {
+        return logEntries.stream().mapToLong(ReplicatedLog::getSizeBytes).sum()
+                + stores.values().stream().mapToLong(Rows::getSizeBytes).sum()
+                + quarantines.stream().mapToLong(Quarantine::byteCount).sum();
     }
 
     public long getFirstLogIndex() {

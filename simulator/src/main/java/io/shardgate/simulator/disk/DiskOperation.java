@@ -15,4 +15,8 @@ public enum DiskOperation {
     INSTALL_COPY;
 
     final String coverageName = "disk." + name();
+
+    boolean needsSpace() {
+        return this != DISCARD_LOG && this != DELETE_STORE && this != APPLY_BATCH;
+    }
 }

@@ -13,6 +13,7 @@ import io.shardgate.storage.disk.Quarantine;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.disk.VolumeSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -44,6 +45,11 @@ public final class SimulatedDisk implements Disk {
         this.process = process;
         this.image = host.image;
         context.scheduler().scheduleAction(0, () -> isStarted = true);
+    }
+
+    @Override
+    public VolumeSpace getVolumeSpace() {
+        return host.getVolumeSpace();
     }
 
     @Override
@@ -195,6 +201,11 @@ public final class SimulatedDisk implements Disk {
     void performWrite(DiskOperation operation, Runnable effect) {
         beginBlockingCall();
         context.coverage().countEvent(operation.coverageName);
+        if (operation.needsSpace() && getVolumeSpace().freeBytes() == 0) {
+            hasInjectedFailure = true;
+            context.recordEvent("disk.full", host);
+            throw new UncheckedIOException(new IOException("no space left for " + operation + " on " + host));
+        }
         reachFailurePoint(operation);
         effect.run();
         reachFailurePoint(operation);

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * StoreDamageException}, and any other failure UncheckedIOException.
  */
 public interface Disk {
+    /** Returns the last measurement, and starts another at most every 50 ms. Does not block. */
+    VolumeSpace getVolumeSpace();
+
     /** Returns the content of a small named file, or null if it was never written. */
     byte @Nullable [] readStateFile(String name);
 
