@@ -14,7 +14,8 @@ def run_pipeline(host: str, port: int, prefix: str) -> None:
         pipeline.set(key, value).get(key)
     replies = pipeline.execute()
     print(int(client.get(f"{prefix}:counter")), replies.count(value))
-    client.delete(*keys)
+    for key in keys:
+        client.delete(key)
 
 
 if __name__ == "__main__":
