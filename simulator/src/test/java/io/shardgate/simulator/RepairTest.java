@@ -7,6 +7,8 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
@@ -264,6 +266,18 @@ class RepairTest {
                 .allMatch(problem -> problem.contains("must be kept"));
         scenario.completeWrite(scenario.createDeposit(getPlayerOfOtherShard()));
         assertThat(scenario.readGold(getPlayerOfOtherShard())).isEqualTo(100);
+
+        scenario.cluster.runCommand(new AdminCommand.RecoverGroup(0, List.of(), List.of(0)), AdminResult.Done.class);
+        scenario.cluster.waitUntilHealthy();
+        scenario.runForMillis(20_000);
+
+        assertThat(scenario.runCommand("HGETALL", scenario.player.getProfileKey())
+                        .getFields())
+                .isEmpty();
+        assertThat(scenario.readGold(getPlayerOfOtherShard())).isEqualTo(100);
+        assertThat(hosts)
+                .allSatisfy(
+                        host -> assertThat(host.getImage().listQuarantines()).hasSize(1));
     }
 
     @Test
