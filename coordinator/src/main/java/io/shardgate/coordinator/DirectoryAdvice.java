@@ -19,7 +19,12 @@ final class DirectoryAdvice {
         List<Integer> unownedShardIds = storedShardIds.stream()
                 .filter(shardId -> !hasLiveOwner(state, shardId))
                 .toList();
-        if (unownedShardIds.isEmpty()) {
+        boolean hasRecoveredShard = storedShardIds.stream()
+                .anyMatch(shardId ->
+                        !state.recoveryRecords.listLostRanges(shardId).isEmpty());
+        if (unownedShardIds.isEmpty() && hasRecoveredShard) {
+            return "it can hold writes that a forced recovery gave up, so archive the directory and start the node with a new one";
+        } else if (unownedShardIds.isEmpty()) {
             return "live groups own every shard in it, so empty the directory to use the node again"
                     + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files");
         }

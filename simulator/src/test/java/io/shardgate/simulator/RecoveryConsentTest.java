@@ -117,6 +117,25 @@ class RecoveryConsentTest extends RecoveryFixture {
     }
 
     @Test
+    void statusDoesNotAdviseErasingADiskThatReturnsAfterTheRecovery() {
+        StorageHost primary = scenario.getPrimary(0);
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        Fault lag = stopReplicationTo(survivor);
+        incrementCounter();
+        DiskImage formerImage = primary.getImage();
+        recoverFrom(survivor, lag);
+        scenario.checkRecovery();
+
+        primary.replaceImage(formerImage);
+        primary.startProcess();
+        scenario.runForMillis(3_000);
+
+        assertThat(scenario.fetchGroup(0).problem())
+                .contains("archive the directory")
+                .doesNotContain("empty the directory");
+    }
+
+    @Test
     void abandonedMemberThatWasBehindRejoins() {
         StorageHost absentHost = scenario.getAsyncFollower(0);
         Fault lag = stopReplicationTo(absentHost);
