@@ -3,7 +3,7 @@
 ## Problem
 
 A member was its node ID and address. With host names, an empty process could take over a paused follower's name. When the paused one
-resumed, it still called itself verified, acknowledged a write, and the next failover compared the two other logs and lost that write.
+resumed, it still called itself verified and answered the next fence, so the failover lost a write that only its successor had acknowledged.
 A group was only its number, so after a rebuild of the coordinators one retired node with a higher list version expelled a live group,
 and the refusal told the operator to empty the only copies.
 

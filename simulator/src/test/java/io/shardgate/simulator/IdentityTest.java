@@ -25,6 +25,8 @@ import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Network;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripts in which a node ID has several processes or several disks. */
 class IdentityTest {
@@ -34,8 +36,9 @@ class IdentityTest {
     private final StorageHost syncFollower = scenario.getSyncFollower(0);
     private final StorageHost asyncFollower = scenario.getAsyncFollower(0);
 
-    @Test
-    void writeSurvivesThePrimaryAfterAReplacedProcessResumes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeSurvivesThePrimaryAfterAReplacedProcessResumes(boolean isNameStale) {
         scenario.submitDeposit();
         asyncFollower.setPaused(true);
         StorageHost successor = scenario.startDuplicate(asyncFollower, new DiskImage(), true);
@@ -43,7 +46,8 @@ class IdentityTest {
         scenario.runUntil(successor::isVerified);
 
         successor.setPaused(true);
-        Fault staleName = network.misdirectAddress(successor.getAddress(), primary::equals, asyncFollower);
+        Fault staleName = network.misdirectAddress(
+                successor.getAddress(), primary::equals, isNameStale ? asyncFollower : successor);
         network.resetConnections(primary, successor::equals);
         asyncFollower.setPaused(false);
         scenario.runForMillis(1_500);

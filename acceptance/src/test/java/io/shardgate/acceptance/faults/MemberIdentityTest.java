@@ -41,7 +41,7 @@ class MemberIdentityTest {
     }
 
     @Test
-    void replacedProcessExitsAndAcknowledgesNoWrite() throws IOException, InterruptedException {
+    void replacedProcessExitsAndDoesNotVoteInTheNextFailover() throws IOException, InterruptedException {
         cluster = ClusterFixture.startCluster(1, 1, 1);
         cluster.waitUntilHealthy();
         JsonNode roles = cluster.getStatus().at("/groups/0");
@@ -61,15 +61,14 @@ class MemberIdentityTest {
             waitUntilVerified(successor);
 
             sendSignal(successor.getPid(), "STOP");
-            hostName.changeTarget(formerPort);
+
             sendSignal(former.getPid(), "CONT");
             Thread.sleep(1_500);
             sendSignal(successor.getPid(), "CONT");
-            cluster.runCommand("fault", "lag", "--node", delayedId, "--receive-delay", "2s")
+            cluster.runCommand("fault", "lag", "--node", delayedId, "--receive-delay", "5s")
                     .assertSuccess();
             writeGold(1000);
             cluster.killNode(roles.get("primary").asString());
-            hostName.changeTarget(successorPort);
             cluster.runCommand("fault", "lag", "--node", delayedId, "--receive-delay", "0s")
                     .assertSuccess();
 
@@ -123,19 +122,20 @@ class MemberIdentityTest {
         cluster = ClusterFixture.startCluster(2, 1, 1);
         cluster.waitUntilHealthy();
         List<String> retiredIds = listMemberIds(1);
-        cluster.runCommand("group", "switchover", "--group", 1).assertSuccess();
-        cluster.waitUntilHealthy();
+        // Each new address raises the list version, so the retired node's is above that of the later group.
+        String retiredId = retiredIds.getFirst();
+        cluster.killNode(retiredId);
+        RunningCommand movedNode = restartAtNewAddress(retiredId);
+        waitUntilVerified(movedNode);
         cluster.runCommand("group", "remove", "--group", 1).assertSuccess();
-        retiredIds.forEach(cluster::killNode);
+        sendSignal(movedNode.getPid(), "KILL");
+        retiredIds.subList(1, 3).forEach(cluster::killNode);
         rebuildCoordinators();
         addGroup();
         writeGold(100);
         cluster.moveShard(0, 1);
 
-        String retiredId = retiredIds.getFirst();
-        int port = Ports.reserveRange(3);
-        RunningCommand retired = startStorageNode(
-                retiredId, DataDirectory.findDirectory(cluster, retiredId).path(), port, HOST + ":" + port);
+        RunningCommand retired = restartAtNewAddress(retiredId);
         cluster.waitForStatus(
                 status -> status.get("nodes").findValuesAsString("id").contains(retiredId));
 
@@ -160,6 +160,12 @@ class MemberIdentityTest {
         }
         cluster.waitForStatus(status -> status.at("/groups/0/healthy").asBoolean(false)
                 && status.at("/shards/0/served").asBoolean(false));
+    }
+
+    private RunningCommand restartAtNewAddress(String nodeId) {
+        int port = Ports.reserveRange(3);
+        return startStorageNode(
+                nodeId, DataDirectory.findDirectory(cluster, nodeId).path(), port, HOST + ":" + port);
     }
 
     private void addGroup() {
