@@ -14,16 +14,25 @@ from pathlib import Path
 
 from .checker import check_history
 from .cluster import Cluster
+from .damage import SCRUB_OPTIONS, DamageDriver
 from .faults import FaultDriver
 from .handoffs import HandoffDriver
 from .history import load_history
+from .identity import IdentityDriver
 from .recovery import RecoveryDriver, RecoveryWorkload
 from .recovery_checker import check_recovery_history
+from .upgrade import UpgradeDriver
 from .workload import LoadSettings, Workload, record_load
 
 NAMESPACE_VARIABLE = "PROMISE_CHECK_PARENT_NAMESPACE"
 FAULT_FREE_SECONDS = 20
-DRIVERS = {"random": FaultDriver, "handoffs": HandoffDriver, "recovery": RecoveryDriver}
+DRIVERS = {
+    "random": FaultDriver,
+    "handoffs": HandoffDriver,
+    "recovery": RecoveryDriver,
+    "identity": IdentityDriver,
+    "damage": DamageDriver,
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -39,7 +48,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--retention-seconds", type=int, default=retention_seconds, help="of request IDs")
         command.add_argument("--large-workers", type=int, default=2, help="concurrent writers of up to 15 MiB")
         command.add_argument("--cold-players", type=int, default=0, help="further players with 260 KB each")
-    local.add_argument("--faults", choices=DRIVERS, default="random")
+    faults = local.add_mutually_exclusive_group()
+    faults.add_argument("--faults", choices=DRIVERS, default="random")
+    faults.add_argument("--upgrade-from", type=Path, help="start with this launcher of release 0.1.0, and upgrade")
     local.add_argument("--launcher", type=Path, default=Path(__file__).parents[2] / "bin/shardgate")
     local.add_argument("--groups", type=int, default=2, choices=range(2, 9))
     local.add_argument("--shards", type=int, default=16, help="tokens evict entries above about 90 shards")
@@ -123,20 +134,28 @@ def run_local(arguments: argparse.Namespace) -> int:
     output_directory = arguments.output_directory.resolve()
     output_directory.mkdir(parents=True)
     history_path = output_directory / "history.jsonl"
+    storage_options = [f"--request-id-retention={arguments.retention_seconds}s"]
+    if arguments.faults == "damage":
+        storage_options += SCRUB_OPTIONS
     cluster = Cluster(
-        arguments.launcher,
+        arguments.upgrade_from or arguments.launcher,
         output_directory,
         arguments.groups,
-        arguments.retention_seconds,
+        storage_options,
         arguments.tls,
         arguments.full_disks,
     )
+    cluster.is_first_release = arguments.upgrade_from is not None
     try:
         cluster.start_cluster(arguments.shards)
         router_addresses = [router.get_address() for router in cluster.routers]
         tls_ca_path = cluster.authority.certificate_path if cluster.authority else None
         settings = create_load_settings(arguments, router_addresses, cluster.password, tls_ca_path, FAULT_FREE_SECONDS)
-        driver = DRIVERS[arguments.faults](cluster, arguments.seed, settings.duration_seconds, FAULT_FREE_SECONDS)
+        settings.has_hash_tag_order = lambda: not cluster.is_first_release
+        create_driver = (
+            partial(UpgradeDriver, arguments.launcher) if arguments.upgrade_from else DRIVERS[arguments.faults]
+        )
+        driver = create_driver(cluster, arguments.seed, settings.duration_seconds, FAULT_FREE_SECONDS)
         create_workload = partial(RecoveryWorkload, driver) if isinstance(driver, RecoveryDriver) else Workload
         asyncio.run(record_load(settings, history_path, driver.wait_for_recovery, create_workload))
         (output_directory / "status.json").write_text(cluster.run_command("status").stdout)

@@ -17,6 +17,7 @@ EXPECTED_STATUSES = {
     "expired_write": ("REQIDEXPIRED", "TIMEOUT"),
     "invalidated_write": ("REJECTED", "TIMEOUT"),
     "unauthenticated_write": ("NOAUTH",),
+    "tag_pipeline": ("OK", "TIMEOUT"),
 }
 # The allowed difference between the clocks of the load and of the storage nodes.
 CLOCK_SKEW_SECONDS = 1
@@ -218,6 +219,15 @@ def check_pipeline(attempts: list[Attempt]) -> Iterator[Violation]:
             yield Violation("pipeline out of order", [earlier, later])
 
 
+def check_tag_pipelines(attempts: list[Attempt]) -> Iterator[Violation]:
+    """The writes of one batch have equal key versions."""
+    for attempt in attempts:
+        if 0 in attempt.key_versions:
+            yield Violation("acknowledged write lost", [attempt])
+        elif attempt.key_versions != sorted(attempt.key_versions):
+            yield Violation("pipeline out of order", [attempt])
+
+
 def check_key_scans(attempts: list[Attempt], players: dict[str, PlayerChecker]) -> Iterator[Violation]:
     scans = [attempt for attempt in attempts if attempt.kind == "key_scan" and attempt.outcome == "OK"]
     for player, checker in players.items():
@@ -232,7 +242,11 @@ def check_history(settings: RunSettings, attempts: list[Attempt]) -> list[Violat
         player: PlayerChecker(player_attempts)
         for player, player_attempts in group_attempts(attempts, lambda attempt: attempt.player).items()
     }
-    violations = [*check_errors(settings, attempts), *check_key_scans(attempts, players)]
+    violations = [
+        *check_errors(settings, attempts),
+        *check_key_scans(attempts, players),
+        *check_tag_pipelines(attempts),
+    ]
     for checker in players.values():
         violations += checker.check_all()
     for session_attempts in group_attempts(attempts, lambda attempt: attempt.session).values():

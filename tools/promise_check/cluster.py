@@ -5,6 +5,7 @@ import json
 import os
 import secrets
 import shutil
+import signal
 import ssl
 import subprocess
 import time
@@ -35,6 +36,7 @@ class Node:
     role: str
     host: str
     data_directory: Path
+    log_path: Path
     # None if the cluster has no TLS.
     tls_context: ssl.SSLContext | None
     volume: Volume | None = None
@@ -47,11 +49,17 @@ class Node:
         if self.process:
             self.process.send_signal(signal_number)
 
-    def kill_process(self) -> None:
+    def kill_process(self, signal_number: int = signal.SIGKILL) -> None:
         process, self.process = self.process, None
         if process:
-            process.kill()
+            process.send_signal(signal_number)
             process.wait()
+
+    def count_log_matches(self, text: str) -> int:
+        return self.log_path.read_bytes().count(text.encode())
+
+    def has_exited(self) -> bool:
+        return self.process is not None and self.process.poll() is not None
 
     def is_ready(self) -> bool:
         if self.process and self.process.poll() is not None:
@@ -74,13 +82,15 @@ class Cluster:
         launcher: Path,
         output_directory: Path,
         group_count: int,
-        retention_seconds: float,
+        storage_options: list[str],
         uses_tls: bool,
         uses_volumes: bool,
     ) -> None:
         self.launcher = launcher
+        # True while `launcher` is that of release 0.1.0.
+        self.is_first_release = False
         self.output_directory = output_directory
-        self.retention_seconds = retention_seconds
+        self.storage_options = storage_options
         self.uses_volumes = uses_volumes
         self.authority = CertificateAuthority(output_directory / "certificates") if uses_tls else None
         self.tls_options = [f"--tls-ca={self.authority.certificate_path}"] if self.authority else []
@@ -101,14 +111,17 @@ class Cluster:
         return [self.create_node(role, f"{id_prefix}-{index}") for index in range(3)]
 
     def create_node(self, role: str, node_id: str) -> Node:
-        host = self.network.add_host(node_id)
-        directory = self.output_directory / "data" / node_id
+        """A node with a known `node_id` gets a host and a directory of its own, and replaces the former in `nodes`."""
+        host = self.network.add_host()
+        name = f"{node_id}@{host}" if node_id in self.nodes else node_id
+        directory = self.output_directory / "data" / name
+        log_path = self.output_directory / f"{name}.log"
         tls_context = None
         if self.authority:
             self.authority.issue_certificate(host)
             tls_context = ssl.create_default_context(cafile=self.authority.certificate_path)
         volume = Volume(directory) if self.uses_volumes and role != "router" else None
-        self.nodes[node_id] = Node(node_id, role, host, directory / "current", tls_context, volume)
+        self.nodes[node_id] = Node(node_id, role, host, directory / "current", log_path, tls_context, volume)
         return self.nodes[node_id]
 
     def remove_node(self, node: Node) -> None:
@@ -116,22 +129,23 @@ class Cluster:
         shutil.rmtree(node.data_directory)
         if node.volume:
             node.volume.unmount_volume()
-        del self.nodes[node.node_id]
+        if self.nodes[node.node_id] is node:
+            del self.nodes[node.node_id]
 
     def start_node(self, node: Node) -> None:
-        command = [*self.network.get_command_prefix(node.node_id), str(self.launcher), node.role]
+        command = [*self.network.get_command_prefix(node.host), str(self.launcher), node.role]
         command += [f"--node-id={node.node_id}", f"--listen={node.get_address()}", self.coordinator_option]
         command += ["--enable-fault-injection", "--cores=2", "--memory=512MiB", *self.tls_options]
         if self.authority:
             certificate_path, key_path = self.authority.get_host_paths(node.host)
             command += [f"--tls-certificate={certificate_path}", f"--tls-key={key_path}"]
         if node.role == "router":
-            command.append("--allow-plain-increments")
+            command += [] if self.is_first_release else ["--allow-plain-increments"]
         else:
             command.append(f"--data-dir={node.data_directory}")
         if node.role == "storage":
-            command.append(f"--request-id-retention={self.retention_seconds:.0f}s")
-        with (self.output_directory / f"{node.node_id}.log").open("a") as log_file:
+            command += self.storage_options
+        with node.log_path.open("a") as log_file:
             # Linux divides CPU time by session (autogroup), so nodes in one session would share one process's time.
             node.process = subprocess.Popen(
                 command, env=self.environment, stdout=log_file, stderr=log_file, start_new_session=True

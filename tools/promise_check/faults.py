@@ -1,7 +1,8 @@
 """Moves, lag and faults for a local cluster. Each group, the coordinators and the routers fail concurrently.
 
 The faults stay within the documented limits: a set of three recovers completely before its next fault, so it never has
-two old or empty disks at once, unless all three coordinators lose theirs.
+two old or empty disks at once, unless all three coordinators lose theirs. Those rebuild a group only from all three of
+its members, so no storage node loses its disk or is joining at that time.
 """
 
 import json
@@ -11,7 +12,8 @@ import signal
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 
 from .cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, Node
@@ -21,6 +23,7 @@ ENDED_PHASES = ("completed", "aborted")
 PROCESS_FAULTS = ["kill", "terminate", "pause", "isolate", "cut one way", "cut random links"]
 # "old disk" is drawn twice as often as each other fault.
 STATE_FAULTS = ["kill two", "kill three", "old disk", "old disk", "empty disk"]
+NETWORK_FAULTS = ("isolate", "isolate with router", "cut one way", "cut random links", "cut from group")
 VOLUME_FAULTS = ["full disk", "full disk", "three full disks"]
 FAULTS_BY_ROLE = {
     "router": PROCESS_FAULTS,
@@ -38,6 +41,9 @@ class FaultDriver:
         self.end_time = self.start_time + duration_seconds
         self.event_counts: Counter[str] = Counter()
         self.failures: list[str] = []
+        self.node_sets = (*cluster.groups, cluster.coordinators, cluster.routers)
+        # A fault that starts a process holds the lock of its set until that set has recovered.
+        self.restart_locks = [threading.Lock() for _ in self.node_sets]
         # The load's clock starts slightly later than this one.
         fault_delay = fault_free_seconds + 1
         loops = [(action, 0.0) for action in self.list_move_actions()]
@@ -54,11 +60,10 @@ class FaultDriver:
         return [self.move_random_shard, self.move_random_shard]
 
     def list_fault_actions(self) -> list[Action]:
-        node_sets = (*self.cluster.groups, self.cluster.coordinators, self.cluster.routers)
         return [
             self.inject_lag,
             self.run_operator_command,
-            *(partial(self.inject_random_fault, nodes, []) for nodes in node_sets),
+            *(partial(self.inject_random_fault, nodes, []) for nodes in self.node_sets),
         ]
 
     def run_loop(self, action: Action, delay: float, generator: random.Random) -> None:
@@ -135,13 +140,24 @@ class FaultDriver:
         primaries = [node for node in nodes if node.node_id in primary_ids]
         return generator.choice(primaries if primaries and generator.random() < 0.5 else nodes)
 
+    def list_faults(self, node: Node) -> list[str]:
+        return FAULTS_BY_ROLE[node.role] + (VOLUME_FAULTS if node.volume else [])
+
+    @contextmanager
+    def lock_node_sets(self, *node_sets: list[Node]) -> Iterator[None]:
+        with ExitStack() as stack:
+            for nodes, lock in zip(self.node_sets, self.restart_locks, strict=True):
+                if nodes in node_sets:
+                    stack.enter_context(lock)
+            yield
+
     def inject_random_fault(self, nodes: list[Node], remaining_faults: list[str], generator: random.Random) -> None:
         role = nodes[0].role
         time.sleep(generator.uniform(1, 6) if role == "storage" else generator.uniform(4, 14))
         node = self.select_node(nodes, generator)
         # Sampling without replacement lets a short run cover most kinds.
         if not remaining_faults:
-            remaining_faults += FAULTS_BY_ROLE[role] + (VOLUME_FAULTS if node.volume else [])
+            remaining_faults += self.list_faults(node)
         fault = remaining_faults.pop(generator.randrange(len(remaining_faults)))
         self.inject_fault(fault, node, nodes, generator.choice([0.2, 1, 2, 4, 7, 12]), generator)
 
@@ -149,7 +165,23 @@ class FaultDriver:
         self, fault: str, node: Node, nodes: list[Node], duration: float, generator: random.Random
     ) -> None:
         """Returns when `nodes`, the set that contains `node`, has recovered."""
-        self.log_event(f"{node.role} {fault}", f"{node.node_id} for {duration} s")
+        node_sets = [nodes, *self.cluster.groups] if fault == "three empty disks" else [nodes]
+        starts_process = fault not in ("pause", "switchover", *NETWORK_FAULTS)
+        with self.lock_node_sets(*(node_sets if starts_process else [])):
+            self.log_event(f"{node.role} {fault}", f"{node.node_id} for {duration} s")
+            self.apply_fault(fault, node, nodes, duration, generator)
+            start_time = time.monotonic()
+            self.cluster.wait_until_recovered([member for members in node_sets for member in members])
+            self.check_quarantines(fault, node, nodes)
+        self.log_event("recovered", json.dumps({node.node_id: round(time.monotonic() - start_time, 1)}))
+
+    def check_quarantines(self, fault: str, node: Node, nodes: list[Node]) -> None:
+        """No fault of this class damages a file, so a quarantine means that a node wrote or read its files wrongly."""
+        for member in nodes:
+            for directory in member.data_directory.glob("quarantine*"):
+                raise RuntimeError(f"{member.node_id} created {directory.name} after {fault!r} of {node.node_id}")
+
+    def apply_fault(self, fault: str, node: Node, nodes: list[Node], duration: float, generator: random.Random) -> None:
         match fault:
             case "pause":
                 node.send_signal(signal.SIGSTOP)
@@ -157,22 +189,29 @@ class FaultDriver:
                 node.send_signal(signal.SIGCONT)
             case "switchover":
                 self.cluster.run_command("group", "switchover", f"--group={self.cluster.groups.index(nodes)}")
-            case "isolate" | "isolate with router" | "cut one way" | "cut random links" | "cut from group":
+            case _ if fault in NETWORK_FAULTS:
                 with self.cluster.network.cut_links(self.select_links(fault, node, nodes, generator)):
                     time.sleep(duration)
             case "replace":
                 self.replace_member(node, nodes, duration, generator)
             case "full disk" | "three full disks":
                 self.fill_disks([node] if fault == "full disk" else nodes, duration + 8)
+            case "three empty disks":
+                self.erase_coordinators(duration, generator)
             case _:
                 self.restart_nodes(fault, node, nodes, duration)
-        start_time = time.monotonic()
-        self.cluster.wait_until_recovered(nodes)
-        # No fault damages a file, so a quarantine means that a node wrote or read its files wrongly.
-        for member in nodes:
-            for directory in member.data_directory.glob("quarantine*"):
-                raise RuntimeError(f"{member.node_id} created {directory.name} after the fault {fault!r}")
-        self.log_event("recovered", json.dumps({node.node_id: round(time.monotonic() - start_time, 1)}))
+
+    def erase_coordinators(self, duration: float, generator: random.Random) -> None:
+        """Some storage nodes restart on their own disks while no coordinator runs."""
+        storage_nodes = [node for group in self.cluster.groups for node in group]
+        killed_nodes = self.cluster.coordinators + generator.sample(storage_nodes, generator.choice([0, 1, 3, 6]))
+        for node in killed_nodes:
+            node.kill_process()
+        for node in self.cluster.coordinators:
+            shutil.rmtree(node.data_directory)
+        time.sleep(min(duration, 4))
+        for node in killed_nodes:
+            self.cluster.start_node(node)
 
     def fill_disks(self, nodes: list[Node], duration: float) -> None:
         """Restarts each node that exits, as a supervisor would, also while its disk is still full."""
@@ -217,11 +256,11 @@ class FaultDriver:
     def select_links(
         self, fault: str, node: Node, nodes: list[Node], generator: random.Random
     ) -> list[tuple[str, str]]:
-        side = [node.node_id]
+        side = [node.host]
         if fault == "isolate with router":
-            side.append(generator.choice(self.cluster.routers).node_id)
+            side.append(generator.choice(self.cluster.routers).host)
         peers = nodes if fault == "cut from group" else list(self.cluster.nodes.values())
-        others = [peer.node_id for peer in peers if peer.node_id not in side]
+        others = [peer.host for peer in peers if peer.host not in side]
         if fault == "cut random links":
             others = generator.sample(others, len(others) // 2)
         outgoing = [(source, destination) for source in side for destination in others]
@@ -240,11 +279,11 @@ class FaultDriver:
             process.terminate()
             if (exit_code := process.wait(60)) != 0:
                 self.failures.append(f"{node.node_id} exited with code {exit_code} after SIGTERM")
-        kill_count = {"kill two": 2, "kill three": 3, "three empty disks": 3}.get(fault, 1)
+        kill_count = {"kill two": 2, "kill three": 3}.get(fault, 1)
         killed_nodes = [node, *(other for other in nodes if other is not node)][:kill_count]
         for killed_node in killed_nodes:
             killed_node.kill_process()
-            if fault in ("old disk", "empty disk", "three empty disks"):
+            if fault in ("old disk", "empty disk"):
                 shutil.rmtree(killed_node.data_directory)
         if fault == "old disk":
             old_directory.rename(node.data_directory)

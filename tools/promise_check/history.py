@@ -19,6 +19,7 @@ Kind = Literal[
     "key_scan",
     "final_ledger",
     "merge",
+    "tag_pipeline",
     "data_loss",
 ]
 
@@ -66,6 +67,8 @@ class Attempt:
     is_multiplexed: bool = False
     # Ledger: write_id to application count. Key scan: player to occurrence count.
     entries: dict[str, int] = field(default_factory=dict)
+    # Of the keys of a tag_pipeline whose writes were acknowledged, in the order in which those were sent.
+    key_versions: list[int] = field(default_factory=list)
 
     def get_status(self) -> str:
         return self.outcome.split(" ", 1)[0]

@@ -1,5 +1,6 @@
 """A private network with one namespace for each node. No packet can leave it."""
 
+import itertools
 import subprocess
 import threading
 import time
@@ -20,7 +21,7 @@ class Network:
 
     def __init__(self) -> None:
         self.namespace_holders: dict[str, subprocess.Popen[bytes]] = {}
-        self.addresses: dict[str, str] = {}
+        self.host_indexes = itertools.count(2)
         self.cut_counts: Counter[tuple[str, str]] = Counter()
         self.lock = threading.Lock()
         run_ip_commands(
@@ -31,30 +32,30 @@ class Network:
             "link set dev bridge0 up",
         )
 
-    def add_host(self, node_id: str) -> str:
-        with self.lock:
-            index = len(self.addresses) + 2
-            self.addresses[node_id] = f"192.168.200.{index}"
+    def add_host(self) -> str:
+        """Returns the IP address, by which the other methods name the host."""
+        index = next(self.host_indexes)
+        host = f"192.168.200.{index}"
         # cat exits when this process closes the pipe.
         holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
         while Path(f"/proc/{holder.pid}/ns/net").readlink() == Path("/proc/self/ns/net").readlink():
             time.sleep(0.01)
-        self.namespace_holders[node_id] = holder
+        self.namespace_holders[host] = holder
         run_ip_commands(
             [],
             f"link add name veth{index} type veth peer name eth0 netns {holder.pid}",
             f"link set dev veth{index} master bridge0 up",
         )
         run_ip_commands(
-            self.get_command_prefix(node_id),
+            self.get_command_prefix(host),
             "link set dev lo up",
-            f"address add {self.addresses[node_id]}/24 dev eth0",
+            f"address add {host}/24 dev eth0",
             "link set dev eth0 up",
         )
-        return self.addresses[node_id]
+        return host
 
-    def get_command_prefix(self, node_id: str) -> list[str]:
-        return ["nsenter", f"--net=/proc/{self.namespace_holders[node_id].pid}/ns/net"]
+    def get_command_prefix(self, host: str) -> list[str]:
+        return ["nsenter", f"--net=/proc/{self.namespace_holders[host].pid}/ns/net"]
 
     @contextmanager
     def cut_links(self, links: list[tuple[str, str]]) -> Iterator[None]:
@@ -70,7 +71,7 @@ class Network:
         with self.lock:
             for source, destination in links:
                 self.cut_counts[source, destination] += count_change
-                neighbor = f"{self.addresses[destination]} dev eth0"
+                neighbor = f"{destination} dev eth0"
                 is_cut = self.cut_counts[source, destination] > 0
                 commands.setdefault(source, []).append(
                     f"neighbor replace {neighbor} lladdr {UNUSED_MAC_ADDRESS} nud permanent"

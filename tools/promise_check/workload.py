@@ -28,6 +28,7 @@ from .content import (
     select_small_content,
 )
 from .history import Attempt, RunSettings
+from .pipelines import send_tag_reads, send_tag_writes
 from .resp import CONNECTION_ERRORS, Command, ErrorReply, Router, describe_disconnection
 
 PLAYER_COUNT = 600
@@ -52,6 +53,8 @@ class LoadSettings:
     fault_free_seconds: float
     large_worker_count: int
     cold_player_count: int
+    # Returns False while the cluster runs release 0.1.0, which orders a pipeline only for each key.
+    has_hash_tag_order: Callable[[], bool] = lambda: True
 
 
 class Workload:
@@ -240,6 +243,11 @@ class Workload:
         session.finish_step()
         await self.send_read(player, session)
 
+    async def run_tag_pipeline(self, _: Session, player: str) -> None:
+        if self.settings.has_hash_tag_order():
+            send_pipeline = self.generator.choice([send_tag_reads, send_tag_writes])
+            await send_pipeline(self.client, f"p{next(self.identifiers)}", player)
+
     async def create_and_delete_key(self, key: str) -> bool:
         """Returns whether both commands were acknowledged."""
         creation = await self.client.execute_command(self.client.select_router(), ["SET", key, "1"])
@@ -253,9 +261,12 @@ class Workload:
         attempt = self.client.begin_write(write, router)
         state_key = format_key(player, "state")
         absent_keys = [format_key(player, write.write_id)] if self.generator.random() < 0.3 else []
+        # Every write changes the mirror too, so watching it protects a later read of another key with its hash tag.
+        watches_mirror = self.settings.has_hash_tag_order() and self.generator.random() < 0.5
+        watched_key = format_key(player, "mirror") if watches_mirror else state_key
         try:
             async with router.acquire_connection() as connection:
-                commands = [["WATCH", state_key, *absent_keys], ["HGET", state_key, "position"]]
+                commands = [["WATCH", watched_key, *absent_keys], ["HGET", state_key, "position"]]
                 replies = await connection.execute_pipeline(commands)
                 if any(isinstance(reply, ErrorReply) for reply in replies):
                     await connection.execute_pipeline([["UNWATCH"]])
@@ -343,6 +354,7 @@ class Workload:
             self.run_parallel_requests: 4,
             self.run_watched_write: 4,
             self.run_pipeline: 3,
+            self.run_tag_pipeline: 3,
             self.run_invalid_request_id: 2,
             self.run_batched_pipeline: 2,
             self.run_session_pipeline: 3,
