@@ -188,6 +188,8 @@ class RecordingClient:
         (reply,) = await router.execute_pipeline([["SESSION", session.token, *command] if session else command])
         if session and not isinstance(reply, ErrorReply):
             session.token, reply = reply
+        elif session and reply.token:
+            session.token = reply.token
         return reply
 
     async def execute_transaction(

@@ -18,6 +18,8 @@ Command = Sequence[str | int]
 @dataclass(frozen=True)
 class ErrorReply:
     message: str
+    # The token that the error of a SESSION command ends with, or empty. It is not part of `message`.
+    token: str = ""
 
 
 def describe_disconnection(error: BaseException) -> ErrorReply:
@@ -37,7 +39,8 @@ async def read_reply(reader: asyncio.StreamReader) -> Any:
         case b"+":
             return text
         case b"-":
-            return ErrorReply(text)
+            message, _, token = text.partition(" token=")
+            return ErrorReply(message, token)
         case b":":
             return int(text)
         case b"_":
