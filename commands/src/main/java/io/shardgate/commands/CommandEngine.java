@@ -1,6 +1,7 @@
 package io.shardgate.commands;
 
 import io.shardgate.commands.RequestAdmission.Lookup;
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
@@ -156,7 +157,9 @@ public final class CommandEngine {
     }
 
     private static WriteResult answerDuplicate(RequestRecord original, WriteRequest request) {
+        // A stored refusal may have replaced the record of this command, which REQIDREUSED would report as not applied.
         if (original.digest() != request.getDigest()
+                && RequestIds.findTimeRefusal(original.reply()) == null
                 && !RequestDigests.matchesFormat1Digest(request.getCommand(), original.digest())) {
             throw new CommandException("REQIDREUSED the request ID was already used for a different command");
         }

@@ -106,6 +106,18 @@ class RequestIdTest {
     }
 
     @Test
+    void retryIsNotReportedAsReuseAfterAnotherCommandWithItsIdExpired() {
+        String requestId = createUuid(START_MILLIS, 1);
+        assertThat(sendWrite(requestId, "INCR k")).isEqualTo(":1");
+        shard.timeMillis += RETENTION_MILLIS + 1;
+        assertThat(sendWrite(requestId, "DECR k")).startsWith("-REQIDEXPIRED ");
+        shard.timeMillis = START_MILLIS;
+
+        assertThat(sendWrite(requestId, "INCR k")).startsWith("-REQIDEXPIRED ");
+        assertThat(sendWrite(requestId, "DECR k")).startsWith("-REQIDEXPIRED ");
+    }
+
+    @Test
     void newIdsAreAcceptedSoonAfterTheClockReturnsFromTheFuture() {
         assertThat(sendWrite(createUuid(START_MILLIS, 1), "INCR k")).isEqualTo(":1");
         shard.timeMillis = START_MILLIS + 1_000 * RETENTION_MILLIS;
