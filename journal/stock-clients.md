@@ -57,7 +57,7 @@ These are single runs.
 | Window | Values of 3 bytes | 2,000 bytes |
 |---|---|---|
 | 1,024 commands for each connection (on a test cluster of two groups) | Aborts with an error | Not run |
-| Also 4,096 commands and 32 MiB for each event loop | Completes | Aborts: writes wait for over 1.5 s |
+| Also 4,096 commands and 32 MiB for each event loop | Completes (on the test cluster) | Aborts: writes wait for over 1.5 s |
 | Also a window for each connection that follows the latency | Completes; p50 122 ms | Completes; p50 117 ms |
 
 The guess that a fixed window is enough was wrong, because a node sees the sum over all event loops and routers. The adaptive window
