@@ -14,6 +14,7 @@ import io.shardgate.cli.local.DemoCommand;
 import io.shardgate.cli.process.ServerCommand;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
+import io.shardgate.core.codec.UnsupportedFormatException;
 import io.shardgate.transport.HostNames;
 import io.shardgate.transport.HostPort;
 import java.io.IOException;
@@ -134,8 +135,11 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider {
         switch (exception) {
             // Its message is only the file's name.
             case FileSystemException _ -> command.getErr().println("shardgate: " + exception);
-            case CommandException _, IllegalArgumentException _, IOException _, UncheckedIOException _ ->
-                command.getErr().println("shardgate: " + exception.getMessage());
+            case CommandException _,
+                    UnsupportedFormatException _,
+                    IllegalArgumentException _,
+                    IOException _,
+                    UncheckedIOException _ -> command.getErr().println("shardgate: " + exception.getMessage());
             default -> exception.printStackTrace(command.getErr());
         }
         return ExitCode.SOFTWARE;

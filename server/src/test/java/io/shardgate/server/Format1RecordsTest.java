@@ -81,6 +81,14 @@ class Format1RecordsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"02837d847d,tag=2000 names no ControlEntry", "031314,formatVersion=3"})
+    void refusesLogEntryOfLaterRelease(String payload, String expectedMessage) {
+        assertThatThrownBy(() -> ControlEntry.decodePayload(HexFormat.of().parseHex(payload)))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
     /** An interruption leaves the original file and any prefix of the temporary one, or else the converted file. */
     @ParameterizedTest
     @CsvSource({"Saved,member", "GroupSnapshot,group"})

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A {@code bench} process that runs until the test verifies its history. */
-final class BackgroundLoad implements AutoCloseable {
+public final class BackgroundLoad implements AutoCloseable {
     private static final String OPTIONS = "bench --json --no-verify --rate 500 --players 500 --write-share 0.3"
             + " --fresh-read-share 0.1 --login-share 0.1 --resend-share 0.1 --warm-up 0s --duration 1h"
             + " --operation-timeout 60s --max-freeze 1s";
@@ -49,12 +49,12 @@ final class BackgroundLoad implements AutoCloseable {
         return new BackgroundLoad(cluster, true);
     }
 
-    static BackgroundLoad startWithoutMoves(ClusterFixture cluster, String... extraOptions) {
+    public static BackgroundLoad startWithoutMoves(ClusterFixture cluster, String... extraOptions) {
         return new BackgroundLoad(cluster, false, extraOptions);
     }
 
     /** Waits until a whole later second has ended with answers and no backlog, which needs every group. */
-    void waitForAnswers() {
+    public void waitForAnswers() {
         int firstLineCount = readStatus().lineCount() + 2;
         await().atMost(WAIT_TIMEOUT)
                 .until(
@@ -65,7 +65,7 @@ final class BackgroundLoad implements AutoCloseable {
     }
 
     /** Waits until every group is healthy, and both operations and moves are completing. */
-    void waitForRecovery() {
+    public void waitForRecovery() {
         cluster.waitUntilHealthy();
         long moveCount = readStatus().moveCount();
         waitForAnswers();
@@ -75,7 +75,7 @@ final class BackgroundLoad implements AutoCloseable {
     }
 
     /** Ends the load, checks its history against the live cluster, and returns the report of {@code bench}. */
-    JsonNode stopAndVerify() throws IOException {
+    public JsonNode stopAndVerify() throws IOException {
         Files.createFile(stopFile);
         JsonNode report = bench.waitForExit().assertSuccess().parseJson();
         JsonNode verdict = cluster.runCommand("verify", historyFile, "--json")

@@ -32,7 +32,7 @@ class MaintenanceTest {
                 switchPrimary(cluster, groupId, "asyncFollower");
             }
             for (JsonNode process : cluster.listProcesses()) {
-                restartNode(cluster, process.get("id").asString());
+                cluster.restartNodeSafely(process.get("id").asString());
             }
             drainAndRemoveGroup(cluster, 1);
 
@@ -54,16 +54,6 @@ class MaintenanceTest {
         cluster.runCommand("group", "switchover", "--group", groupId, "--to", successorId)
                 .assertSuccess();
         assertThat(cluster.getMemberId(groupId, "primary")).isEqualTo(successorId);
-    }
-
-    private static void restartNode(ClusterFixture cluster, String nodeId) {
-        await().atMost(WAIT_TIMEOUT)
-                .until(() -> cluster.runCommand("node", "check-stop", nodeId).exitCode() == 0);
-        cluster.terminateNode(nodeId);
-        cluster.startNode(nodeId);
-        await().atMost(WAIT_TIMEOUT)
-                .ignoreExceptions()
-                .until(() -> cluster.readPage(nodeId, "/ready"), "ready\n"::equals);
     }
 
     private static void drainAndRemoveGroup(ClusterFixture cluster, int groupId) {
