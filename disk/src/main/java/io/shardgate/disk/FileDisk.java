@@ -56,6 +56,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         quarantines = new Quarantines(dataDirectory.getRoot(), deleter);
         temporaryDirectory = liveDirectory.resolve("temporary");
         deleter.deleteIfExists(temporaryDirectory);
+        deleter.waitForFreeSpace();
         DurableFiles.createDirectories(temporaryDirectory);
         Path stateDirectory = liveDirectory.resolve("state");
         stateFiles = new StateFiles(stateDirectory);

@@ -30,6 +30,7 @@ public final class StorageProcess extends ServerProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageProcess.class);
     private static final int TRANSFER_PORT_OFFSET = 2;
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
     /** Further corruption indicates failing hardware, so it stops the process. */
     private static final int MAXIMUM_QUARANTINE_COUNT = 3;
 
@@ -156,6 +157,12 @@ public final class StorageProcess extends ServerProcess {
                 !node.isPrimary() && (!wasPrimary.get() || node.getStatus().route() != null);
         if (!waitUntil(environment, hasHandedOver, HANDOVER_TIMEOUT)) {
             LOGGER.warn("Stopping although no other member became primary within {} s", HANDOVER_TIMEOUT.toSeconds());
+        }
+        environment.execute(node::requestFlush);
+        if (!waitUntil(environment, node::isFlushComplete, FLUSH_TIMEOUT)) {
+            LOGGER.warn(
+                    "The stores were not flushed within {} s, so the next start replays the log",
+                    FLUSH_TIMEOUT.toSeconds());
         }
     }
 }

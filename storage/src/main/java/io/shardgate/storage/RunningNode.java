@@ -49,6 +49,7 @@ import io.shardgate.storage.request.RequestHandler;
 import io.shardgate.storage.scrub.Scrubber;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.LocalMember;
+import io.shardgate.storage.state.LogCompactor;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +133,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     void beginShutdown() {
         isShuttingDown = true;
         coordinator.requestHeartbeat(false);
+    }
+
+    LogCompactor getCompactor() {
+        return data.compactor();
     }
 
     void handleMessage(Peer sender, Message message) {

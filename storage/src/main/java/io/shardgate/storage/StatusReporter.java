@@ -50,6 +50,10 @@ final class StatusReporter {
                 "shardgate_log_bytes",
                 "Size of the retained log",
                 () -> data.log().getBytesFrom(0));
+        metrics.registerGauge(
+                "shardgate_log_limit_bytes",
+                "Limit of the log that is kept for a lagging follower",
+                () -> data.log().getBudget().getFollowerPinBytes());
     }
 
     /** {@code moves} is present on a serving primary, which alone has shard reports. */

@@ -66,4 +66,13 @@ public final class StorageNode implements StateMachine {
     public void beginShutdown() {
         requireNonNull(running).beginShutdown();
     }
+
+    /** Starts to flush the stores, so that the next start need not replay the log. */
+    public void requestFlush() {
+        requireNonNull(running).getCompactor().requestFlush();
+    }
+
+    public boolean isFlushComplete() {
+        return requireNonNull(running).getCompactor().isFlushComplete();
+    }
 }

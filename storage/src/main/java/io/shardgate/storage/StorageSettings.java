@@ -9,8 +9,8 @@ import java.util.List;
  * @param tailBytes limit of the tail index over all shards
  * @param rowCacheBytes limit of the row cache
  * @param logCacheBytes committed entries kept in memory, and the limit of unacknowledged entries for each follower
- * @param retainedLogBytes log size at which stores are flushed so that its start can be deleted
- * @param pinnedLogBytes limit of the log that a move or a lagging follower may retain
+ * @param retainedLogBytes upper limit of the log that no member or move needs; LogBudget lowers it on a small volume
+ * @param pinnedLogBytes upper limit of the log that a move or a lagging follower may retain
  */
 public record StorageSettings(
         String nodeId,

@@ -24,6 +24,11 @@ public final class FileDeleter implements AutoCloseable {
     private static final Duration STEP_PAUSE =
             Duration.ofSeconds(1).multipliedBy(STEP_BYTES).dividedBy(BYTES_PER_SECOND);
 
+    /** Enough to open the stores and to prepare a log segment. */
+    private static final long START_UP_FREE_BYTES = 64 << 20;
+
+    private static final Duration FREE_SPACE_TIMEOUT = Duration.ofSeconds(10);
+
     private final Path trashDirectory;
     private final BackgroundThread thread = new BackgroundThread("file-deleter", this::deleteTrash);
 
@@ -54,6 +59,16 @@ public final class FileDeleter implements AutoCloseable {
         if (DurableFiles.isPresent(path)) {
             Files.move(path, createTrashPath(), StandardCopyOption.ATOMIC_MOVE);
             thread.requestRun();
+        }
+    }
+
+    /** Waits, for a limited time, until the volume has the space that a start needs or the trash is empty. */
+    public void waitForFreeSpace() throws IOException {
+        long deadlineNanos = System.nanoTime() + FREE_SPACE_TIMEOUT.toNanos();
+        while (trashDirectory.toFile().getUsableSpace() < START_UP_FREE_BYTES
+                && !DurableFiles.listDirectory(trashDirectory).isEmpty()
+                && System.nanoTime() - deadlineNanos < 0) {
+            thread.pauseThread(STEP_PAUSE);
         }
     }
 

@@ -10,7 +10,16 @@ final class LogIndex {
     static final int EXTENT_BYTES = 64 << 10;
 
     /** The entries from {@code firstIndex} to {@code lastIndex}, stored consecutively from {@code offset}. */
-    record Extent(Segment segment, long offset, long firstIndex, long lastIndex) {}
+    record Extent(Segment segment, long offset, long firstIndex, long lastIndex) {
+        /** {@code next} holds the entries that follow this extent. */
+        boolean canAbsorb(Extent next) {
+            return segment.number() == next.segment.number() && next.offset - offset < EXTENT_BYTES;
+        }
+
+        Extent absorbExtent(Extent next) {
+            return new Extent(segment, offset, firstIndex, next.lastIndex);
+        }
+    }
 
     private final TreeMap<Long, Extent> extentsByFirstIndex = new TreeMap<>();
     private volatile long lastIndex;
@@ -38,14 +47,30 @@ final class LogIndex {
         return entry == null || index > lastIndex || removalCount != expectedRemovalCount ? null : entry.getValue();
     }
 
+    /** Returns the file space of the extents that start from {@code fromIndex} to {@code toIndex}, exclusive. */
+    synchronized long measureBytes(long fromIndex, long toIndex) {
+        long byteCount = 0;
+        Extent previous = null;
+        for (Extent extent : extentsByFirstIndex.tailMap(fromIndex).values()) {
+            byteCount += previous == null ? 0 : measureExtent(previous, extent);
+            if (extent.firstIndex() >= toIndex) {
+                return byteCount;
+            }
+            previous = extent;
+        }
+        return previous == null ? 0 : byteCount + EXTENT_BYTES;
+    }
+
+    private static long measureExtent(Extent extent, Extent next) {
+        return extent.segment().number() == next.segment().number()
+                ? next.offset() - extent.offset()
+                : Math.max(EXTENT_BYTES, extent.segment().capacityBytes() - extent.offset());
+    }
+
     /** Adds entries that follow the last record. */
     synchronized void addExtent(Extent extent) {
         Extent previous = openExtent;
-        Extent merged = previous != null
-                        && previous.segment().number() == extent.segment().number()
-                        && extent.offset() - previous.offset() < EXTENT_BYTES
-                ? new Extent(previous.segment(), previous.offset(), previous.firstIndex(), extent.lastIndex())
-                : extent;
+        Extent merged = previous != null && previous.canAbsorb(extent) ? previous.absorbExtent(extent) : extent;
         extentsByFirstIndex.put(merged.firstIndex(), merged);
         openExtent = merged;
         lastIndex = merged.lastIndex();

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,9 +25,11 @@ final class LogRecovery {
     private LogRecovery() {}
 
     /** Fills {@code index} and {@code pool}, and returns the writer. A corrupt log is not modified. */
-    static SegmentWriter recoverLog(SegmentIo io, SegmentPool pool, LogIndex index) throws IOException {
+    static SegmentWriter recoverLog(SegmentIo io, SegmentPool pool, LogIndex index, long scannedBytes)
+            throws IOException {
         List<Path> invalidPaths = new ArrayList<>();
-        List<SegmentScan> scans = scanSegments(io, readHeaders(io, pool.listSegmentFiles(), invalidPaths));
+        List<SegmentScan> scans =
+                scanSegments(io, readHeaders(io, pool.listSegmentFiles(), invalidPaths), scannedBytes);
         for (Path path : invalidPaths) {
             if (scans.isEmpty() || !isUnusedSpare(io, pool, path, scans.getLast())) {
                 throw new CorruptionException("segment=" + path + " has no valid header");
@@ -134,11 +137,26 @@ final class LogRecovery {
         return nextRecordNumber;
     }
 
-    private static List<SegmentScan> scanSegments(SegmentIo io, List<Segment> segments) throws IOException {
+    /** A segment that is not read here has its checksums verified by each later read of its entries. */
+    private static SegmentScan indexSegment(SegmentIo io, Segment segment, @Nullable Segment summaryHolder)
+            throws IOException {
+        SegmentScan summary = summaryHolder == null ? null : SegmentSummary.readSummary(io, summaryHolder, segment);
+        return summary != null ? summary : SegmentScan.scanSegment(io, segment);
+    }
+
+    private static List<SegmentScan> scanSegments(SegmentIo io, List<Segment> segments, long scannedBytes)
+            throws IOException {
         try (ExecutorService executor = Executors.newFixedThreadPool(SCAN_THREAD_COUNT)) {
-            List<Future<SegmentScan>> futures = segments.stream()
-                    .map(segment -> executor.submit(() -> SegmentScan.scanSegment(io, segment)))
-                    .toList();
+            List<Future<SegmentScan>> futures = new ArrayList<>();
+            long laterBytes =
+                    segments.stream().mapToLong(Segment::capacityBytes).sum();
+            for (int i = 0; i < segments.size(); i++) {
+                Segment segment = segments.get(i);
+                laterBytes -= segment.capacityBytes();
+                Segment summaryHolder =
+                        laterBytes >= scannedBytes && i + 2 < segments.size() ? segments.get(i + 2) : null;
+                futures.add(executor.submit(() -> indexSegment(io, segment, summaryHolder)));
+            }
             List<SegmentScan> scans = new ArrayList<>();
             for (Future<SegmentScan> future : futures) {
                 scans.add(future.get());

@@ -30,6 +30,9 @@ final class SegmentPool implements AutoCloseable {
     private static final String SEGMENT_SUFFIX = ".log";
     private static final String FREE_SUFFIX = ".free";
     private static final int MAX_FREE_FILE_COUNT = 32;
+    /** With less free space, files are not kept for reuse, because the stores may need their space. */
+    private static final long MIN_RECYCLING_FREE_BYTES = 4L << 30;
+
     private static final int GROWTH_FACTOR = 4;
     private static final int ZERO_FILL_BYTES = 128 << 10;
     /** A log sync waits for every write before it, so zero-filling leaves the disk idle most of the time. */
@@ -48,6 +51,7 @@ final class SegmentPool implements AutoCloseable {
     private final AtomicLong firstRetainedNumber = new AtomicLong();
     private volatile @Nullable Segment spare;
     private volatile boolean isSpareRequested;
+    private volatile byte @Nullable [] pendingSummary;
 
     SegmentPool(SegmentIo io, Path directory, FileDeleter deleter, SegmentSizes sizes) {
         this.io = io;
@@ -106,6 +110,24 @@ final class SegmentPool implements AutoCloseable {
         return segment;
     }
 
+    /** Sets the encoded {@link SegmentSummary} for the header block of the next spare. */
+    void setPendingSummary(byte @Nullable [] summary) {
+        pendingSummary = summary;
+    }
+
+    /** Deletes the released segments and the free files at once. A rename to the trash can fail on a full volume. */
+    synchronized void reclaimSpace() throws IOException {
+        for (Path path : listFiles(FREE_SUFFIX)) {
+            Files.delete(path);
+        }
+        while (isReleased(segments.getFirst())) {
+            Files.deleteIfExists(segments.getFirst().path());
+            DurableFiles.syncDirectory(directory);
+            segments.removeFirst();
+        }
+        deleter.waitForFreeSpace();
+    }
+
     /** Allows the segments with a lower number to be recycled or deleted. */
     void releaseSegmentsBefore(long number) {
         if (firstRetainedNumber.getAndAccumulate(number, Math::max) < number) {
@@ -135,16 +157,22 @@ final class SegmentPool implements AutoCloseable {
     }
 
     /** Each removal is durable before the next, so that a crash cannot leave a gap. */
-    private void removeOldestSegment() throws IOException {
+    private synchronized void removeOldestSegment() throws IOException {
         Segment segment = segments.getFirst();
-        if (!DurableFiles.isPresent(segment.path())) {
+        if (!isReleased(segment)) {
+            return;
+        } else if (!DurableFiles.isPresent(segment.path())) {
             DurableFiles.syncDirectory(directory); // An earlier attempt failed after its rename.
-        } else if (isRecyclable(segment.path()) && listFiles(FREE_SUFFIX).size() < MAX_FREE_FILE_COUNT) {
+        } else if (isRecyclable(segment.path()) && listFiles(FREE_SUFFIX).size() < computeFreeFileLimit()) {
             DurableFiles.renameFile(segment.path(), getPath(segment.number(), FREE_SUFFIX));
         } else {
             deleter.deleteDurably(segment.path());
         }
         segments.removeFirst();
+    }
+
+    private int computeFreeFileLimit() {
+        return directory.toFile().getUsableSpace() < MIN_RECYCLING_FREE_BYTES ? 1 : MAX_FREE_FILE_COUNT;
     }
 
     private boolean isRecyclable(Path path) throws IOException {
@@ -166,6 +194,10 @@ final class SegmentPool implements AutoCloseable {
                 if (number != FIRST_SEGMENT_NUMBER) {
                     thread.pauseThread(ZERO_FILL_PAUSE);
                 }
+            }
+            byte[] summary = pendingSummary;
+            if (summary != null) {
+                blocks.clear().put(SegmentSummary.OFFSET, summary);
             }
             io.writeBlocks(
                     channel, blocks.clear().put(0, segment.encodeHeader()).limit(DirectIo.BLOCK_BYTES), 0);

@@ -48,6 +48,10 @@ final class SegmentWriter implements AutoCloseable {
         return segment;
     }
 
+    int getNextRecordNumber() {
+        return nextRecordNumber;
+    }
+
     long getEndOffset() {
         return bufferOffset + buffer.position();
     }

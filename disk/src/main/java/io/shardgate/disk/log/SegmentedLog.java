@@ -34,11 +34,14 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
     private final CloseGuard guard = new CloseGuard("log");
     private @Nullable Exception writeFailure;
 
+    /** Absent if an earlier process began the current segment, or that has a truncation or a reset. */
+    private @Nullable SegmentSummary summary;
+
     SegmentedLog(Path directory, FileDeleter deleter, SegmentIo io, SegmentSizes sizes) throws IOException {
         this.directory = directory;
         this.io = io;
         pool = new SegmentPool(io, directory, deleter, sizes);
-        writer = LogRecovery.recoverLog(io, pool, logIndex);
+        writer = LogRecovery.recoverLog(io, pool, logIndex, sizes.scannedBytes());
         requestSpareIfDue();
     }
 
@@ -72,6 +75,9 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
         List<Extent> extents = new ArrayList<>(2);
         writeBatch(batchBytes, () -> addEntries(entries, extents));
         extents.forEach(logIndex::addExtent);
+        if (summary != null) {
+            extents.forEach(summary::addExtent);
+        }
     }
 
     @Override
@@ -97,6 +103,20 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
     @Override
     public void discardBefore(long index) {
         pool.releaseSegmentsBefore(logIndex.discardSegmentsBefore(index));
+    }
+
+    @Override
+    public void reclaimSpace() {
+        try {
+            pool.reclaimSpace();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete segments of log=" + directory + ": " + e, e);
+        }
+    }
+
+    @Override
+    public long measureBytes(long fromIndex, long toIndex) {
+        return logIndex.measureBytes(fromIndex, toIndex);
     }
 
     @Override
@@ -170,6 +190,8 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
                 && endOffset + batchBytes > writer.getSegment().capacityBytes()) {
             Segment spare = pool.takeSpare();
             if (spare != null) {
+                pool.setPendingSummary(summary == null ? null : summary.encodeSummary(endOffset));
+                summary = new SegmentSummary(writer.getNextRecordNumber());
                 writer.switchSegment(spare);
             }
         }
@@ -193,6 +215,7 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
     private void removeEntries(LogRecord.Kind kind, long nextIndex) {
         writeBatch(LogRecord.HEADER_BYTES, () -> writer.addRecord(kind, nextIndex, 0, EMPTY_PAYLOAD));
         logIndex.removeEntries(kind, nextIndex);
+        summary = null;
     }
 
     /** One call of {@link #readEntries}. It ends early if entries are removed meanwhile, so it never mixes two histories. */

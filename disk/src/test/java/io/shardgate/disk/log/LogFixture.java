@@ -41,8 +41,12 @@ final class LogFixture implements AutoCloseable {
     }
 
     SegmentedLog openLog(SegmentIo io) throws IOException {
+        return openLog(io, SIZES);
+    }
+
+    SegmentedLog openLog(SegmentIo io, SegmentSizes sizes) throws IOException {
         closeLog();
-        log = new SegmentedLog(directory, deleter, io, SIZES);
+        log = new SegmentedLog(directory, deleter, io, sizes);
         return log;
     }
 

@@ -89,4 +89,13 @@ public final class StorageHost extends DiskHost {
             process.runEvent(() -> call.accept(getNode()));
         }
     }
+
+    /** Flushes the stores, as the last step before an exit on SIGTERM. */
+    public void requestFlush() {
+        callNode(StorageNode::requestFlush);
+    }
+
+    public boolean isFlushComplete() {
+        return getNode().isFlushComplete();
+    }
 }

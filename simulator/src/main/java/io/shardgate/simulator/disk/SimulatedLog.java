@@ -2,6 +2,7 @@ package io.shardgate.simulator.disk;
 
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.storage.disk.LogStore;
+import io.shardgate.storage.log.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -70,6 +71,18 @@ final class SimulatedLog implements LogStore {
             image.logEntries.subList(0, count).clear();
             image.firstLogIndex += count;
         });
+    }
+
+    @Override
+    public void reclaimSpace() {
+        disk.beginBlockingCall();
+    }
+
+    @Override
+    public long measureBytes(long fromIndex, long toIndex) {
+        return image.logEntries.subList((int) (fromIndex - getFirstIndex()), (int) (toIndex - getFirstIndex())).stream()
+                .mapToLong(ReplicatedLog::getSizeBytes)
+                .sum();
     }
 
     @Override

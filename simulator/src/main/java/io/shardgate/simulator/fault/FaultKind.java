@@ -36,6 +36,8 @@ public enum FaultKind {
     STALL_LANE,
     FAIL_FSYNC,
     FILL_DISK,
+    /** The volume has only a few kilobytes left, so the log must shrink. It may still fill. */
+    SHRINK_VOLUME,
     FAIL_COPIES,
     EMPTY_DISK,
     OLD_DISK,

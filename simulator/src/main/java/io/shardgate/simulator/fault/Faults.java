@@ -141,6 +141,10 @@ final class Faults {
                 faultyHost.setWriteFailureProbability(kind == FaultKind.FILL_DISK ? 1 : 0.05);
                 activeFaults.scheduleEnd(() -> faultyHost.setWriteFailureProbability(0));
             }
+            case SHRINK_VOLUME -> {
+                faultyHost.setVolumeBytes(faultyHost.getImage().getUsedBytes() + random.nextLogUniform(1_000, 100_000));
+                activeFaults.scheduleEnd(() -> faultyHost.setVolumeBytes(0));
+            }
             case FAIL_COPIES -> {
                 faultyHost.setCopyFailureProbability(0.5);
                 activeFaults.scheduleEnd(() -> faultyHost.setCopyFailureProbability(0));

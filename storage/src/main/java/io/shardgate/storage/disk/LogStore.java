@@ -28,6 +28,12 @@ public interface LogStore {
     /** Allows the entries before {@code index} to be deleted. Any suffix of them may remain. */
     void discardBefore(long index);
 
+    /** Frees the space of the discarded entries before it returns, even if that delays other writes to the device. */
+    void reclaimSpace();
+
+    /** Returns about how much space the entries from {@code fromIndex}, inclusive, to {@code toIndex}, exclusive, take. */
+    long measureBytes(long fromIndex, long toIndex);
+
     /** Durably removes all entries; the next one has {@code nextIndex}. A crash leaves a prefix of the old log. */
     void resetLog(long nextIndex);
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicatedLog {
     private static final int ENTRY_OVERHEAD_BYTES = 48;
     private static final int MIN_CACHED_BYTES = 256 << 10;
+    private static final int MAX_MARK_INTERVAL_BYTES = 1 << 20;
 
     /** A submitted batch. A truncation lowers {@code lastIndex}. */
     private static final class Batch {
@@ -51,12 +52,18 @@ public final class ReplicatedLog {
     public ReplicatedLog(NodeContext context, LogStore store, long index, List<TermStart> termStarts) {
         this.context = context;
         this.store = store;
-        this.positions = new LogPositions(Math.max(1, context.settings().retainedLogBytes() / 32));
+        this.positions = new LogPositions(Math.clamp(
+                Math.min(
+                        context.settings().retainedLogBytes() / 32,
+                        context.disk().getVolumeSpace().totalBytes() / 256),
+                1,
+                MAX_MARK_INTERVAL_BYTES));
         this.syncTimer = context.getMetrics().createTimer("shardgate_log_sync_seconds", "Append and sync of a batch");
         context.getMetrics()
                 .registerGauge("shardgate_log_cache_bytes", "Size of the log entries in memory", () -> cachedBytes);
         startAfter(index, termStarts);
         firstIndex = store.getFirstIndex();
+        positions.recordStoredEntries(store, firstIndex, store.getLastIndex() + 1);
     }
 
     public static int getSizeBytes(LogEntry entry) {
@@ -65,7 +72,6 @@ public final class ReplicatedLog {
 
     /** Accounts for an entry that is on the disk already. Called in index order during recovery. */
     public void restoreEntry(long index, LogEntry entry) {
-        positions.recordEntry(index, getSizeBytes(entry));
         if (index > lastIndex) {
             terms.recordEntry(entry.term(), index);
             continueAfter(index);
@@ -107,6 +113,10 @@ public final class ReplicatedLog {
 
     public long getBytesFrom(long index) {
         return positions.getBytesFrom(index);
+    }
+
+    public LogBudget getBudget() {
+        return new LogBudget(context.settings(), context.disk().getVolumeSpace(), getBytesFrom(0));
     }
 
     public long findIndexBeforeEnd(long byteCount) {
@@ -243,11 +253,24 @@ public final class ReplicatedLog {
     /** Deletes the entries before {@code index}, which a saved group state covers. */
     public void discardBefore(long index) {
         if (index > firstIndex) {
-            firstIndex = index;
-            terms.discardBefore(index - 1);
-            positions.discardBefore(index);
+            advanceFirstIndex(index);
             context.runBlocking(WorkerLane.MAINTENANCE, () -> store.discardBefore(index), () -> {});
         }
+    }
+
+    /** Like {@link #discardBefore}, but frees the space on the calling thread, during recovery. */
+    public void reclaimSpaceBefore(long index) {
+        if (index > firstIndex) {
+            advanceFirstIndex(index);
+            store.discardBefore(index);
+        }
+        store.reclaimSpace();
+    }
+
+    private void advanceFirstIndex(long index) {
+        firstIndex = index;
+        terms.discardBefore(index - 1);
+        positions.discardBefore(index);
     }
 
     private void startAfter(long index, List<TermStart> termStarts) {

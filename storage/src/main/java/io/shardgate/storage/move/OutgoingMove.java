@@ -20,6 +20,7 @@ import io.shardgate.core.topology.MoveState;
 import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
+import io.shardgate.storage.log.LogBudget;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.request.WriteGate;
@@ -318,9 +319,11 @@ final class OutgoingMove {
         long pinnedBytes = context.data().log().getBytesFrom(shard.getPinIndex());
         long progressTimeoutNanos = PROGRESS_TIMEOUT_NANOS
                 + (importedSequence < 0 ? shard.getReplica().getSizeBytes() * PROGRESS_TIMEOUT_NANOS_PER_BYTE : 0);
-        if (pinnedBytes > context.node().settings().pinnedLogBytes()) {
-            return "the pinned log exceeds its limit of "
-                    + context.node().settings().pinnedLogBytes() + " bytes";
+        LogBudget budget = context.data().log().getBudget();
+        if (pinnedBytes > budget.getMovePinBytes()) {
+            return "the pinned log exceeds its limit of " + budget.getMovePinBytes()
+                    + " bytes; the volume of the source's primary has "
+                    + budget.space().freeBytes() + " bytes free";
         } else if (stream != null && stream.isLogMissing()) {
             return "the source's new primary lacks the start of the change log";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {

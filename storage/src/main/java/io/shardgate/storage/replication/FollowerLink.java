@@ -18,11 +18,14 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.log.LogBudget;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.TermHistory;
 import io.shardgate.storage.state.MemberData;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The primary's side of replication to one follower. The follower starts a session by describing its log, and starts
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * primary's stored member list gets a session.
  */
 final class FollowerLink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FollowerLink.class);
     private static final int MAX_APPEND_BYTES = 256 << 10;
     private static final long HEARTBEAT_INTERVAL_NANOS = 80 * MILLISECOND;
     private static final long SILENCE_NANOS = 700 * MILLISECOND;
@@ -47,7 +51,9 @@ final class FollowerLink {
     private @Nullable SnapshotSource snapshot;
     private long nextIndex;
     private long durableIndex;
+    /** 0 until the follower has described its log, and Long.MAX_VALUE once this log no longer continues that one. */
     private long retainedIndex;
+
     private long sessionDiskId;
     private boolean isVerified;
     private boolean isReadingDisk;
@@ -169,6 +175,16 @@ final class FollowerLink {
     }
 
     void handleTick() {
+        if (retainedIndex != 0 && retainedIndex < log.getFirstIndex() && isLost()) {
+            LogBudget budget = log.getBudget();
+            LOGGER.warn(
+                    "Keeping no more log for {}, which will be rebuilt: it lags by more than limitBytes={}, with freeBytes={}",
+                    member.nodeId(),
+                    budget.getFollowerPinBytes(),
+                    budget.space().freeBytes());
+            retainedIndex = Long.MAX_VALUE;
+            endSession();
+        }
         if (snapshot != null && (getSilenceNanos() > SNAPSHOT_TIMEOUT_NANOS || !snapshot.checkStores())) {
             endSession();
         }

@@ -180,8 +180,8 @@ public final class Primary implements Role {
 
     /** Returns the first log index that a follower needs, as far as the limit on pinned log allows. */
     public long getRetainedIndex() {
-        long index = Math.min(firstLink.getRetainedIndex(), secondLink.getRetainedIndex());
-        return Math.max(index, log.findIndexBeforeEnd(context.settings().pinnedLogBytes()));
+        long limitIndex = log.findIndexBeforeEnd(log.getBudget().getFollowerPinBytes());
+        return Math.max(Math.min(firstLink.getRetainedIndex(), secondLink.getRetainedIndex()), limitIndex);
     }
 
     public GroupClock getGroupClock() {

@@ -3,6 +3,7 @@ package io.shardgate.storage.state;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.log.LogBudget;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
@@ -20,6 +21,7 @@ public final class LogCompactor {
     private final GroupState state;
     private GroupSnapshot saved;
     private long savedChangeCount = -1;
+    private long requestedReplayIndex;
     private boolean hasFlushed;
     private boolean isSaving;
     private boolean isSuspended;
@@ -37,21 +39,22 @@ public final class LogCompactor {
         if (isSuspended || isSaving || state.isChangingStores()) {
             return;
         }
-        long retainedBytes = context.settings().retainedLogBytes();
+        long replayBytes = log.getBudget().getReplayBytes();
         // A repaired store may need every entry since its damage was found, also after a restart.
         long replayIndex = state.hasDamagedShard() ? saved.replayIndex() : state.getCommitIndex() + 1;
         for (ShardState shard : state.listShards()) {
             if (shard.getPhase().hasStore()) {
                 long shardReplayIndex = shard.getReplica().getReplayIndex();
                 replayIndex = Math.min(replayIndex, shardReplayIndex);
-                if (log.getBytesFrom(shardReplayIndex) > retainedBytes) {
+                if (shardReplayIndex < requestedReplayIndex || log.getBytesFrom(shardReplayIndex) > replayBytes) {
                     shard.getReplica().startFlush(() -> hasFlushed = true);
                 }
             }
         }
         boolean isLogLong =
-                state.getCommitIndex() > saved.index() && log.getBytesFrom(saved.index() + 1) > retainedBytes / 8;
-        if (hasFlushed || isLogLong || savedChangeCount != state.getChangeCount()) {
+                state.getCommitIndex() > saved.index() && log.getBytesFrom(saved.index() + 1) > replayBytes / 8;
+        boolean isRequestMet = saved.replayIndex() < requestedReplayIndex && requestedReplayIndex <= replayIndex;
+        if (hasFlushed || isLogLong || isRequestMet || savedChangeCount != state.getChangeCount()) {
             hasFlushed = false;
             savedChangeCount = state.getChangeCount();
             isSaving = true;
@@ -63,6 +66,18 @@ public final class LogCompactor {
         } else {
             discardLog(followerIndex);
         }
+    }
+
+    /** Makes the next steps flush the stores and save the state, so that a restart replays next to nothing. */
+    public void requestFlush() {
+        requestedReplayIndex = Math.min(
+                state.getCommitIndex() + 1,
+                log.findIndexBeforeEnd(log.getBudget().getReplayBytes() / 128));
+    }
+
+    /** Returns whether {@link #requestFlush} has completed, or cannot because stores are being copied. */
+    public boolean isFlushComplete() {
+        return saved.replayIndex() >= requestedReplayIndex || isSuspended || state.hasDamagedShard();
     }
 
     /** Stops compaction while a snapshot from another member replaces stores. */
@@ -99,14 +114,24 @@ public final class LogCompactor {
         if (state.hasDamagedShard()) {
             return;
         }
-        long index = Math.min(
-                saved.replayIndex(), log.findIndexBeforeEnd(context.settings().retainedLogBytes() / 2));
+        log.discardBefore(Math.min(findFirstKeptIndex(log, saved), followerIndex));
+    }
+
+    /**
+     * Returns the first index that {@code saved} and its moves need. The primary aborts a move at its own limit. A follower
+     * with less space drops the pin alone, and aborts the move only if it becomes the primary.
+     */
+    static long findFirstKeptIndex(ReplicatedLog log, GroupSnapshot saved) {
+        LogBudget budget = log.getBudget();
+        long index = Math.min(saved.replayIndex(), log.findIndexBeforeEnd(budget.getKeptBytes()));
+        // The margin lets the primary see that the limit is exceeded before it discards the pinned entries.
+        long minPinIndex = log.findIndexBeforeEnd(budget.getMovePinBytes() / 4 * 5);
         for (GroupSnapshot.Shard shard : saved.shards()) {
             if (shard.phase().isMoveSource()) {
-                index = Math.min(index, shard.pinIndex());
+                index = Math.min(index, Math.max(shard.pinIndex(), minPinIndex));
             }
         }
-        log.discardBefore(Math.min(index, followerIndex));
+        return index;
     }
 
     /** A store of a later move, or of a later forced recovery, belongs to an entry that has yet to take effect here. */

@@ -11,6 +11,7 @@ import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
 import java.util.List;
+import java.util.Set;
 
 /** The log, replicas and committed state of a member. */
 public record MemberData(
@@ -30,6 +31,14 @@ public record MemberData(
                     "the member file is missing, and the log has lastIndex=" + store.getLastIndex());
         }
         ReplicatedLog log = new ReplicatedLog(context, store, saved.index(), saved.termStarts());
+        if (log.getBudget().isSpaceLow()) {
+            // Opening a store writes files. A member that lacks a store must keep its log.
+            boolean hasEveryStore = Set.copyOf(context.disk().listStores())
+                    .containsAll(saved.listStoredShards().stream()
+                            .map(GroupSnapshot.Shard::getStoreId)
+                            .toList());
+            log.reclaimSpaceBefore(hasEveryStore ? LogCompactor.findFirstKeptIndex(log, saved) : 0);
+        }
         ReplicaSet replicas = new ReplicaSet(context);
         GroupState state = new GroupState(
                 log, replicas, member, listener, context.environment().getMaxFormatLevel());
