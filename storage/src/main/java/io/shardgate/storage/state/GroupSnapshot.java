@@ -58,7 +58,7 @@ public record GroupSnapshot(
     /** A recovery of format 1 counts as one that kept nothing, because the end of its log is unknown. */
     public List<RecoveryPoint> listAllRecoveries() {
         return recoveries.isEmpty() && recoveryTerm > 0
-                ? List.of(new RecoveryPoint(recoveryTerm, new LogPosition(0, 0)))
+                ? List.of(new RecoveryPoint(recoveryTerm, new LogPosition(0, 0), Long.MIN_VALUE))
                 : recoveries;
     }
 

@@ -153,8 +153,9 @@ public final class LogCompactor {
                     && !isUsed(storeId, shard)
                     && !isUsed(storeId, current.createSnapshot())) {
                 deleteUnlessLost(replica, current);
-            } else if (current == null && storeId.moveId() < 0 && -storeId.moveId() <= saved.recoveryTerm()) {
-                // It was copied for a recovery that then gave the shard to another group.
+            } else if (current == null && precedesRecovery(storeId)) {
+// The recovered history does not know the shard, which belongs to another group.
+
                 replicas.deleteReplica(storeId);
             }
         }
@@ -169,7 +170,11 @@ public final class LogCompactor {
         }
     }
 
-    private static boolean isUsed(StoreId storeId, GroupSnapshot.Shard shard) {
+    private boolean precedesRecovery(StoreId storeId) {
+return saved.recoveries().stream().anyMatch(recovery -> storeId.moveId() <= recovery.highestMoveId() && -storeId.moveId() <= recovery.term());
+}
+
+private static boolean isUsed(StoreId storeId, GroupSnapshot.Shard shard) {
         return shard.phase() != ShardPhase.ABSENT && shard.getStoreId().equals(storeId);
     }
 }
