@@ -257,7 +257,8 @@ public final class GroupState {
 
     private void commitRecovery(RecoveryBegin entry, long term) {
         LogPosition keptEnd = new LogPosition(log.getTerms().getTerm(commitIndex - 1), commitIndex - 1);
-        recoveries = Stream.concat(recoveries.stream(), Stream.of(new RecoveryPoint(term, keptEnd, entry.highestMoveId())))
+        recoveries = Stream.concat(
+                        recoveries.stream(), Stream.of(new RecoveryPoint(term, keptEnd, entry.highestMoveId())))
                 .toList();
         changeCount++;
 

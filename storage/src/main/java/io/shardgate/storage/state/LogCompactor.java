@@ -154,7 +154,7 @@ public final class LogCompactor {
                     && !isUsed(storeId, current.createSnapshot())) {
                 deleteUnlessLost(replica, current);
             } else if (current == null && precedesRecovery(storeId)) {
-// The recovered history does not know the shard, which belongs to another group.
+                // The recovered history does not know the shard, which belongs to another group.
 
                 replicas.deleteReplica(storeId);
             }
@@ -171,10 +171,12 @@ public final class LogCompactor {
     }
 
     private boolean precedesRecovery(StoreId storeId) {
-return saved.recoveries().stream().anyMatch(recovery -> storeId.moveId() <= recovery.highestMoveId() && -storeId.moveId() <= recovery.term());
-}
+        return saved.recoveries().stream()
+                .anyMatch(recovery ->
+                        storeId.moveId() <= recovery.highestMoveId() && -storeId.moveId() <= recovery.term());
+    }
 
-private static boolean isUsed(StoreId storeId, GroupSnapshot.Shard shard) {
+    private static boolean isUsed(StoreId storeId, GroupSnapshot.Shard shard) {
         return shard.phase() != ShardPhase.ABSENT && shard.getStoreId().equals(storeId);
     }
 }
