@@ -1,6 +1,6 @@
 package io.shardgate.bench.driver;
 
-/** How a request ended. Histories store the ordinal. */
+/** How a request ended. A new constant needs a code in HistoryFormat. */
 public enum Outcome {
     /** The reply shows the player's state; for a purchase, the state directly after it. */
     OK,

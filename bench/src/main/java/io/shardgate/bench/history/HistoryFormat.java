@@ -5,6 +5,7 @@ import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.history.Operation.Kind;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -21,8 +22,11 @@ final class HistoryFormat {
     /** Set in an operation's first byte if a content summary follows. Version 1 differs only in never setting it. */
     private static final int CONTENT_FLAG = 0x80;
 
-    private static final Kind[] KINDS = Kind.values();
-    private static final Outcome[] OUTCOMES = Outcome.values();
+    // The index of a constant in these lists is its stored code.
+    private static final List<Kind> KINDS =
+            List.of(Kind.SESSION_READ, Kind.FRESH_READ, Kind.PURCHASE, Kind.RESEND, Kind.INITIAL_READ, Kind.FINAL_READ);
+    private static final List<Outcome> OUTCOMES = List.of(
+            Outcome.OK, Outcome.GUARD_FAILED, Outcome.MISSING, Outcome.CORRUPT, Outcome.NOT_APPLIED, Outcome.UNKNOWN);
 
     private HistoryFormat() {}
 
@@ -35,8 +39,8 @@ final class HistoryFormat {
     static void encodeOperation(Operation operation, long previousEndNanos, ByteBuffer output) {
         ContentSummary content = operation.content();
         output.put((byte) ((content == null ? 0 : CONTENT_FLAG)
-                | operation.kind().ordinal() << 4
-                | operation.outcome().ordinal()));
+                | KINDS.indexOf(operation.kind()) << 4
+                | OUTCOMES.indexOf(operation.outcome())));
         writeVarint(output, operation.shardId());
         writeVarint(output, operation.playerId());
         writeVarint(output, operation.sessionId());
@@ -60,8 +64,8 @@ final class HistoryFormat {
     /** Throws a {@link RuntimeException} if {@code input} does not start with an operation. */
     static Operation decodeOperation(int generatorIndex, long previousEndNanos, ByteBuffer input) {
         int tag = input.get() & 0xFF;
-        Kind kind = KINDS[(tag & ~CONTENT_FLAG) >> 4];
-        Outcome outcome = OUTCOMES[tag & 0xF];
+        Kind kind = KINDS.get((tag & ~CONTENT_FLAG) >> 4);
+        Outcome outcome = OUTCOMES.get(tag & 0xF);
         int shardId = Math.toIntExact(readVarint(input));
         int playerId = Math.toIntExact(readVarint(input));
         long sessionId = readVarint(input);

@@ -31,7 +31,7 @@ public record Operation(
         long itemTotal,
         @Nullable ContentSummary content) {
 
-    /** Histories store the ordinal. */
+    /** A new constant needs a code in HistoryFormat. */
     public enum Kind {
         /** A read with the session's token. */
         SESSION_READ,
