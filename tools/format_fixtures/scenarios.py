@@ -23,7 +23,7 @@ async def stop_after_move(cluster: Cluster, content: Content) -> None:
 
 
 async def kill_under_load(cluster: Cluster, content: Content) -> None:
-    """One follower lags, and in the other group the primary's last entries are uncommitted."""
+    """One follower lags, and the other group loses its followers first."""
     groups = cluster.run_command("status")["groups"]
     cluster.run_command(f"fault lag --node {groups[0]['asyncFollower']} --receive-delay 500ms")
     content.start_load()
