@@ -78,6 +78,7 @@ final class ManifestRecords {
         }
         long laterRecordCount = IntStream.range(offset, content.length)
                 .filter(this::isValidRecord)
+                .limit(MAX_RECORDS_PER_APPEND)
                 .count();
         return hasUnwrittenSector(offset)
                 ? laterRecordCount < MAX_RECORDS_PER_APPEND

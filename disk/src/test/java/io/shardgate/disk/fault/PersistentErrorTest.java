@@ -1,6 +1,7 @@
 package io.shardgate.disk.fault;
 
 import static io.shardgate.disk.DiskFixtures.createKey;
+import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.listKeys;
 import static io.shardgate.disk.DiskFixtures.waitForState;
 import static io.shardgate.disk.DiskFixtures.writeRows;
@@ -17,6 +18,7 @@ import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,6 +131,18 @@ class PersistentErrorTest extends InterceptorTestBase {
         writeRows(store, 2 * ROW_COUNT);
         store.flushStore();
         assertThat(listKeys(store)).hasSize(2 * ROW_COUNT);
+    }
+
+    /** A power loss can undo the rename, and would then restore a store that lacks files. */
+    @Test
+    void keepsTrashWhoseRenameWasNotSynced() {
+        store.closeStore();
+        interceptor.failCalls("", FileInterceptor.EIO, CallKind.SYNC);
+        assertThatThrownBy(() -> node.disk.deleteStore(STORE_ID)).isInstanceOf(UncheckedIOException.class);
+        interceptor.clearFault();
+        node.disk.deleteStore(OTHER_STORE_ID);
+        await().during(Duration.ofMillis(500))
+                .until(() -> listFiles(directory.resolve("trash"), ".sst").size() == 1);
     }
 
     private void assertFailsWithoutDamage() {

@@ -9,6 +9,7 @@ import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -100,11 +101,26 @@ class SegmentFilesTest extends LogTestBase {
         assertThatThrownBy(() -> log.appendEntries(batch))
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("quota exceeded");
+        fixture.closeLog();
+        writeUnfinishedBatch(io, batch.getFirst());
         io.isCreationRefused = false;
         SegmentedLog reopenedLog = fixture.openLog(io);
         assertThat(reopenedLog.getLastIndex()).isEqualTo(127);
         reopenedLog.appendEntries(batch);
         assertThat(reopenedLog.readEntries(127, 32 << 20)).hasSize(2);
+    }
+
+    /** Format 1 wrote the records of such a batch before it failed. */
+    private void writeUnfinishedBatch(SegmentIo io, LogEntry entry) throws IOException {
+        Path path = fixture.listSegments().getFirst();
+        SegmentScan scan;
+        try (InputStream input = Files.newInputStream(path)) {
+            scan = SegmentScan.scanSegment(io, Segment.decodeHeader(input.readNBytes(Segment.HEADER_BYTES), path));
+        }
+        try (SegmentWriter writer = new SegmentWriter(io, scan.segment(), scan.endOffset(), scan.recordCount())) {
+            writer.addRecord(LogRecord.Kind.ENTRY, 128, entry.term(), entry.payload());
+            writer.addRecord(LogRecord.Kind.ENTRY, 129, entry.term(), entry.payload());
+        }
     }
 
     /** Fills three segments, and waits for the spare after them. */

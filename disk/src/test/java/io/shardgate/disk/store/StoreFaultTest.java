@@ -1,9 +1,12 @@
 package io.shardgate.disk.store;
 
 import static io.shardgate.disk.DiskFixtures.findFile;
+import static io.shardgate.disk.DiskFixtures.flipBits;
 import static io.shardgate.disk.DiskFixtures.listKeys;
 import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.fault.FileInterceptor;
@@ -11,6 +14,7 @@ import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.fault.InterceptorTestBase;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,6 +42,29 @@ class StoreFaultTest extends InterceptorTestBase {
             writeRows(store, 300);
             store.flushStore();
             assertThat(listKeys(store)).hasSize(300);
+        }
+    }
+
+    /** The fourth flush starts a compaction, which is held until no call is running that could receive its error. */
+    @Test
+    void reportsDamageThatCompactionFinds() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            for (int i = 0; i < 3; i++) {
+                writeRows(store, 100);
+                store.flushStore();
+            }
+            Path table = findFile(directory, ".sst");
+            flipBits(table, 50_000, 1);
+            interceptor.blockCalls(table.toString(), CallKind.BUFFERED_READ);
+            try {
+                writeRows(store, 100);
+                store.flushStore();
+            } finally {
+                interceptor.clearFault();
+            }
+            await().untilAsserted(() -> assertThat(store.findDamage()).contains("checksum mismatch"));
+            assertThatThrownBy(store::flushStore).isInstanceOf(StoreDamageException.class);
         }
     }
 

@@ -96,16 +96,6 @@ class StoreIntegrityTest {
     }
 
     @Test
-    void reportsDamageThatCompactionFinds() throws IOException {
-        writeTable(100);
-        writeTable(100);
-        flipBits(writeTable(100), 50_000, 1);
-        writeTable(100);
-        await().untilAsserted(() -> assertThat(store.findDamage()).contains("checksum mismatch"));
-        assertThatThrownBy(() -> writeTable(1)).isInstanceOf(StoreDamageException.class);
-    }
-
-    @Test
     void findsEveryDamagedByteOfTableWithoutFileChecksum() throws IOException {
         Path table = writeTable(2);
         FileVerifier verifier = new FileVerifier(new DirectIo(false));
