@@ -22,6 +22,8 @@ final class ClusterState {
     final NavigableMap<Integer, Group> groups = new TreeMap<>();
     final List<Shard> shards = new ArrayList<>();
     final RecoveryRecords recoveryRecords;
+    final PrimaryPins primaryPins;
+    final UnfitNodes unfitNodes;
     private final Map<String, Group> groupsByNodeId = new HashMap<>();
     private final CoordinatorContext context;
     private final MapPublisher publisher;
@@ -32,6 +34,8 @@ final class ClusterState {
         this.publisher = publisher;
         this.cluster = stored.cluster();
         this.recoveryRecords = new RecoveryRecords(context.writer, stored);
+        this.primaryPins = new PrimaryPins(context.writer, stored.primaryPins());
+        this.unfitNodes = new UnfitNodes(context);
         for (GroupRecord group : stored.groups()) {
             if (!isRemoved(group.groupId())) {
                 indexGroup(new Group(group, nodes, context.writer));

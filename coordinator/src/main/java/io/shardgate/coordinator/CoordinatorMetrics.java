@@ -15,6 +15,7 @@ final class CoordinatorMetrics {
     final LongConsumer allocatedTerms;
     final LongConsumer failovers;
     final LongConsumer switchovers;
+    final LongConsumer replacements;
     final LongConsumer heartbeats;
     final LongConsumer completedMoves;
     final LongConsumer abortedMoves;
@@ -27,6 +28,7 @@ final class CoordinatorMetrics {
         allocatedTerms = metrics.createCounter(PREFIX + "allocated_terms_total", "Terms allocated for any reason");
         failovers = metrics.createCounter(PREFIX + "failovers_total", "Terms allocated because a primary failed");
         switchovers = metrics.createCounter(PREFIX + "switchovers_total", "Terms allocated for a planned switchover");
+        replacements = metrics.createCounter(PREFIX + "replacements_total", "Members replaced without an operator");
         heartbeats = metrics.createCounter(PREFIX + "heartbeats_total", "Heartbeats received while elected");
         completedMoves = metrics.createCounter(PREFIX + "moves_total", "Ended moves", "outcome", "completed");
         abortedMoves = metrics.createCounter(PREFIX + "moves_total", "Ended moves", "outcome", "aborted");

@@ -17,8 +17,13 @@ public record CoordinatorSettings(
         long maxFreezeNanos,
         long copyBytesPerSecond,
         int maxMovesPerGroup,
-        int moveHistorySize) {
+        int moveHistorySize,
+        PlacementSettings placement) {
     public static CoordinatorSettings createDefault(String nodeId) {
-        return new CoordinatorSettings(nodeId, 900, 2_500, 50_000_000, 60_000_000, 2, 512);
+        return createDefault(nodeId, PlacementSettings.DEFAULT);
+    }
+
+    public static CoordinatorSettings createDefault(String nodeId, PlacementSettings placement) {
+        return new CoordinatorSettings(nodeId, 900, 2_500, 50_000_000, 60_000_000, 2, 512, placement);
     }
 }

@@ -50,11 +50,13 @@ final class ElectedCoordinator {
         admission = new NodeAdmission(state, registry, supervisors);
 
         balancer = new Balancer(context, state, tracker);
-        statusBuilder = new StatusBuilder(context, state, tracker, balancer, publisher, formatLevels);
+        TopologyCommands topology = new TopologyCommands(context, state, supervisors);
+        PlacementManager placement = new PlacementManager(context, state, supervisors, topology);
+        statusBuilder = new StatusBuilder(context, state, tracker, balancer, publisher, formatLevels, placement);
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
         adminService = new AdminService(
                 context,
-                new TopologyCommands(context, state, supervisors),
+                topology,
                 new MaintenanceCommands(state, supervisors, coordinatorIds, context.quorumSize),
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new MoveCommands(state, tracker, scheduler, balancer),

@@ -92,6 +92,16 @@ final class Group {
         return getMembership().members().stream().map(Member::nodeId).toList();
     }
 
+    /** Returns the region that all three members share, if there is one. */
+    @Nullable
+    String findRegion() {
+        List<String> regions = getMembership().members().stream()
+                .map(member -> member.getLocation().region())
+                .distinct()
+                .toList();
+        return regions.size() == 1 && !regions.getFirst().isEmpty() ? regions.getFirst() : null;
+    }
+
     /** Returns the members that have sent a heartbeat and satisfy {@code filter}. */
     List<Node> listNodes(Predicate<Node> filter) {
         List<Node> matches = new ArrayList<>(3);

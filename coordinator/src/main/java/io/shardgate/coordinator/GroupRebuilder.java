@@ -59,8 +59,13 @@ final class GroupRebuilder {
         Membership reported = group.getMembership();
         long version = getRebuiltVersion();
         List<Member> members = reported.members().stream()
-                .map(member ->
-                        new Member(member.nodeId(), member.address(), member.incarnation(), member.diskId(), version))
+                .map(member -> new Member(
+                        member.nodeId(),
+                        member.address(),
+                        member.incarnation(),
+                        member.diskId(),
+                        version,
+                        member.location()))
                 .toList();
         Membership rebuilt = new Membership(version, members, reported.groupIdentity());
         LOGGER.warn("groupId={}: rebuilt {}: {}", group.id, rebuilt, reason);

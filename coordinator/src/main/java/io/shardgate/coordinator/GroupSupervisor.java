@@ -29,7 +29,7 @@ final class GroupSupervisor {
     private static final long PLANNED_WAIT_MILLIS = 100;
     private static final long FAILOVER_WAIT_MILLIS = 500;
 
-    private static final long SWITCHOVER_TIMEOUT_MILLIS = 1_000;
+    static final long SWITCHOVER_TIMEOUT_MILLIS = 1_000;
     private static final long MIN_BACKOFF_MILLIS = 125;
     private static final long MAX_BACKOFF_MILLIS = 4_000;
 
@@ -129,6 +129,7 @@ final class GroupSupervisor {
                 && AppointmentRule.canAppoint(group)) {
             if (current.requestId() != 0) {
                 group.updateRecord(stored -> stored.withLastRequestId(current.requestId()));
+                state.primaryPins.pinPrimary(group, current.nodeId());
             }
             context.metrics.switchovers.accept(1);
             allocateTerm(
@@ -174,7 +175,7 @@ final class GroupSupervisor {
         return switchover != null && switchover.requestId() == requestId;
     }
 
-    /** Returns the followers that could take over: an intact one first, and then the semi-synchronous one. */
+    /** Returns the followers that could take over: an intact one first, then a fit one, and then the semi-synchronous one. */
     List<String> listSuccessorIds() {
         GroupRoute route = group.getRoute();
         if (route == null) {
@@ -185,7 +186,7 @@ final class GroupSupervisor {
                 .toList();
         return Stream.of(route.syncFollower().nodeId(), route.asyncFollower().nodeId())
                 .filter(fitIds::contains)
-                .sorted(Comparator.comparing(this::isDamaged))
+                .sorted(Comparator.comparing(this::isDamaged).thenComparing(state.unfitNodes::isUnfit))
                 .toList();
     }
 

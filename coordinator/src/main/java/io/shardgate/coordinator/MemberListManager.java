@@ -52,7 +52,8 @@ final class MemberListManager {
     void replaceNode(String oldNodeId, Member newNode) {
         Membership membership = group.getMembership();
         long diskId = membership.getMember(oldNodeId).diskId();
-        Member member = new Member(newNode.nodeId(), newNode.address(), 0, diskId, membership.version() + 1);
+        Member member = new Member(
+                newNode.nodeId(), newNode.address(), 0, diskId, membership.version() + 1, newNode.location());
         state.setMembership(group, membership.withMember(membership.findPosition(oldNodeId), member));
     }
 
@@ -120,7 +121,13 @@ final class MemberListManager {
         Membership membership = group.getMembership();
         // A deposed coordinator may have offered a version that it never stored.
         long version = Math.max(membership.version(), heartbeat.joinListVersion()) + 1;
-        Member member = new Member(heartbeat.nodeId(), heartbeat.address(), heartbeat.incarnation(), diskId, version);
+        Member member = new Member(
+                heartbeat.nodeId(),
+                heartbeat.address(),
+                heartbeat.incarnation(),
+                diskId,
+                version,
+                heartbeat.location());
         state.setMembership(group, membership.withMember(membership.findPosition(member.nodeId()), member));
         sendList(update -> group.listNodes(Node::isActive).forEach(node -> node.sendMessage(update)));
     }

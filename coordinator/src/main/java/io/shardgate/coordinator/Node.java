@@ -6,6 +6,7 @@ import io.shardgate.core.message.ControlMessage.InjectLag;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,7 @@ final class Node {
     private final CoordinatorContext context;
     Heartbeat heartbeat;
     long heardAtMillis;
+    final long registeredAtMillis;
 
     @Nullable
     Peer peer;
@@ -32,6 +34,9 @@ final class Node {
     String refusalReason = "";
 
     boolean isGrantPending;
+
+    /** An operator has accepted that the process joins in the zone of another member. */
+    boolean isSharedZoneAllowed;
 
     /** The shards in the data directory; absent until a heartbeat has listed them. */
     @Nullable
@@ -48,10 +53,15 @@ final class Node {
     Node(CoordinatorContext context, Heartbeat heartbeat) {
         this.context = context;
         this.heartbeat = heartbeat;
+        this.registeredAtMillis = context.getMillis();
     }
 
     String getId() {
         return heartbeat.nodeId();
+    }
+
+    Member toMember() {
+        return new Member(getId(), heartbeat.address(), heartbeat.location());
     }
 
     long getSilenceMillis() {

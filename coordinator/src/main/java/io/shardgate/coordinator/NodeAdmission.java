@@ -7,6 +7,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.protocol.Slots;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,6 +102,15 @@ final class NodeAdmission {
         if (!problem.isEmpty()) {
             return node.getId() + " has a data directory of groupId=" + heartbeat.groupId() + ", " + problem + "; "
                     + DirectoryAdvice.createAdvice(state, node);
+        }
+        // A group that needs the member takes it in any zone, and the status then reports the conflict.
+        if (group != null && !heartbeat.hasJoined() && !node.isSharedZoneAllowed && group.canSpare(node.getId())) {
+            Optional<String> conflict = PlacementPolicy.findRelocationProblem(group, node.toMember());
+            if (conflict.isPresent()) {
+                return "at the new address=" + heartbeat.address() + ", " + conflict.get()
+                        + "; start the node in another zone, or run 'node replace " + node.getId() + " --with "
+                        + node.getId() + " --allow-shared-zone'";
+            }
         }
         return group != null && wouldDisplaceNeededProcess(heartbeat, group)
                 ? node.getId() + " is blank at the new address=" + heartbeat.address()

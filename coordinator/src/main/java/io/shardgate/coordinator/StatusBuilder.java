@@ -25,6 +25,7 @@ final class StatusBuilder {
     private final MoveTracker tracker;
     private final Balancer balancer;
     private final MapPublisher publisher;
+    private final PlacementManager placement;
 
     StatusBuilder(
             CoordinatorContext context,
@@ -32,13 +33,15 @@ final class StatusBuilder {
             MoveTracker tracker,
             Balancer balancer,
             MapPublisher publisher,
-            FormatLevelManager formatLevels) {
+            FormatLevelManager formatLevels,
+            PlacementManager placement) {
         this.context = context;
         this.formatLevels = formatLevels;
         this.state = state;
         this.tracker = tracker;
         this.balancer = balancer;
         this.publisher = publisher;
+        this.placement = placement;
     }
 
     ClusterStatus buildStatus() {
@@ -56,7 +59,8 @@ final class StatusBuilder {
                 describeMoves(),
                 balancer.getStatus(),
                 listProblems(),
-                formatLevels.getFormatLevel());
+                formatLevels.getFormatLevel(),
+                placement.getStatus());
     }
 
     private List<String> listProblems() {
@@ -70,6 +74,7 @@ final class StatusBuilder {
             }
         }
         problems.addAll(new StoreProblems(state).listProblems());
+        problems.addAll(placement.listProblems());
         return problems;
     }
 
@@ -86,7 +91,8 @@ final class StatusBuilder {
                 group.isHealthy(),
                 group.isDraining(),
                 group.shardIds.size(),
-                state.isInitialized() ? group.describeProblem() : "the cluster is not initialized");
+                state.isInitialized() ? group.describeProblem() : "the cluster is not initialized",
+                group.findRegion());
     }
 
     private List<NodeStatus> describeNodes() {
@@ -111,7 +117,8 @@ final class StatusBuilder {
                                 0,
                                 0,
                                 "",
-                                0));
+                                0,
+                                member.getLocation()));
             }
         }
         return List.copyOf(statuses.values());
@@ -135,7 +142,8 @@ final class StatusBuilder {
                 primary == null ? 0 : Math.max(0, primary.heartbeat.commitIndex() - heartbeat.lastIndex()),
                 heartbeat.unappliedEntryCount(),
                 node.refusalReason,
-                heartbeat.maxFormatLevel());
+                heartbeat.maxFormatLevel(),
+                node.toMember().getLocation());
     }
 
     private static Role getRole(Group group, String nodeId) {

@@ -24,7 +24,8 @@ record StoredMetadata(
         List<ShardRoute> shardRoutes,
         List<MoveRecord> moves,
         List<RecoveryRecords.AppointmentsRecord> appointments,
-        List<RecoveryRecords.LostRangesRecord> lostRanges) {
+        List<RecoveryRecords.LostRangesRecord> lostRanges,
+        List<PrimaryPins.PinRecord> primaryPins) {
     private static final byte FORMAT_VERSION = 2;
     private static final RecordCodec<Entry> CODEC = new RecordCodec<>(Entry.class);
 
@@ -35,6 +36,7 @@ record StoredMetadata(
                     GroupRecord,
                     ShardRecord,
                     MoveRecord,
+                    PrimaryPins.PinRecord,
                     RecoveryRecords.AppointmentsRecord,
                     RecoveryRecords.LostRangesRecord {
         String getKey();
@@ -53,6 +55,7 @@ record StoredMetadata(
         List<GroupRecord> groups = new ArrayList<>();
         List<ShardRoute> shardRoutes = new ArrayList<>();
         List<MoveRecord> moves = new ArrayList<>();
+        List<PrimaryPins.PinRecord> primaryPins = new ArrayList<>();
         List<RecoveryRecords.AppointmentsRecord> appointments = new ArrayList<>();
         List<RecoveryRecords.LostRangesRecord> lostRanges = new ArrayList<>();
         for (Map.Entry<String, byte[]> pair : new TreeMap<>(contents).entrySet()) {
@@ -62,11 +65,12 @@ record StoredMetadata(
                 case GroupRecord entry -> groups.add(entry);
                 case ShardRecord entry -> shardRoutes.add(entry.route());
                 case MoveRecord entry -> moves.add(entry);
+                case PrimaryPins.PinRecord entry -> primaryPins.add(entry);
                 case RecoveryRecords.AppointmentsRecord entry -> appointments.add(entry);
                 case RecoveryRecords.LostRangesRecord entry -> lostRanges.add(entry);
             }
         }
-        return new StoredMetadata(cluster, groups, shardRoutes, moves, appointments, lostRanges);
+        return new StoredMetadata(cluster, groups, shardRoutes, moves, appointments, lostRanges, primaryPins);
     }
 
     /** Decodes the value of {@link MetadataStore#FORMAT_KEY}, which every release can read. */

@@ -13,10 +13,7 @@ import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.protocol.Slots;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -67,8 +64,9 @@ final class TopologyCommands {
             }
             members.add(member);
         }
-        requireSeparateHosts(members, command.allowsSharedHost());
-        Membership membership = new Membership(1, List.copyOf(members), context.createRandomId());
+        PlacementPolicy.requireSeparation(members, command.allowsSharedHost(), command.allowsSharedZone());
+        Membership membership = new Membership(
+                1, PlacementPolicy.sortByPrimaryCount(members, state.groups.values()), context.createRandomId());
         Group group = state.addGroup(GroupRecord.createInitial(state.getNextGroupId(), membership));
         placeShards();
         return new GroupAdded(group.id);
@@ -102,15 +100,16 @@ final class TopologyCommands {
         if (group.isRebuilding()) {
             return new Pending("groupId=" + group.id + " cannot change its members yet: " + group.describeProblem());
         }
+        if (oldNodeId.equals(newNodeId) && command.allowsSharedZone()) {
+            return allowSharedZone(oldNodeId);
+        }
         Member formerMember = findReturningNode(group, oldNodeId, newNodeId);
         Member newMember = formerMember != null ? formerMember : findUnusedNode(newNodeId);
         if (newMember == null) {
             return awaitHeartbeat(newNodeId);
         }
-        List<Member> members = group.getMembership().members().stream()
-                .map(member -> member.nodeId().equals(oldNodeId) ? newMember : member)
-                .toList();
-        requireSeparateHosts(members, command.allowsSharedHost());
+        List<Member> members = PlacementPolicy.substituteMember(group, oldNodeId, newMember);
+        PlacementPolicy.requireSeparation(members, command.allowsSharedHost(), command.allowsSharedZone());
         if (formerMember == null && group.getAllocatedTerm() > 0 && !group.canSpare(oldNodeId)) {
             return new Pending(
                     "the other two members of groupId=" + group.id + " must be verified: " + group.describeProblem());
@@ -118,6 +117,18 @@ final class TopologyCommands {
         group.updateRecord(stored -> stored.withLastRequestId(hashReplacement(command)));
         supervisors.getSupervisor(group).replaceMember(oldNodeId, newMember);
         return awaitReplacement(command);
+    }
+
+    /** Lets a member that has moved to the zone of another member join there with its data. */
+    private AdminResult allowSharedZone(String nodeId) {
+        Node node = state.nodes.get(nodeId);
+        if (node == null || !node.isRunning()) {
+            return awaitHeartbeat(nodeId);
+        }
+        node.isSharedZoneAllowed = true;
+        return node.isActive()
+                ? new Done(nodeId + " has joined at " + node.heartbeat.address())
+                : new Pending("nodeId=" + nodeId + " has not joined yet");
     }
 
     private AdminResult awaitReplacement(ReplaceNode command) throws CommandException {
@@ -174,9 +185,7 @@ final class TopologyCommands {
         Node oldNode = state.nodes.get(oldNodeId);
         boolean isOldDiskAbsent = oldNode == null || !oldNode.isRunning() || oldNode.heartbeat.isBlank();
         boolean isDiskListed = group.getMembership().hasDisk(oldNodeId, node.heartbeat.diskId());
-        return isDiskListed || (isOldDiskAbsent && !group.isServing())
-                ? new Member(newNodeId, node.heartbeat.address())
-                : null;
+        return isDiskListed || (isOldDiskAbsent && !group.isServing()) ? node.toMember() : null;
     }
 
     /** Returns null while the node sends no heartbeats. */
@@ -192,23 +201,10 @@ final class TopologyCommands {
                     + node.heartbeat.clusterId() + " and groupId=" + node.heartbeat.groupId() + "; "
                     + DirectoryAdvice.createAdvice(state, node));
         }
-        return new Member(nodeId, node.heartbeat.address());
+        return node.toMember();
     }
 
     private static Pending awaitHeartbeat(String nodeId) {
         return new Pending("nodeId=" + nodeId + " sends no heartbeats to the elected coordinator");
-    }
-
-    private static void requireSeparateHosts(List<Member> members, boolean allowsSharedHost) throws CommandException {
-        Map<String, String> nodeIdsByHost = new HashMap<>();
-        for (Member member : members) {
-            String host = member.address().replaceFirst(":\\d+$", "").toLowerCase(Locale.ROOT);
-            boolean isLoopback = host.matches("localhost|127(\\.\\d+){3}|\\[?::1]?");
-            String otherNodeId = nodeIdsByHost.put(host, member.nodeId());
-            if (otherNodeId != null && !isLoopback && !allowsSharedHost) {
-                throw new CommandException(otherNodeId + " and " + member.nodeId() + " share host=" + host
-                        + ", whose loss would take two copies of the data; pass --allow-shared-host to accept that");
-            }
-        }
     }
 }

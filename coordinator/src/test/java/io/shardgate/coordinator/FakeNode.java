@@ -20,6 +20,7 @@ import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.RecoveryMessage.HoldingsRequest;
 import io.shardgate.core.message.RecoveryMessage.StoreView;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
@@ -43,6 +44,7 @@ final class FakeNode extends RecordingPeer {
     boolean holdsShards = true;
 
     boolean isShuttingDown;
+    Location location = Location.UNKNOWN;
     long commitStallMillis;
     long lastTerm;
     long lastIndex;
@@ -138,7 +140,8 @@ final class FakeNode extends RecordingPeer {
                 listStoredShardIds(),
                 null,
                 FormatLevels.MIN_SUPPORTED,
-                FormatLevels.MAX_SUPPORTED));
+                FormatLevels.MAX_SUPPORTED,
+                location));
     }
 
     @Override

@@ -42,8 +42,8 @@ public final class CoordinatorProcess extends ServerProcess {
                 new ZooKeeperMetadataStore(createZooKeeperSettings(), environment, environment::reportFailure));
         // Closing the environment is idempotent. It must stop acting as coordinator before the store resigns.
         addResource(environment);
-        environment.startStateMachine(
-                () -> new Coordinator(environment, store, CoordinatorSettings.createDefault(process.nodeId())));
+        environment.startStateMachine(() -> new Coordinator(
+                environment, store, CoordinatorSettings.createDefault(process.nodeId(), settings.placement())));
         environment.startListener(
                 process.listenAddress(), Set.of(ConnectionRole.PROCESS, ConnectionRole.ADMINISTRATOR));
         httpServer.setReadinessCheck(() -> environment.callAsync(store::isConnected));

@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.coordinator.PlacementSettings;
 import io.shardgate.transport.security.SecuritySettings;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public record CoordinatorProcessSettings(
         ProcessSettings process,
         Path dataDirectory,
-        @Nullable String zooKeeperConnectString) {
+        @Nullable String zooKeeperConnectString,
+        PlacementSettings placement) {
     public CoordinatorProcessSettings {
         process.requireClusterSecretUnlessLoopback();
         process.requireSecretUnlessLoopback(

@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.core.topology.Location;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
 import io.shardgate.transport.TransportSettings;
@@ -27,7 +28,8 @@ public record ProcessSettings(
         long memoryBytes,
         SecuritySettings security,
         IoBackend ioBackend,
-        Duration batchInterval) {
+        Duration batchInterval,
+        Location location) {
     public static final long MINIMUM_MEMORY_BYTES = 64L << 20;
 
     private static final Duration MAXIMUM_BATCH_INTERVAL = Duration.ofMillis(5);

@@ -3,6 +3,7 @@ package io.shardgate.server;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.topology.Location;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.transport.MessageSamples;
 import io.shardgate.transport.NettyEnvironment;
@@ -73,10 +74,13 @@ public abstract class ServerProcess implements AutoCloseable {
             throw e;
         }
         LOGGER.info(
-                "Node {} listens on {}, HTTP on {}",
+                "Node {} listens on {}, HTTP on {}{}",
                 settings.nodeId(),
                 settings.listenAddress(),
-                settings.getHttpAddress());
+                settings.getHttpAddress(),
+                settings.location().equals(Location.UNKNOWN)
+                        ? ""
+                        : ", in " + settings.location().formatName());
     }
 
     /** Registers {@code resource} to be closed before those that were added earlier. */
@@ -95,6 +99,7 @@ public abstract class ServerProcess implements AutoCloseable {
                 this::handleFailure,
                 metricLabels));
         environment.setBatchInterval(settings.batchInterval());
+        environment.setLocation(settings.location());
         return environment;
     }
 

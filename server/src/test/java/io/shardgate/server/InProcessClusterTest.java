@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.shardgate.coordinator.PlacementSettings;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.topology.Location;
 import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.transport.AdminClient;
 import io.shardgate.transport.HostPort;
@@ -56,8 +58,8 @@ class InProcessClusterTest {
 
     @BeforeEach
     void startCluster() {
-        coordinator = CoordinatorProcess.startProcess(
-                new CoordinatorProcessSettings(createSettings("coordinator"), directory.resolve("coordinator"), null));
+        coordinator = CoordinatorProcess.startProcess(new CoordinatorProcessSettings(
+                createSettings("coordinator"), directory.resolve("coordinator"), null, PlacementSettings.DEFAULT));
         router = RouterProcess.startProcess(
                 new RouterProcessSettings(createSettings("router"), 2, TIMEOUT, false, false, true));
         STORAGE_IDS.forEach(this::startStorage);
@@ -134,8 +136,8 @@ class InProcessClusterTest {
     @Test
     void refusesSecondCoordinatorOnTheSameDirectory() {
         router.close();
-        CoordinatorProcessSettings settings =
-                new CoordinatorProcessSettings(createSettings("router"), directory.resolve("coordinator"), null);
+        CoordinatorProcessSettings settings = new CoordinatorProcessSettings(
+                createSettings("router"), directory.resolve("coordinator"), null, PlacementSettings.DEFAULT);
 
         assertThatThrownBy(() -> CoordinatorProcess.startProcess(settings)).hasMessageContaining("is in use");
     }
@@ -160,7 +162,8 @@ class InProcessClusterTest {
                 ProcessSettings.MINIMUM_MEMORY_BYTES,
                 SECURITY,
                 IoBackend.detectDefault(),
-                Duration.ZERO);
+                Duration.ZERO,
+                Location.UNKNOWN);
     }
 
     private Jedis connectClient() {

@@ -3,6 +3,8 @@ package io.shardgate.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.core.topology.Location;
 import io.shardgate.storage.StorageSettings;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
@@ -32,7 +34,8 @@ class ProcessSettingsTest {
                 memoryBytes,
                 security,
                 IoBackend.NIO,
-                Duration.ZERO);
+                Duration.ZERO,
+                Location.UNKNOWN);
     }
 
     private static ProcessSettings createSettings(String listen, SecuritySettings security) {
@@ -47,7 +50,7 @@ class ProcessSettingsTest {
                 .hasMessageContaining("cluster secret");
         assertThatThrownBy(() -> new RouterProcessSettings(open, 1, DURATION, false))
                 .hasMessageContaining("cluster secret");
-        assertThatThrownBy(() -> new CoordinatorProcessSettings(open, DIRECTORY, null))
+        assertThatThrownBy(() -> new CoordinatorProcessSettings(open, DIRECTORY, null, PlacementSettings.DEFAULT))
                 .hasMessageContaining("cluster secret");
 
         ProcessSettings partial = createSettings(listen, CLUSTER_SECRET_ONLY);
@@ -57,7 +60,7 @@ class ProcessSettingsTest {
                 .isEqualTo("192.0.2.1:7100");
         assertThatThrownBy(() -> new RouterProcessSettings(partial, 1, DURATION, false))
                 .hasMessageContaining("client password");
-        assertThatThrownBy(() -> new CoordinatorProcessSettings(partial, DIRECTORY, null))
+        assertThatThrownBy(() -> new CoordinatorProcessSettings(partial, DIRECTORY, null, PlacementSettings.DEFAULT))
                 .hasMessageContaining("administrator secret");
     }
 
@@ -72,7 +75,10 @@ class ProcessSettingsTest {
     @Test
     void refusesCoordinatorWithOneOfItsSecrets() {
         assertThatThrownBy(() -> new CoordinatorProcessSettings(
-                        createSettings("127.0.0.1:7100", CLUSTER_SECRET_ONLY), DIRECTORY, null))
+                        createSettings("127.0.0.1:7100", CLUSTER_SECRET_ONLY),
+                        DIRECTORY,
+                        null,
+                        PlacementSettings.DEFAULT))
                 .hasMessageContaining("or neither");
     }
 

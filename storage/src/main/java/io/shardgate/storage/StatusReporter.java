@@ -94,7 +94,8 @@ final class StatusReporter {
                 includesShards || !member.hasJoined() ? listStoredShardIds() : null,
                 storeHealth,
                 data.state().getFormatLevel(),
-                context.environment().getMaxFormatLevel());
+                context.environment().getMaxFormatLevel(),
+                context.environment().getLocation());
     }
 
     void reportReadLoad() {

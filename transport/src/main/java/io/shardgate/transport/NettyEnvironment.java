@@ -11,6 +11,7 @@ import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.Location;
 import io.shardgate.transport.metrics.MetricRegistry;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
@@ -56,6 +57,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     private final Map<OutboundPeer.Target, OutboundPeer> peers = new HashMap<>();
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private volatile @Nullable StateMachine stateMachine;
+    private volatile Location location = Location.UNKNOWN;
     private long nextWarningNanos = System.nanoTime();
 
     /**
@@ -184,6 +186,16 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
             shutDownEventLoop();
             failureHandler.accept(cause);
         }
+    }
+
+    /** Call it before {@link #startStateMachine}. */
+    public void setLocation(Location location) {
+        this.location = location;
+    }
+
+    @Override
+    public Location getLocation() {
+        return location;
     }
 
     /** Sets the shortest time between two polls of the sockets while many messages arrive. Callable from any thread. */

@@ -7,6 +7,8 @@ import io.shardgate.core.admin.ClusterStatus.NodeStatus;
 import io.shardgate.core.admin.ClusterStatus.Role;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
+import io.shardgate.core.admin.PlacementStatus;
+import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import java.util.List;
 import java.util.Random;
@@ -47,7 +49,8 @@ final class SyntheticStatus {
                         .toList(),
                 new BalancerStatus(true, 1.7, RUNNING_MOVE_COUNT, ""),
                 List.of(),
-                2);
+                2,
+                new PlacementStatus(List.of(), List.of(), ""));
     }
 
     private String getNodeId(int nodeIndex) {
@@ -70,7 +73,8 @@ final class SyntheticStatus {
                 isHealthy,
                 false,
                 SHARD_COUNT / GROUP_COUNT,
-                isHealthy ? "" : userText + " is not running");
+                isHealthy ? "" : userText + " is not running",
+                null);
     }
 
     private NodeStatus createNode(int nodeIndex) {
@@ -90,7 +94,8 @@ final class SyntheticStatus {
                 lagEntryCount,
                 random.nextInt(400),
                 "",
-                2);
+                2,
+                Location.UNKNOWN);
     }
 
     private ShardStatus createShard(int shardId) {

@@ -19,9 +19,12 @@ public final class GroupCommand {
         private int id;
     }
 
-    static final class SharedHostOption {
+    static final class PlacementOptions {
         @Option(names = "--allow-shared-host", description = "Accept members of one group on the same host.")
-        boolean isAllowed;
+        boolean allowsSharedHost;
+
+        @Option(names = "--allow-shared-zone", description = "Accept members of one group in the same zone.")
+        boolean allowsSharedZone;
     }
 
     @Command(name = "add", description = "Create a group from three running storage nodes.")
@@ -33,10 +36,11 @@ public final class GroupCommand {
                             paramLabel = "NODE_ID",
                             description = "The members.")
                     List<String> nodeIds,
-            @Mixin SharedHostOption sharedHost,
+            @Mixin PlacementOptions placement,
             @Mixin AdminOptions admin) {
         int groupId = admin.executeCommand(
-                        new AdminCommand.AddGroup(nodeIds, sharedHost.isAllowed), AdminResult.GroupAdded.class)
+                        new AdminCommand.AddGroup(nodeIds, placement.allowsSharedHost, placement.allowsSharedZone),
+                        AdminResult.GroupAdded.class)
                 .groupId();
         admin.printResult(Output.createObject().put("group", groupId), "Added group " + groupId);
     }

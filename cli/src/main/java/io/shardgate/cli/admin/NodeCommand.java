@@ -17,9 +17,10 @@ public final class NodeCommand {
                             paramLabel = "NEW",
                             description = "A running storage node with an empty data directory.")
                     String newNodeId,
-            @Mixin GroupCommand.SharedHostOption sharedHost,
+            @Mixin GroupCommand.PlacementOptions placement,
             @Mixin AdminOptions admin) {
-        admin.executeAndPrint(new AdminCommand.ReplaceNode(oldNodeId, newNodeId, sharedHost.isAllowed));
+        admin.executeAndPrint(new AdminCommand.ReplaceNode(
+                oldNodeId, newNodeId, placement.allowsSharedHost, placement.allowsSharedZone));
     }
 
     @Command(name = "check-stop", description = "Exit with 0 if stopping the node is safe now.")

@@ -9,9 +9,11 @@ import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.admin.ClusterStatus.NodeStatus;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
+import io.shardgate.core.admin.PlacementStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Renders the cluster's status as JSON and as tables. */
@@ -33,6 +35,10 @@ final class StatusReport {
         json.putArray("shards")
                 .addAll(status.shards().stream().map(StatusReport::toJson).toList());
         json.setAll(MoveReport.toJson(status.moves()));
+        status.placement().spareIds().forEach(json.putArray("spares")::add);
+        ObjectNode placement = json.putObject("placement")
+                .put("primarySpread", status.placement().primarySpread());
+        status.placement().recentActions().forEach(placement.putArray("recentActions")::add);
         return json.set("balancer", toJson(status.balancer()));
     }
 
@@ -57,11 +63,12 @@ final class StatusReport {
                                 Table.escapeControlCharacters(status.coordinatorId()),
                                 formatBalancer(status.balancer())),
                 formatGroups(status.groups()),
-                formatNodes(status.nodes()),
+                formatNodes(status.nodes(), status.placement().spareIds()),
                 formatShards(status.shards())));
         List<MoveStatus> runningMoves =
                 status.moves().stream().filter(move -> !move.hasEnded()).toList();
         sections.add(runningMoves.isEmpty() ? "No move is running." : MoveReport.formatList(runningMoves));
+        sections.addAll(formatPlacement(status.placement()));
         status.problems().forEach(problem -> sections.add("Problem: " + Table.escapeControlCharacters(problem)));
         return String.join("\n\n", sections);
     }
@@ -85,6 +92,7 @@ final class StatusReport {
                 .put("healthy", group.isHealthy())
                 .put("serving", group.isServing())
                 .put("draining", group.isDraining())
+                .put("region", group.region())
                 .put("shardCount", group.shardCount())
                 .put("problem", group.problem());
         group.memberIds().forEach(json.putArray("members")::add);
@@ -95,6 +103,8 @@ final class StatusReport {
         return Output.createObject()
                 .put("id", node.nodeId())
                 .put("address", node.address())
+                .put("zone", convertEmptyToNull(node.location().zone()))
+                .put("region", convertEmptyToNull(node.location().region()))
                 .put("maxFormatLevel", node.maxFormatLevel())
                 .put("group", node.groupId())
                 .put("role", getRoleName(node))
@@ -138,15 +148,16 @@ final class StatusReport {
         return table.toString();
     }
 
-    private static String formatNodes(List<NodeStatus> nodes) {
-        Table table = new Table("NODE", "ADDRESS", "GROUP", "ROLE", "LAG", "UNAPPLIED", "STATE");
+    private static String formatNodes(List<NodeStatus> nodes, List<String> spareIds) {
+        Table table = new Table("NODE", "ADDRESS", "LOCATION", "GROUP", "ROLE", "LAG", "UNAPPLIED", "STATE");
         for (NodeStatus node : nodes) {
             String state = node.isRunning() ? (node.isVerified() ? "verified" : "unverified") : "down";
             table.addRow(
                     node.nodeId(),
                     node.address(),
+                    convertEmptyToNull(node.location().formatName()),
                     node.groupId() < 0 ? null : node.groupId(),
-                    getRoleName(node),
+                    spareIds.contains(node.nodeId()) ? "spare" : getRoleName(node),
                     node.lagEntryCount(),
                     node.unappliedEntryCount(),
                     node.problem().isEmpty() ? state : node.problem());
@@ -177,5 +188,19 @@ final class StatusReport {
             case ASYNC_FOLLOWER -> "asyncFollower";
             case NONE -> "none";
         };
+    }
+
+    private static List<String> formatPlacement(PlacementStatus placement) {
+        List<String> lines = new ArrayList<>();
+        if (!placement.primarySpread().isEmpty()) {
+            lines.add("Primaries by zone: " + placement.primarySpread());
+        }
+        placement.recentActions().forEach(action -> lines.add("Automatic action at " + action));
+        lines.replaceAll(Table::escapeControlCharacters);
+        return lines.isEmpty() ? List.of() : List.of(String.join("\n", lines));
+    }
+
+    private static @Nullable String convertEmptyToNull(String text) {
+        return text.isEmpty() ? null : text;
     }
 }

@@ -120,6 +120,12 @@ public final class ClusterDirectory {
             } else {
                 entry.put("dataDirectory", getDataDirectory(node).toString());
             }
+            if (node.location().hasZone()) {
+                entry.put("zone", node.location().zone());
+            }
+            if (!node.location().region().isEmpty()) {
+                entry.put("region", node.location().region());
+            }
             entry.put("httpPort", node.getHttpPort())
                     .put("address", node.getAddress())
                     .put("logFile", getLogFile(node).toString());

@@ -2,26 +2,37 @@ package io.shardgate.cli.local;
 
 import io.shardgate.cli.CommandException;
 import io.shardgate.cli.process.Role;
+import io.shardgate.core.topology.Location;
 import io.shardgate.protocol.Slots;
 import io.shardgate.transport.Ports;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** The processes and ports of a local cluster, fixed when it is created. */
-public record ClusterLayout(int groupCount, int routerCount, int shardCount, int basePort) {
+/**
+ * The processes and ports of a local cluster, fixed when it is created.
+ *
+ * @param placement absent in the file of a cluster that an earlier release created
+ */
+public record ClusterLayout(int groupCount, int routerCount, int shardCount, int basePort, LocalPlacement placement) {
     static final int COORDINATOR_COUNT = 3;
     static final int MEMBER_COUNT = 3;
 
     public ClusterLayout {
+        placement = Objects.requireNonNullElse(placement, LocalPlacement.NONE);
         requireRange("--groups", groupCount, Slots.SLOT_COUNT);
         requireRange("--routers", routerCount, Ports.MAX_PORT);
         requireRange("--shards", shardCount, Slots.SLOT_COUNT);
-        int portCount = countPorts(groupCount, routerCount);
+        int portCount = countPorts(groupCount, routerCount) + placement.spareCount() * Role.STORAGE.getPortCount();
         if (basePort < 1 || basePort > Ports.MAX_PORT - portCount + 1) {
             throw new CommandException("--base-port is %d, but the cluster needs %d consecutive ports between 1 and %d"
                     .formatted(basePort, portCount, Ports.MAX_PORT));
         }
+    }
+
+    public ClusterLayout(int groupCount, int routerCount, int shardCount, int basePort) {
+        this(groupCount, routerCount, shardCount, basePort, LocalPlacement.NONE);
     }
 
     public static int countPorts(int groupCount, int routerCount) {
@@ -39,12 +50,22 @@ public record ClusterLayout(int groupCount, int routerCount, int shardCount, int
     /** Lists the nodes by port. Routers come first, so that clients connect to the base port. */
     public List<LocalNode> listNodes() {
         List<LocalNode> nodes = new ArrayList<>();
-        IntStream.range(0, routerCount).forEach(index -> appendNode(nodes, "router-" + index, Role.ROUTER));
+        IntStream.range(0, routerCount)
+                .forEach(index -> appendNode(nodes, "router-" + index, Role.ROUTER, placement.getLocation(index)));
         IntStream.range(0, COORDINATOR_COUNT)
-                .forEach(index -> appendNode(nodes, "coordinator-" + index, Role.COORDINATOR));
+                .forEach(index ->
+                        appendNode(nodes, "coordinator-" + index, Role.COORDINATOR, placement.getLocation(index)));
         for (int groupId = 0; groupId < groupCount; groupId++) {
-            listMemberIds(groupId).forEach(id -> appendNode(nodes, id, Role.STORAGE));
+            for (int position = 0; position < MEMBER_COUNT; position++) {
+                appendNode(
+                        nodes,
+                        listMemberIds(groupId).get(position),
+                        Role.STORAGE,
+                        placement.getMemberLocation(groupId, position));
+            }
         }
+        IntStream.range(0, placement.spareCount())
+                .forEach(index -> appendNode(nodes, "spare-" + index, Role.STORAGE, placement.getLocation(index)));
         return nodes;
     }
 
@@ -55,11 +76,11 @@ public record ClusterLayout(int groupCount, int routerCount, int shardCount, int
                 .toList();
     }
 
-    private void appendNode(List<LocalNode> nodes, String id, Role role) {
+    private void appendNode(List<LocalNode> nodes, String id, Role role, Location location) {
         int port = nodes.isEmpty()
                 ? basePort
                 : nodes.getLast().port() + nodes.getLast().role().getPortCount();
-        nodes.add(new LocalNode(id, role, port));
+        nodes.add(new LocalNode(id, role, port, location));
     }
 
     private static void requireRange(String optionName, int value, int maximum) {

@@ -53,7 +53,7 @@ final class ClusterReadiness {
             if (!configuration.isInitialized()) {
                 for (int groupId = 0; groupId < layout.groupCount(); groupId++) {
                     session.executeCommand(
-                            new AdminCommand.AddGroup(ClusterLayout.listMemberIds(groupId), true),
+                            new AdminCommand.AddGroup(ClusterLayout.listMemberIds(groupId), true, true),
                             AdminResult.GroupAdded.class);
                 }
                 session.executeCommand(new AdminCommand.InitCluster(layout.shardCount()), AdminResult.Done.class);
@@ -65,9 +65,15 @@ final class ClusterReadiness {
                     waitForResolution(() -> findHttpProblem(node));
                 }
             }
-            new Deadline(HEALTH_TIMEOUT)
-                    .waitUntil(() -> session.getStatus().groups().stream().allMatch(GroupStatus::isHealthy));
+            new Deadline(HEALTH_TIMEOUT).waitUntil(() -> isComplete(session.getStatus()));
         }
+    }
+
+    private boolean isComplete(ClusterStatus status) {
+        // A spare that has become a member, or a member that it has replaced, is still one of the storage processes.
+        return status.groups().stream().allMatch(GroupStatus::isHealthy)
+                && status.nodes().size()
+                        >= configuration.layout().listAddresses(Role.STORAGE).size();
     }
 
     private void waitForResolution(Supplier<Optional<String>> problemFinder) {

@@ -20,6 +20,7 @@ record ClusterRequest(
         @Nullable Integer routerCount,
         @Nullable Integer shardCount,
         @Nullable Integer basePort,
+        LocalPlacementOptions placement,
         boolean adoptsCoordinators,
         Map<String, String> settings) {
     static final String MEMORY_OPTION = "--memory";
@@ -36,13 +37,15 @@ record ClusterRequest(
         requireUnchanged("--groups", groupCount, layout.groupCount());
         requireUnchanged("--routers", routerCount, layout.routerCount());
         requireUnchanged("--shards", shardCount, layout.shardCount());
+        placement.requireUnchanged(layout.placement());
         if (basePort != null && basePort != layout.basePort()) {
             if (isRunning || !adoptsCoordinators) {
                 throw new CommandException(("--base-port is %d, but the cluster was created with %d; omit it, or use"
                                 + " another --dir, or add %s while the cluster is stopped")
                         .formatted(basePort, layout.basePort(), RecordedCoordinators.ADOPT_OPTION));
             }
-            layout = new ClusterLayout(layout.groupCount(), layout.routerCount(), layout.shardCount(), basePort);
+            layout = new ClusterLayout(
+                    layout.groupCount(), layout.routerCount(), layout.shardCount(), basePort, layout.placement());
         }
         if (isRunning) {
             settings.forEach((name, value) -> {
@@ -64,7 +67,8 @@ record ClusterRequest(
                 groups,
                 Objects.requireNonNullElse(routerCount, DEFAULT_ROUTER_COUNT),
                 Objects.requireNonNullElse(shardCount, Math.min(groups * DEFAULT_SHARDS_PER_GROUP, Slots.SLOT_COUNT)),
-                Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT));
+                Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
+                placement.createPlacement());
     }
 
     private static LaunchConfiguration createConfiguration(
@@ -75,9 +79,9 @@ record ClusterRequest(
         return new LaunchConfiguration(LaunchConfiguration.FORMAT_VERSION, layout, sizing, settings, isInitialized);
     }
 
-    private static void requireUnchanged(String optionName, @Nullable Integer requested, int saved) {
-        if (requested != null && requested != saved) {
-            throw new CommandException("%s is %d, but the cluster was created with %d; omit it, or use another --dir"
+    static <T> void requireUnchanged(String optionName, @Nullable T requested, T saved) {
+        if (requested != null && !requested.equals(saved)) {
+            throw new CommandException("%s is %s, but the cluster was created with %s; omit it, or use another --dir"
                     .formatted(optionName, requested, saved));
         }
     }

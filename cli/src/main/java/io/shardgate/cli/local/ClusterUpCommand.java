@@ -2,6 +2,7 @@ package io.shardgate.cli.local;
 
 import io.shardgate.cli.Deadline;
 import io.shardgate.cli.process.CommonServerOptions;
+import io.shardgate.cli.process.CoordinatorOptions;
 import io.shardgate.cli.process.ProcessResources;
 import io.shardgate.cli.process.ResourceOptions;
 import io.shardgate.cli.process.Role;
@@ -9,6 +10,7 @@ import io.shardgate.cli.process.RouterOptions;
 import io.shardgate.cli.process.StorageOptions;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Units;
+import io.shardgate.core.topology.Location;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.RecordedCoordinators;
 import io.shardgate.transport.HostPort;
@@ -38,7 +40,7 @@ import picocli.CommandLine.Spec;
 final class ClusterUpCommand implements Callable<Integer> {
     private static final int LISTED_ROUTER_COUNT = 4;
     private static final List<String> SERVER_OPTION_MIXINS =
-            List.of("commonOptions", "storageOptions", "routerOptions");
+            List.of("commonOptions", "coordinatorOptions", "storageOptions", "routerOptions");
 
     @Spec
     private CommandSpec spec;
@@ -96,7 +98,13 @@ final class ClusterUpCommand implements Callable<Integer> {
     private Output output;
 
     @Mixin
+    private LocalPlacementOptions placementOptions;
+
+    @Mixin
     private CommonServerOptions commonOptions;
+
+    @Mixin
+    private CoordinatorOptions coordinatorOptions;
 
     @Mixin
     private StorageOptions storageOptions;
@@ -123,7 +131,9 @@ final class ClusterUpCommand implements Callable<Integer> {
     private void checkServerSettings() {
         HostPort address = new HostPort(Ports.LOOPBACK_HOST, ClusterRequest.DEFAULT_BASE_PORT);
         ProcessResources resources = new ProcessResources(ResourceOptions.MIN_MEMORY_BYTES, 1, false);
-        ProcessSettings process = commonOptions.createSettings("local", address, address, List.of(address), resources);
+        ProcessSettings process =
+                commonOptions.createSettings("local", address, address, List.of(address), resources, Location.UNKNOWN);
+        coordinatorOptions.createPlacementSettings();
         storageOptions.createSettings(process, directory.path, commonOptions);
         routerOptions.createSettings(process, resources, commonOptions);
     }
@@ -132,7 +142,13 @@ final class ClusterUpCommand implements Callable<Integer> {
         boolean wasRunning = !cluster.findRunningProcesses().isEmpty();
         try {
             LaunchConfiguration configuration = cluster.startCluster(new ClusterRequest(
-                    groupCount, routerCount, shardCount, basePort, adoptsCoordinators, collectSettings()));
+                    groupCount,
+                    routerCount,
+                    shardCount,
+                    basePort,
+                    placementOptions,
+                    adoptsCoordinators,
+                    collectSettings()));
             new ClusterReadiness(cluster, configuration, timeout).waitUntilReady();
             return configuration.layout();
         } catch (IOException | RuntimeException failure) {

@@ -46,7 +46,13 @@ public final class DemoCommand implements Callable<Integer> {
                 GROUP_COUNT, ROUTER_COUNT, directory);
         int basePort = Ports.reserveRange(ClusterLayout.countPorts(GROUP_COUNT, ROUTER_COUNT));
         LaunchConfiguration configuration = cluster.startCluster(new ClusterRequest(
-                GROUP_COUNT, ROUTER_COUNT, SHARD_COUNT, basePort, false, Map.of("--enable-fault-injection", "true")));
+                GROUP_COUNT,
+                ROUTER_COUNT,
+                SHARD_COUNT,
+                basePort,
+                new LocalPlacementOptions(),
+                false,
+                Map.of("--enable-fault-injection", "true")));
         new ClusterReadiness(cluster, configuration, STARTUP_TIMEOUT).waitUntilReady();
 
         System.out.printf(

@@ -1,6 +1,7 @@
 package io.shardgate.cli.local;
 
 import io.shardgate.cli.process.CommonServerOptions;
+import io.shardgate.cli.process.CoordinatorOptions;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.process.RouterOptions;
 import io.shardgate.cli.process.StorageOptions;
@@ -53,7 +54,7 @@ final class ForwardedSettings {
 
     private static Stream<Object> streamOptionGroups(Role role) {
         return switch (role) {
-            case COORDINATOR -> Stream.of(new CommonServerOptions());
+            case COORDINATOR -> Stream.of(new CommonServerOptions(), new CoordinatorOptions());
             case STORAGE -> Stream.of(new CommonServerOptions(), new StorageOptions());
             case ROUTER -> Stream.of(new CommonServerOptions(), new RouterOptions());
         };

@@ -1,10 +1,11 @@
 package io.shardgate.cli.local;
 
 import io.shardgate.cli.process.Role;
+import io.shardgate.core.topology.Location;
 import io.shardgate.transport.Ports;
 
 /** One process of a local cluster. {@code port} is its {@code --listen} port. */
-public record LocalNode(String id, Role role, int port) {
+public record LocalNode(String id, Role role, int port, Location location) {
     public String getAddress() {
         return Ports.LOOPBACK_HOST + ":" + port;
     }

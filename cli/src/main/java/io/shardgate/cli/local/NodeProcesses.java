@@ -87,6 +87,12 @@ final class NodeProcesses {
         if (node.role() != Role.ROUTER) {
             command.add("--data-dir=" + directory.getDataDirectory(node));
         }
+        if (node.location().hasZone()) {
+            command.add("--zone=" + node.location().zone());
+        }
+        if (!node.location().region().isEmpty()) {
+            command.add("--region=" + node.location().region());
+        }
         command.addAll(settingArguments);
 
         Files.createDirectories(directory.getLogDirectory());

@@ -1,5 +1,6 @@
 package io.shardgate.cli.process;
 
+import io.shardgate.core.topology.Location;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
@@ -74,7 +75,8 @@ public final class CommonServerOptions {
             HostPort listenAddress,
             HostPort advertisedAddress,
             List<HostPort> coordinators,
-            ProcessResources resources) {
+            ProcessResources resources,
+            Location location) {
         return new ProcessSettings(
                 nodeId,
                 listenAddress,
@@ -83,7 +85,8 @@ public final class CommonServerOptions {
                 resources.memoryBytes(),
                 loadSecuritySettings(),
                 Objects.requireNonNullElseGet(ioBackend, IoBackend::detectDefault),
-                batchInterval);
+                batchInterval,
+                location);
     }
 
     private SecuritySettings loadSecuritySettings() {

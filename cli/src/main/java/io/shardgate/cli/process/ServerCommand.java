@@ -1,6 +1,7 @@
 package io.shardgate.cli.process;
 
 import io.shardgate.cli.Logging;
+import io.shardgate.core.topology.Location;
 import io.shardgate.server.CoordinatorProcess;
 import io.shardgate.server.CoordinatorProcessSettings;
 import io.shardgate.server.ProcessRunner;
@@ -44,6 +45,20 @@ public abstract class ServerCommand implements Runnable {
             description = "The advertised addresses of all coordinators.")
     private List<HostPort> coordinators;
 
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            converter = LocationNameConverter.class,
+            description = "The failure domain of this host, such as an availability zone or a rack.")
+    private String zone = "";
+
+    @Option(
+            names = "--region",
+            paramLabel = "NAME",
+            converter = LocationNameConverter.class,
+            description = "The region of this host.")
+    private String region = "";
+
     @Option(names = "--log-file", paramLabel = "FILE", description = "Log to this rotated file instead of stderr.")
     private @Nullable Path logFile;
 
@@ -70,7 +85,8 @@ public abstract class ServerCommand implements Runnable {
                 listenAddress,
                 Objects.requireNonNullElse(advertisedAddress, listenAddress),
                 coordinators,
-                resources);
+                resources,
+                new Location(region, zone));
         ProcessRunner.runUntilExit(() -> startProcess(settings, resources));
     }
 
@@ -106,6 +122,9 @@ public abstract class ServerCommand implements Runnable {
                 description = "Use an existing ZooKeeper ensemble instead of the embedded one.")
         private @Nullable String zooKeeperConnectString;
 
+        @Mixin
+        private CoordinatorOptions options;
+
         CoordinatorCommand() {
             super(Role.COORDINATOR);
         }
@@ -113,8 +132,8 @@ public abstract class ServerCommand implements Runnable {
         @Override
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
             dataDirectory.recordCoordinators(settings, zooKeeperConnectString);
-            return CoordinatorProcess.startProcess(
-                    new CoordinatorProcessSettings(settings, dataDirectory.path, zooKeeperConnectString));
+            return CoordinatorProcess.startProcess(new CoordinatorProcessSettings(
+                    settings, dataDirectory.path, zooKeeperConnectString, options.createPlacementSettings()));
         }
     }
 

@@ -13,7 +13,7 @@ class BenchClusterControlTest {
     @Test
     void refusesStatusOfPartlyRestoredMetadata() throws IOException {
         List<GroupStatus> groups =
-                List.of(new GroupStatus(4, 1, List.of("a", "b", "c"), "a", "b", "c", true, true, false, 1, ""));
+                List.of(new GroupStatus(4, 1, List.of("a", "b", "c"), "a", "b", "c", true, true, false, 1, "", null));
 
         assertThatIOException()
                 .isThrownBy(() -> BenchClusterControl.convertToTopology(List.of(), List.of()))

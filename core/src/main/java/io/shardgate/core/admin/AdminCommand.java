@@ -25,7 +25,14 @@ public sealed interface AdminCommand {
      * initialized. Members may share a loopback host without {@code allowsSharedHost}.
      */
     @Tag(3)
-    record AddGroup(@Tag(1) List<String> nodeIds, @Tag(2) boolean allowsSharedHost) implements AdminCommand {}
+    record AddGroup(
+            @Tag(1) List<String> nodeIds,
+            @Tag(2) boolean allowsSharedHost,
+            @Tag(10) boolean allowsSharedZone) implements AdminCommand {
+        public AddGroup(List<String> nodeIds, boolean allowsSharedHost) {
+            this(nodeIds, allowsSharedHost, false);
+        }
+    }
 
     /** Moves every shard away, and is pending until then. The group stays draining until {@link CancelDrain}. */
     @Tag(4)
@@ -84,7 +91,13 @@ public sealed interface AdminCommand {
     record ReplaceNode(
             @Tag(1) String oldNodeId,
             @Tag(2) String newNodeId,
-            @Tag(3) boolean allowsSharedHost) implements AdminCommand {}
+            @Tag(3) boolean allowsSharedHost,
+            @Tag(10) boolean allowsSharedZone)
+            implements AdminCommand {
+        public ReplaceNode(String oldNodeId, String newNodeId, boolean allowsSharedHost) {
+            this(oldNodeId, newNodeId, allowsSharedHost, false);
+        }
+    }
 
     /** Succeeds if stopping the storage node or coordinator is safe now, and otherwise fails with the reason. */
     @Tag(10)

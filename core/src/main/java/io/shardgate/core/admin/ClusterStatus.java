@@ -1,6 +1,7 @@
 package io.shardgate.core.admin;
 
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.Location;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +26,15 @@ public record ClusterStatus(
         @Tag(9) List<MoveStatus> moves,
         @Tag(10) BalancerStatus balancer,
         @Tag(20) List<String> problems,
-        @Tag(30) int formatLevel) {
+        @Tag(30) int formatLevel,
+        @Tag(60) PlacementStatus placement) {
     /**
      * A storage group. The roles are those of {@code term}, and absent before the first appointment.
      *
      * @param isServing the primary is running and commits entries
      * @param isHealthy the group is serving, and all three members are running, verified and intact
      * @param problem why the group is not healthy; otherwise empty
+     * @param region absent unless all three members share it
      */
     public record GroupStatus(
             @Tag(1) int groupId,
@@ -44,7 +47,8 @@ public record ClusterStatus(
             @Tag(8) boolean isHealthy,
             @Tag(9) boolean isDraining,
             @Tag(10) int shardCount,
-            @Tag(11) String problem) {}
+            @Tag(11) String problem,
+            @Tag(60) @Nullable String region) {}
 
     /**
      * A storage node that is a member of a group or has sent a heartbeat.
@@ -69,7 +73,8 @@ public record ClusterStatus(
             @Tag(11) long lagEntryCount,
             @Tag(12) long unappliedEntryCount,
             @Tag(13) String problem,
-            @Tag(30) int maxFormatLevel) {}
+            @Tag(30) int maxFormatLevel,
+            @Tag(60) Location location) {}
 
     public enum Role {
         @Tag(1)

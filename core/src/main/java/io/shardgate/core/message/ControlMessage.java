@@ -3,6 +3,7 @@ package io.shardgate.core.message;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.MovePlan;
@@ -38,6 +39,7 @@ public sealed interface ControlMessage extends Message {
      * @param storeHealth absent if no file of the node needs attention
      * @param formatLevel the level in the member's committed state
      * @param maxFormatLevel the newest level that the process supports
+     * @param location the zone and region of the process
      */
     @Tag(70)
     record Heartbeat(
@@ -70,7 +72,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(27) @Nullable List<Integer> storedShardIds,
             @Tag(40) @Nullable StoreHealth storeHealth,
             @Tag(50) int formatLevel,
-            @Tag(51) int maxFormatLevel)
+            @Tag(51) int maxFormatLevel,
+            @Tag(60) @Nullable Location location)
             implements ControlMessage {}
 
     /**

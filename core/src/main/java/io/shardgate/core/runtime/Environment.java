@@ -1,6 +1,7 @@
 package io.shardgate.core.runtime;
 
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.topology.Location;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -47,5 +48,10 @@ public interface Environment {
     /** Returns the newest format level that this process supports. The simulator varies it to model other releases. */
     default int getMaxFormatLevel() {
         return FormatLevels.MAX_SUPPORTED;
+    }
+
+    /** Returns the zone and region with which this process was started. */
+    default Location getLocation() {
+        return Location.UNKNOWN;
     }
 }

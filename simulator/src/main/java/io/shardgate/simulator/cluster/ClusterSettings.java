@@ -1,6 +1,7 @@
 package io.shardgate.simulator.cluster;
 
 import io.shardgate.coordinator.CoordinatorSettings;
+import io.shardgate.coordinator.PlacementSettings;
 import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.TimingSettings;
@@ -13,7 +14,8 @@ public record ClusterSettings(
         long primarySilenceMillis,
         TimingSettings timing,
         DiskSettings disk,
-        StorageLimits limits) {
+        StorageLimits limits,
+        PlacementSettings placement) {
     public static ClusterSettings createDefault(int groupCount, int routerCount, int shardCount) {
         return new ClusterSettings(
                 groupCount,
@@ -22,12 +24,18 @@ public record ClusterSettings(
                 CoordinatorSettings.createDefault("").primarySilenceMillis(),
                 TimingSettings.DEFAULT,
                 DiskSettings.DEFAULT,
-                StorageLimits.DEFAULT);
+                StorageLimits.DEFAULT,
+                PlacementSettings.DEFAULT);
     }
 
     public ClusterSettings withBehavior(TimingSettings newTiming, DiskSettings newDisk, StorageLimits newLimits) {
         return new ClusterSettings(
-                groupCount, routerCount, shardCount, primarySilenceMillis, newTiming, newDisk, newLimits);
+                groupCount, routerCount, shardCount, primarySilenceMillis, newTiming, newDisk, newLimits, placement);
+    }
+
+    public ClusterSettings withPlacement(PlacementSettings newPlacement) {
+        return new ClusterSettings(
+                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, newPlacement);
     }
 
     public static ClusterSettings createRandom(SeededRandom random) {
@@ -38,6 +46,7 @@ public record ClusterSettings(
                 random.nextLogUniform(250, 900),
                 TimingSettings.createRandom(random),
                 DiskSettings.createRandom(random),
-                StorageLimits.createRandom(random));
+                StorageLimits.createRandom(random),
+                PlacementSettings.DEFAULT);
     }
 }

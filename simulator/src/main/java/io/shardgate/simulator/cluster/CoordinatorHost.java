@@ -2,6 +2,7 @@ package io.shardgate.simulator.cluster;
 
 import io.shardgate.coordinator.Coordinator;
 import io.shardgate.coordinator.CoordinatorSettings;
+import io.shardgate.coordinator.PlacementSettings;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.Network;
@@ -12,7 +13,12 @@ public final class CoordinatorHost extends Host {
     private final MetadataEnsemble ensemble;
     private final CoordinatorSettings settings;
 
-    CoordinatorHost(Network network, int index, MetadataEnsemble ensemble, long primarySilenceMillis) {
+    CoordinatorHost(
+            Network network,
+            int index,
+            MetadataEnsemble ensemble,
+            long primarySilenceMillis,
+            PlacementSettings placement) {
         super(network, "coordinator-" + index);
         this.ensemble = ensemble;
         CoordinatorSettings defaults = CoordinatorSettings.createDefault(getNodeId());
@@ -23,7 +29,8 @@ public final class CoordinatorHost extends Host {
                 defaults.maxFreezeNanos(),
                 defaults.copyBytesPerSecond(),
                 defaults.maxMovesPerGroup(),
-                defaults.moveHistorySize());
+                defaults.moveHistorySize(),
+                placement);
     }
 
     @Override

@@ -47,7 +47,8 @@ public final class SimulatedCluster {
         network = new Network(context, settings.timing());
         metadata = new MetadataEnsemble(context);
         for (int index = 0; index < COORDINATOR_COUNT; index++) {
-            coordinators.add(new CoordinatorHost(network, index, metadata, settings.primarySilenceMillis()));
+            coordinators.add(new CoordinatorHost(
+                    network, index, metadata, settings.primarySilenceMillis(), settings.placement()));
         }
         hosts.addAll(coordinators);
         coordinatorAddresses = coordinators.stream().map(Host::getAddress).toList();

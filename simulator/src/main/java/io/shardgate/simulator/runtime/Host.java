@@ -4,6 +4,7 @@ import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.runtime.StateMachine;
+import io.shardgate.core.topology.Location;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public abstract class Host {
     private long clockOffsetMillis;
     private long taskDelayNanos;
     private int maxFormatLevel = FormatLevels.MAX_SUPPORTED;
+    private Location location = Location.UNKNOWN;
     private boolean isCpuMeasured;
     private long cpuNanos;
     private Runnable exitListener = () -> {};
@@ -135,6 +137,15 @@ public abstract class Host {
 
     final int getMaxFormatLevel() {
         return maxFormatLevel;
+    }
+
+    /** Sets the location that the next process is started with. */
+    public final void setLocation(Location location) {
+        this.location = location;
+    }
+
+    public final Location getLocation() {
+        return location;
     }
 
     final long getTaskDelayNanos() {

@@ -9,6 +9,7 @@ import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.Location;
 import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.replication.DiscardedHistoryException;
 import io.shardgate.storage.state.SupersededException;
@@ -41,6 +42,7 @@ public final class SimulatedProcess implements Environment {
     private final SeededRandom processRandom;
     private final long nanoTimeOrigin;
     private final int maxFormatLevel;
+    private final Location location;
     private final WorkerLanes lanes;
     private final SimulatedMetrics metrics;
     private final Map<OutboundPeer.Target, Peer> peersByTarget = new HashMap<>();
@@ -55,6 +57,7 @@ public final class SimulatedProcess implements Environment {
         this.host = host;
         this.context = host.context;
         this.maxFormatLevel = host.getMaxFormatLevel();
+        this.location = host.getLocation();
         this.processRandom = new SeededRandom(context.random().nextLong());
         this.nanoTimeOrigin = context.random().nextLong(-1L << 55, 1L << 55);
         this.lanes = new WorkerLanes(this, host);
@@ -210,6 +213,11 @@ public final class SimulatedProcess implements Environment {
     @Override
     public int getMaxFormatLevel() {
         return maxFormatLevel;
+    }
+
+    @Override
+    public Location getLocation() {
+        return location;
     }
 
     @Override

@@ -48,7 +48,10 @@ final class FollowerRoles {
                 member.getGroupId(),
                 member.getTerm(),
                 0,
-                new Member(member.getNodeId(), context.settings().address()),
+                new Member(
+                        member.getNodeId(),
+                        context.settings().address(),
+                        context.environment().getLocation()),
                 syncLink.getMember(),
                 asyncLink.getMember(),
                 member.getStoredMembership().groupIdentity());

@@ -1,0 +1,25 @@
+package io.shardgate.cli.process;
+
+import io.shardgate.coordinator.PlacementSettings;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The settings of a coordinator. */
+public final class CoordinatorOptions {
+    @Option(
+            names = "--replace-after",
+            paramLabel = "DURATION",
+            description = "Replace a member that is down for this long with a spare. Default: 5m.")
+    private Duration replaceAfter = Duration.ofMillis(PlacementSettings.DEFAULT.replaceAfterMillis());
+
+    @Option(
+            names = "--spread-after",
+            paramLabel = "DURATION",
+            description =
+                    "Let a group that is healthy for this long switch its primary to a zone with fewer. Default: 1m.")
+    private Duration spreadAfter = Duration.ofMillis(PlacementSettings.DEFAULT.spreadAfterMillis());
+
+    public PlacementSettings createPlacementSettings() {
+        return new PlacementSettings(replaceAfter.toMillis(), spreadAfter.toMillis());
+    }
+}

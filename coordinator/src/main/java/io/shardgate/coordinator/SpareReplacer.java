@@ -1,0 +1,190 @@
+package io.shardgate.coordinator;
+
+import io.shardgate.coordinator.MemberOutages.Outage;
+import io.shardgate.core.admin.AdminCommand.ReplaceNode;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.topology.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Replaces members that stay down with spares; see journal/zones-and-spares.md. It stores no state of its own. */
+final class SpareReplacer {
+    /** Members that are rebuilt for any other reason count too, because all copies share the network. */
+    private static final int MAX_REBUILD_COUNT = 3;
+
+    /** A node that has just started may be meant for {@code group add}, or may be in a restart loop. */
+    private static final long MIN_SPARE_UPTIME_MILLIS = 60_000;
+
+    /** A return discards the spare's copy, so an ordinary restart in the group must not cause it. */
+    private static final long RETURN_DELAY_MILLIS = 30_000;
+
+    private final CoordinatorContext context;
+    private final ClusterState state;
+    private final TopologyCommands topology;
+    private final MemberOutages outages;
+    private final Consumer<String> actionLog;
+    private final long replaceAfterMillis;
+    private final List<String> waitReasons = new ArrayList<>();
+    private Map<String, Long> neededSinceMillisByNodeId = new HashMap<>();
+
+    SpareReplacer(
+            CoordinatorContext context,
+            ClusterState state,
+            TopologyCommands topology,
+            MemberOutages outages,
+            Consumer<String> actionLog) {
+        this.context = context;
+        this.state = state;
+        this.topology = topology;
+        this.outages = outages;
+        this.actionLog = actionLog;
+        this.replaceAfterMillis = context.settings.placement().replaceAfterMillis();
+    }
+
+    List<Node> listSpares() {
+        return listNodesWithoutGroup(node -> node.heartbeat.clusterId() == 0);
+    }
+
+    List<String> listWaitReasons() {
+        return outages.listOutages().isEmpty() ? List.of() : waitReasons;
+    }
+
+    void replaceMembers() {
+        waitReasons.clear();
+        returnFormerMembers();
+        if (!outages.getMassOutageReason().isEmpty()) {
+            waitReasons.add("no spare replaces a member during a mass outage: " + outages.getMassOutageReason()
+                    + "; use 'node replace' for those that will not return");
+            return;
+        }
+        for (Outage outage : outages.listOutages()) {
+            String nodeId = outage.member().nodeId();
+            if (outage.group().getMembership().hasMember(nodeId)) {
+                findGroupProblem(outage)
+                        .or(() -> tryReplacement(outage))
+                        .ifPresent(reason -> waitReasons.add(
+                                "group " + outage.group().id + ": the replacement of " + nodeId + " waits: " + reason));
+            }
+        }
+    }
+
+    private static Optional<String> findGroupProblem(Outage outage) {
+        Group group = outage.group();
+        if (group.isDraining() && group.shardIds.isEmpty()) {
+            return Optional.of("the group is drained");
+        } else if (!group.canSpare(outage.member().nodeId())) {
+            return Optional.of("the other two members must be verified and intact");
+        } else if (!MemberOutages.isExcluded(group, outage.member().nodeId())) {
+            return Optional.of("the primary has not reported it unreachable");
+        }
+        return Optional.empty();
+    }
+
+    /** Starts the replacement, or returns why it waits. */
+    private Optional<String> tryReplacement(Outage outage) {
+        Optional<Node> best = listSpares().stream()
+                .min(Comparator.comparing(
+                                (Node spare) -> findSpareProblem(outage, spare).isPresent())
+                        .thenComparing(
+                                Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member())));
+        if (best.isEmpty()) {
+            return Optional.of("no spare is running");
+        }
+        String downtime = "it has been down for " + outage.downMillis() / 1_000 + " s";
+        Optional<String> spareProblem = findSpareProblem(outage, best.get());
+        if (spareProblem.isPresent()) {
+            return Optional.of("no spare is eligible: " + spareProblem.get());
+        } else if (outage.downMillis() < replaceAfterMillis) {
+            return Optional.of(downtime + ", and --replace-after is " + Math.ceilDiv(replaceAfterMillis, 1_000) + " s");
+        } else if (countRebuilds() >= MAX_REBUILD_COUNT) {
+            return Optional.of(countRebuilds() + " members are being rebuilt, and the limit is " + MAX_REBUILD_COUNT);
+        }
+        return replaceMember(outage.group(), outage.member().nodeId(), best.get(), downtime);
+    }
+
+    private Optional<String> findSpareProblem(Outage outage, Node spare) {
+        long minUptimeMillis = Math.min(replaceAfterMillis, MIN_SPARE_UPTIME_MILLIS);
+        return PlacementPolicy.findSpareProblem(outage.group(), outage.member(), spare.toMember())
+                .or(() -> context.getMillis() - spare.registeredAtMillis < minUptimeMillis
+                        ? Optional.of(spare.getId() + " has sent heartbeats for less than " + minUptimeMillis + " ms")
+                        : Optional.empty());
+    }
+
+    private int countRebuilds() {
+        return state.groups.values().stream()
+                .mapToInt(group -> group.listNodes(node -> node.heartbeat.isBlank() && !outages.isDown(node.getId()))
+                        .size())
+                .sum();
+    }
+
+    /**
+     * Gives a position back to its former member, whose disk is listed until the spare is verified, if the spare or another
+     * member has failed. Otherwise a replacement could keep a group unavailable although two intact disks are running.
+     */
+    private void returnFormerMembers() {
+        Map<String, Long> neededSinceMillis = new HashMap<>();
+        for (Node former : listNodesWithoutGroup(node -> node.heartbeat.clusterId() != 0)) {
+            Group group = state.findGroupOfDisk(former.heartbeat);
+            if (group == null) {
+                continue;
+            }
+            findStalledSuccessor(group, former).ifPresent(successorId -> {
+                long sinceMillis = neededSinceMillisByNodeId.getOrDefault(former.getId(), context.getMillis());
+                neededSinceMillis.put(former.getId(), sinceMillis);
+                if (context.getMillis() - sinceMillis >= Math.min(replaceAfterMillis, RETURN_DELAY_MILLIS)) {
+                    replaceMember(
+                                    group,
+                                    successorId,
+                                    former,
+                                    "the former member is running, and the rebuild is stalled: "
+                                            + group.describeProblem())
+                            .ifPresent(reason -> waitReasons.add(
+                                    "group " + group.id + ": the return of " + former.getId() + " waits: " + reason));
+                }
+            });
+        }
+        neededSinceMillisByNodeId = neededSinceMillis;
+    }
+
+    private Optional<String> findStalledSuccessor(Group group, Node former) {
+        return group.getMembership().members().stream()
+                .filter(member -> member.diskId() == former.heartbeat.diskId())
+                .map(Member::nodeId)
+                .filter(nodeId ->
+                        !group.isLive() || (outages.isDown(nodeId) && MemberOutages.isExcluded(group, nodeId)))
+                .findFirst();
+    }
+
+    /** Runs the command {@code node replace}, with all its checks, and returns the reason if that changed nothing. */
+    private Optional<String> replaceMember(Group group, String oldNodeId, Node newNode, String reason) {
+        try {
+            // The conflicts that the group already has must not prevent its repair.
+            AdminResult result = topology.replaceNode(new ReplaceNode(oldNodeId, newNode.getId(), true, true));
+            if (group.getMembership().hasMember(oldNodeId)
+                    && result instanceof AdminResult.Pending(String waitReason)) {
+                return Optional.of(waitReason);
+            }
+        } catch (CommandException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+        context.metrics.replacements.accept(1);
+        actionLog.accept(
+                "group " + group.id + ": replaced " + oldNodeId + " with " + newNode.getId() + ", because " + reason);
+        return Optional.empty();
+    }
+
+    private List<Node> listNodesWithoutGroup(Predicate<Node> filter) {
+        return state.nodes.values().stream()
+                .filter(node ->
+                        state.findGroupOf(node.getId()) == null && node.isRunning() && !node.heartbeat.isShuttingDown())
+                .filter(filter)
+                .sorted(Comparator.comparing(Node::getId))
+                .toList();
+    }
+}
