@@ -164,6 +164,8 @@ class RepairTest {
     void snapshotWaitsForAStoreThatWasDamagedAfterItsCopy() {
         scenario.completeWrite(scenario.createDeposit(getPlayerOfOtherShard()));
         damage.submitDeposits(30);
+        // With two intact peers, the snapshot would be installed before its stores.
+        syncFollower.killProcess();
         Fault secondStoreHold = damage.holdCopies(asyncFollower, 1);
         asyncFollower.replaceImage(new DiskImage());
         asyncFollower.startProcess();

@@ -119,7 +119,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     }
 
     boolean isReady() {
-        return roles.isReadable() && !data.member().isBlank() && (moves != null || roles.getRole() instanceof Follower);
+        return roles.isReadable()
+                && !data.member().isBlank()
+                && !repairs.isRebuilding()
+                && (moves != null || roles.getRole() instanceof Follower);
     }
 
     long getClusterId() {
@@ -266,12 +269,19 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             role.handleTick();
         }
         requests.handleTick();
+        Primary servingPrimary = roles.findServingPrimary();
+        repairs.getPeerReports()
+                .setCommitLatencyNanos(
+                        servingPrimary == null ? 0 : Math.max(1, servingPrimary.getCommitLatencyNanos()));
         repairs.handleTick();
         recovery.handleTick();
-        scrubber.handleTick(roles.findServingPrimary());
+        scrubber.handleTick(servingPrimary);
         exports.updateExports();
         data.replicas().startApply();
-        data.compactor().compactLog(role instanceof Primary primary ? primary.getRetainedIndex() : Long.MAX_VALUE);
+        data.compactor()
+                .compactLog(
+                        role instanceof Primary primary ? primary.getRetainedIndex() : Long.MAX_VALUE,
+                        repairs.getRetainedIndex());
         coordinator.requestHeartbeat(false);
         if (role == null || !role.isSettled() || !isReady() || isShuttingDown || hasRunningMoves()) {
             ticks.recordActivity();
@@ -321,6 +331,11 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     @Override
     public boolean isCoordinatorReachable() {
         return coordinator.isReachable();
+    }
+
+    @Override
+    public RepairService getRepairs() {
+        return repairs;
     }
 
     @Override

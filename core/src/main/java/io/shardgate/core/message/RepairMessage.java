@@ -14,6 +14,9 @@ public sealed interface RepairMessage extends Message {
      * @param commitIndex the member durably holds the committed log up to this index, and it has taken effect
      * @param scrubIndex the log index that began the scrub in which the member takes part, or 0
      * @param digest the result of that scrub, or 0 while it runs
+     * @param recoveryTerm the last forced recovery in the history that the indexes refer to
+     * @param commitLatencyNanos positive exactly on a serving primary
+     * @param storeSizes empty unless a peer has reported {@code needsStoreSizes}
      */
     @Tag(200)
     record StoreReport(
@@ -23,8 +26,14 @@ public sealed interface RepairMessage extends Message {
             @Tag(4) long commitIndex,
             @Tag(5) List<Integer> damagedShardIds,
             @Tag(6) long scrubIndex,
-            @Tag(7) long digest)
+            @Tag(7) long digest,
+            @Tag(8) long recoveryTerm,
+            @Tag(9) long commitLatencyNanos,
+            @Tag(10) boolean needsStoreSizes,
+            @Tag(11) List<StoreSize> storeSizes)
             implements RepairMessage {}
+
+    record StoreSize(@Tag(1) int shardId, @Tag(2) long byteCount) {}
 
     /**
      * Asks for a checkpoint of a store at or after {@code minSequence}. It is repeated for as long as the checkpoint is needed.

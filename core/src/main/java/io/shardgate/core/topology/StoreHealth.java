@@ -2,17 +2,20 @@ package io.shardgate.core.topology;
 
 import io.shardgate.core.codec.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What needs attention among the files of one storage node.
  *
  * @param mismatchedShardIds the shards whose last scrub found three different digests
+ * @param rebuild absent unless the node lacks a store
  */
 public record StoreHealth(
         @Tag(1) List<DamagedStore> damagedStores,
         @Tag(2) List<QuarantinedFiles> quarantines,
-        @Tag(3) List<Integer> mismatchedShardIds) {
-    public static final StoreHealth INTACT = new StoreHealth(List.of(), List.of(), List.of());
+        @Tag(3) List<Integer> mismatchedShardIds,
+        @Tag(4) @Nullable RebuildProgress rebuild) {
+    public static final StoreHealth INTACT = new StoreHealth(List.of(), List.of(), List.of(), null);
 
     /** A shard that the node refuses until it has copied it from a peer. */
     public record DamagedStore(@Tag(1) int shardId, @Tag(2) String reason) {}

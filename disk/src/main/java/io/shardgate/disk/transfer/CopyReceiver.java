@@ -49,7 +49,6 @@ final class CopyReceiver {
     private final Checkpoints checkpoints;
     private final long copyId;
     private final CheckpointLocation location;
-    private final long bytesPerSecond;
     private final IncomingCopy copy;
     private final CopyWriter writer;
     private final Peer source;
@@ -63,15 +62,13 @@ final class CopyReceiver {
     private long lastProgressNanos;
     private boolean isRateTimerRunning;
 
-    /** {@code bytesPerSecond} is 0 for no limit. */
-    record Request(long copyId, CheckpointLocation location, long bytesPerSecond, IncomingCopy copy) {}
+    record Request(long copyId, CheckpointLocation location, IncomingCopy copy) {}
 
     CopyReceiver(Environment environment, Checkpoints checkpoints, Request request) {
         this.environment = environment;
         this.checkpoints = checkpoints;
         copyId = request.copyId();
         location = request.location();
-        bytesPerSecond = request.bytesPerSecond();
         copy = request.copy();
         writer = new CopyWriter(copy.getDirectory());
         source = environment.getPeer(location.nodeId(), location.address());
@@ -156,7 +153,8 @@ final class CopyReceiver {
             if (pendingRequests.isEmpty()) {
                 lastProgressNanos = nowNanos;
             }
-            int byteCount = requestNextChunk();
+            long bytesPerSecond = copy.getBytesPerSecond();
+            int byteCount = requestNextChunk(bytesPerSecond);
             if (bytesPerSecond > 0) {
                 long creditNanos = Math.min(nowNanos - nextRequestNanos, MAX_BURST_NANOS);
                 nextRequestNanos = nowNanos - creditNanos + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
@@ -164,7 +162,7 @@ final class CopyReceiver {
         }
     }
 
-    private int requestNextChunk() {
+    private int requestNextChunk(long bytesPerSecond) {
         int fileIndex = nextPosition.fileIndex();
         long offset = nextPosition.offset();
         long remainingBytes = files.get(fileIndex).byteCount() - offset;

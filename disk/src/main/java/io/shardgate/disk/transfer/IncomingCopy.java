@@ -3,6 +3,7 @@ package io.shardgate.disk.transfer;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.storage.disk.CheckpointCopy;
+import io.shardgate.storage.disk.CheckpointCopy.State;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,6 +21,7 @@ public final class IncomingCopy implements CheckpointCopy {
     private final Runnable cancelListener;
     private final AtomicReference<Phase> phase = new AtomicReference<>(Phase.RUNNING);
     private final AtomicLong copiedBytes = new AtomicLong();
+    private volatile long bytesPerSecond;
 
     IncomingCopy(Path directory, Runnable cancelListener) {
         this.directory = directory;
@@ -41,6 +43,11 @@ public final class IncomingCopy implements CheckpointCopy {
     }
 
     @Override
+    public void setBytesPerSecond(long newBytesPerSecond) {
+        bytesPerSecond = newBytesPerSecond;
+    }
+
+    @Override
     public void cancelCopy() {
         Phase previous = phase.getAndUpdate(current -> current == Phase.INSTALLED ? current : Phase.FAILED);
         if (previous == Phase.RUNNING || previous == Phase.COMPLETED) {
@@ -54,6 +61,10 @@ public final class IncomingCopy implements CheckpointCopy {
             throw new IllegalStateException("a copy in phase=" + phase.get() + " cannot be installed");
         }
         return directory;
+    }
+
+    long getBytesPerSecond() {
+        return bytesPerSecond;
     }
 
     Path getDirectory() {

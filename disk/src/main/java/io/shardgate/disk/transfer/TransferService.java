@@ -51,9 +51,10 @@ public final class TransferService implements StateMachine {
         long copyId = lastCopyId.incrementAndGet();
         Path directory = temporaryDirectory.resolve("copy-" + copyId);
         IncomingCopy copy = new IncomingCopy(directory, () -> executor.execute(() -> deleteCopy(copyId, directory)));
+        copy.setBytesPerSecond(bytesPerSecond);
         executor.execute(() -> {
-            CopyReceiver receiver = new CopyReceiver(
-                    environment, checkpoints, new CopyReceiver.Request(copyId, location, bytesPerSecond, copy));
+            CopyReceiver receiver =
+                    new CopyReceiver(environment, checkpoints, new CopyReceiver.Request(copyId, location, copy));
             receiversById.put(copyId, receiver);
             receiver.startCopy();
             checkCopy(copyId);

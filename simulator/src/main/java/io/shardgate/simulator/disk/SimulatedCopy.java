@@ -18,7 +18,7 @@ final class SimulatedCopy implements CheckpointCopy {
     private final SimulatedDisk disk;
     private final CheckpointLocation checkpoint;
     private final @Nullable DiskHost source;
-    private final long rateLimitNanos;
+    private long rateLimitNanos;
     private State state = State.RUNNING;
     private @Nullable Rows copiedRows;
     private int completedStepCount;
@@ -31,7 +31,7 @@ final class SimulatedCopy implements CheckpointCopy {
                         && host.getNodeId().equals(checkpoint.nodeId())
                 ? host
                 : null;
-        this.rateLimitNanos = bytesPerSecond == 0 ? 0 : checkpoint.byteCount() * SECOND / bytesPerSecond;
+        setBytesPerSecond(bytesPerSecond);
         scheduleStep(chooseStepNanos());
     }
 
@@ -43,6 +43,11 @@ final class SimulatedCopy implements CheckpointCopy {
     @Override
     public long getCopiedBytes() {
         return checkpoint.byteCount() * completedStepCount / STEP_COUNT;
+    }
+
+    @Override
+    public void setBytesPerSecond(long bytesPerSecond) {
+        rateLimitNanos = bytesPerSecond == 0 ? 0 : checkpoint.byteCount() * SECOND / bytesPerSecond;
     }
 
     @Override

@@ -16,6 +16,9 @@ public interface CheckpointCopy {
 
     long getCopiedBytes();
 
+    /** Changes the rate limit; 0 removes it. */
+    void setBytesPerSecond(long bytesPerSecond);
+
     /** Stops a copy that will not be installed, in any state, and deletes its files. */
     void cancelCopy();
 }

@@ -3,6 +3,7 @@ package io.shardgate.storage.repair;
 import static io.shardgate.storage.NodeContext.SECOND;
 
 import io.shardgate.core.message.RepairMessage.StoreReport;
+import io.shardgate.core.message.RepairMessage.StoreSize;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
@@ -11,10 +12,13 @@ import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.PeerDamage;
 import io.shardgate.storage.state.ShardState;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Exchanges {@link StoreReport}s with the other two members, and derives from them which shards may take writes. */
 public final class PeerReports {
@@ -29,6 +33,8 @@ public final class PeerReports {
     private long nextReportNanos;
     private long scrubIndex;
     private long digest;
+    private long commitLatencyNanos;
+    private boolean needsStoreSizes;
 
     PeerReports(NodeContext context, MemberData data) {
         this.context = context;
@@ -59,6 +65,48 @@ public final class PeerReports {
         return listReports(SILENCE_NANOS);
     }
 
+    /** {@code latencyNanos} is positive exactly while this member is a serving primary. */
+    public void setCommitLatencyNanos(long latencyNanos) {
+        commitLatencyNanos = latencyNanos;
+    }
+
+    /**
+     * Returns the log index up to which both peers have every store, in the history after the forced recovery of {@code
+     * recoveryTerm}; or -1. This member's log and stores hold nothing up to there that is not in two other places.
+     */
+    public long findRedundantIndex(long recoveryTerm) {
+        List<Long> indexes = listRecentReports().stream()
+                .filter(report -> !report.isBlank() && report.damagedShardIds().isEmpty())
+                .filter(report -> report.recoveryTerm() == recoveryTerm)
+                .map(StoreReport::commitIndex)
+                .toList();
+        return indexes.size() < 2 ? -1 : Collections.min(indexes);
+    }
+
+    @Nullable
+    StoreReport findPrimaryReport() {
+        return listRecentReports().stream()
+                .filter(report -> report.commitLatencyNanos() > 0)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Lists the peers with a running follower first. A copy from it spares the primary, and survives the primary's failure. */
+    List<Member> listCopySources() {
+        List<String> followerIds = listRecentReports().stream()
+                .filter(report -> report.commitLatencyNanos() == 0)
+                .map(StoreReport::nodeId)
+                .toList();
+        return listPeers(data.member()).stream()
+                .sorted(Comparator.comparing(peer -> !followerIds.contains(peer.nodeId())))
+                .toList();
+    }
+
+    void setNeedsStoreSizes(boolean isNeeded) {
+        needsStoreSizes = isNeeded;
+        nextReportNanos = context.getNanoTime();
+    }
+
     void handleReport(StoreReport report) {
         reportsByNodeId.put(report.nodeId(), new ReceivedReport(report, context.getNanoTime()));
         updateShards();
@@ -86,13 +134,25 @@ public final class PeerReports {
                         .map(ShardState::getShardId)
                         .toList(),
                 scrubIndex,
-                digest);
+                digest,
+                data.state().getRecoveryTerm(),
+                commitLatencyNanos,
+                needsStoreSizes,
+                listRequestedSizes());
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());
             if (peer.isWritable()) {
                 peer.sendMessage(report);
             }
         }
+    }
+
+    private List<StoreSize> listRequestedSizes() {
+        return listRecentReports().stream().noneMatch(StoreReport::needsStoreSizes)
+                ? List.of()
+                : data.replicas().listReplicas().stream()
+                        .map(replica -> new StoreSize(replica.getStoreId().shardId(), replica.getSizeBytes()))
+                        .toList();
     }
 
     /** A member that is down keeps its disk, so its last report stays valid. */

@@ -18,17 +18,24 @@ import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repairs this member's damaged shards, and serves its intact stores to its peers. It works in every role. */
+/** Copies this member's damaged and missing stores, and serves its intact stores to its peers. It works in every role. */
 public final class RepairService implements ReplicaSet.DamageListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(RepairService.class);
     private static final long POLL_INTERVAL_NANOS = 10 * MILLISECOND;
+
+    /** The follower refuses a sequence that it has not reached, so a large copy gives it this time to reach it. */
+    private static final long SOURCE_DELAY_NANOS = 100 * MILLISECOND;
+
+    private static final long LARGE_STORE_BYTES = 32 << 20;
 
     private final NodeContext context;
     private final MemberData data;
@@ -40,6 +47,9 @@ public final class RepairService implements ReplicaSet.DamageListener {
     private final CoalescedTask pollTask;
     private final CoalescedTask announceTask;
     private final LongConsumer repairCounter;
+
+    /** Present while the member lacks a store. */
+    private @Nullable RebuildTracker rebuild;
 
     /** {@code changeListener} runs after a shard became damaged or was repaired. */
     public RepairService(NodeContext context, MemberData data, Runnable changeListener) {
@@ -61,11 +71,53 @@ public final class RepairService implements ReplicaSet.DamageListener {
                 "shardgate_damaged_shards",
                 "Shards that this member refuses until they are repaired",
                 () -> data.state().listDamagedShards().size());
+        metrics.registerGauge(
+                "shardgate_rebuild_remaining_bytes",
+                "What this member has yet to copy from its peers",
+                () -> rebuild == null
+                        ? 0
+                        : rebuild.getProgress().totalBytes()
+                                - rebuild.getProgress().copiedBytes());
         data.replicas().setDamageListener(this);
     }
 
     public PeerReports getPeerReports() {
         return peerReports;
+    }
+
+    /** Records how far a snapshot that copies its stores itself has come, and returns the rate limit of its copies. */
+    public long recordSnapshotProgress(Set<Integer> remainingShardIds, long runningCopyBytes) {
+        RebuildTracker tracker = startRebuild();
+        tracker.setRemainingShards(remainingShardIds);
+        tracker.recordCopiedBytes(runningCopyBytes);
+        return tracker.getRateLimit();
+    }
+
+    /** Returns whether this member lacks a store that a peer can supply. */
+    public boolean isRebuilding() {
+        return rebuild != null
+                && data.state().listDamagedShards().stream()
+                        .anyMatch(shard -> peerReports.listRecentReports().stream()
+                                .anyMatch(report -> !report.isBlank()
+                                        && !report.damagedShardIds().contains(shard.getShardId())));
+    }
+
+    /**
+     * Returns the first log index that must stay because a store is damaged or missing. The log may hold the only second copy
+     * of writes that an intact, lagging peer lacks. A repair that has yet to begin needs no entry.
+     */
+    public long getRetainedIndex() {
+        List<ShardState> damagedShards = data.state().listDamagedShards();
+        long index = damagedShards.isEmpty()
+                ? Long.MAX_VALUE
+                : peerReports.findRedundantIndex(data.state().getRecoveryTerm()) + 1;
+        for (ShardState shard : damagedShards) {
+            ShardRepair repair = repairs.get(shard.getStoreId());
+            if (repair != null) {
+                index = Math.min(index, repair.getRetainedIndex());
+            }
+        }
+        return index;
     }
 
     /** Returns null if nothing needs attention. */
@@ -80,13 +132,19 @@ public final class RepairService implements ReplicaSet.DamageListener {
                 data.state().listShards().stream()
                         .filter(shard -> shard.getScrubResult().isMismatched())
                         .map(ShardState::getShardId)
-                        .toList());
+                        .toList(),
+                rebuild == null ? null : rebuild.getProgress());
         return health.equals(StoreHealth.INTACT) ? null : health;
     }
 
     public void handleMessage(Peer sender, RepairMessage message) {
         switch (message) {
-            case StoreReport report -> peerReports.handleReport(report);
+            case StoreReport report -> {
+                peerReports.handleReport(report);
+                if (rebuild != null) {
+                    rebuild.recordSizes(report.storeSizes());
+                }
+            }
             case StoreRequest request -> exports.handleRequest(sender, request);
             case StoreReply reply -> repairs.values().forEach(repair -> repair.handleReply(reply));
             case StoreRelease release -> exports.endExport(release.requestId());
@@ -99,6 +157,12 @@ public final class RepairService implements ReplicaSet.DamageListener {
         exports.endAbandonedExports();
         quarantines.handleTick();
         advanceRepairs();
+        if (rebuild != null) {
+            // A snapshot that copies its stores first receives no log meanwhile.
+            long lastLogIndex =
+                    data.compactor().isSuspended() ? Long.MAX_VALUE : data.log().getLastIndex();
+            rebuild.updateRates(context.getNanoTime(), peerReports.findPrimaryReport(), lastLogIndex);
+        }
     }
 
     @Override
@@ -116,20 +180,65 @@ public final class RepairService implements ReplicaSet.DamageListener {
     private void advanceRepairs() {
         repairs.entrySet().removeIf(entry -> endRepair(entry.getKey(), entry.getValue()));
         List<ShardState> damagedShards = data.state().listDamagedShards();
-        // Compaction is suspended during a snapshot, which brings every store itself.
+        // Compaction is suspended during a snapshot, which replaces the stores itself.
         if (data.compactor().isSuspended()
                 || data.state().isChangingStores()
                 || data.member().getMembership() == null) {
             repairs.values().forEach(ShardRepair::cancelCopy);
-            return;
-        }
-        for (ShardState shard : damagedShards) {
-            repairs.computeIfAbsent(
-                            shard.getStoreId(),
-                            _ -> new ShardRepair(context, data, shard, () -> stepTask.scheduleRun(0)))
-                    .advanceRepair(StoreFetcher.COPY_BYTES_PER_SECOND / damagedShards.size());
+        } else if (!damagedShards.isEmpty()) {
+            advanceShards(damagedShards, startRebuild());
             pollTask.scheduleRun(POLL_INTERVAL_NANOS);
+        } else if (rebuild != null) {
+            rebuild = null;
+            peerReports.setNeedsStoreSizes(false);
         }
+    }
+
+    /**
+     * Copies one store at a time, so that a restart loses only that copy, and only that copy holds back the log. A shard that
+     * no peer supplies lets the next one begin.
+     */
+    private void advanceShards(List<ShardState> damagedShards, RebuildTracker tracker) {
+        boolean isCopyAllowed = true;
+        ShardRepair copyingRepair = repairs.values().stream()
+                .filter(repair -> repair.getFetcher().isCopying())
+                .findFirst()
+                .orElse(null);
+        tracker.recordCopiedBytes(
+                copyingRepair == null ? 0 : copyingRepair.getFetcher().getCopiedBytes());
+        Set<Integer> remainingShardIds = new HashSet<>();
+        for (ShardState shard : damagedShards) {
+            StoreId storeId = shard.getStoreId();
+            ShardRepair repair = repairs.get(storeId);
+            boolean hasStore = data.replicas().findReplica(storeId) != null;
+            if (hasStore || (copyingRepair == null ? isCopyAllowed : copyingRepair.equals(repair))) {
+                repair = repairs.computeIfAbsent(
+                        storeId,
+                        _ -> new ShardRepair(context, data, shard, peerReports, () -> stepTask.scheduleRun(0)));
+                if (tracker.getSizeBytes(shard.getShardId()) < LARGE_STORE_BYTES
+                        || context.getNanoTime() - repair.getStartNanos() >= SOURCE_DELAY_NANOS) {
+                    repair.advanceRepair(tracker.getRateLimit());
+                }
+                isCopyAllowed &= !repair.needsCopy() || repair.getFetcher().isFailing();
+            } else if (repair != null) {
+                repair.cancelCopy();
+            }
+            if (repair == null || repair.needsCopy()) {
+                remainingShardIds.add(shard.getShardId());
+            }
+        }
+        tracker.setRemainingShards(remainingShardIds);
+        if (copyingRepair != null && !copyingRepair.getFetcher().isCopying()) {
+            tracker.recordCopiedBytes(0);
+        }
+    }
+
+    private RebuildTracker startRebuild() {
+        if (rebuild == null) {
+            rebuild = new RebuildTracker(context.getNanoTime());
+            peerReports.setNeedsStoreSizes(true);
+        }
+        return rebuild;
     }
 
     /** Returns whether {@code repair} has ended. */

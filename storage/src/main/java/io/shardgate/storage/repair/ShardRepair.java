@@ -29,17 +29,20 @@ final class ShardRepair {
     private final StoreFetcher fetcher;
     private final LogCursor cursor;
     private final Runnable stepRequester;
+    private final long startNanos;
     private final long firstIndex;
     private long nextIndex;
+    private boolean hasInstalledCopy;
 
     /** {@code stepRequester} causes a call of {@link #advanceRepair} in a later event. */
-    ShardRepair(NodeContext context, MemberData data, ShardState shard, Runnable stepRequester) {
+    ShardRepair(NodeContext context, MemberData data, ShardState shard, PeerReports peers, Runnable stepRequester) {
         this.data = data;
         this.shard = shard;
         this.damagedReplica = shard.getReplica();
         this.target = new StoreFetcher.Target(
                 shard.getStoreId(), shard.getSequence(), data.state().getRecoveryTerm());
-        this.fetcher = new StoreFetcher(context, data.member());
+        this.fetcher = new StoreFetcher(context, data.member(), peers::listCopySources);
+        this.startNanos = context.getNanoTime();
         this.cursor = new LogCursor(data.log(), stepRequester);
         this.stepRequester = stepRequester;
         this.firstIndex = data.state().getCommitIndex() + 1;
@@ -57,6 +60,24 @@ final class ShardRepair {
         return isCurrent() && !shard.getReplica().equals(damagedReplica);
     }
 
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    StoreFetcher getFetcher() {
+        return fetcher;
+    }
+
+    boolean needsCopy() {
+        return data.replicas().findReplica(target.storeId()) == null
+                && !data.replicas().isBusy(target.storeId());
+    }
+
+    /** Returns the first log index that the store may need, also after a restart. */
+    long getRetainedIndex() {
+        return needsCopy() || hasInstalledCopy ? firstIndex : 0;
+    }
+
     void advanceRepair(long bytesPerSecond) {
         ShardReplica replica = data.replicas().findReplica(target.storeId());
         if (replica != null) {
@@ -66,6 +87,7 @@ final class ShardRepair {
             CheckpointCopy copy = fetcher.pollCopy(target, bytesPerSecond);
             if (copy != null) {
                 nextIndex = firstIndex;
+                hasInstalledCopy = true;
                 data.replicas().installCopy(target.storeId(), copy, stepRequester);
             }
         }
@@ -82,6 +104,8 @@ final class ShardRepair {
     private void replayLog(StoreReplay replay) {
         long commitIndex = data.state().getCommitIndex();
         long byteCount = 0;
+        // The replay reports a store that needed discarded entries as damaged.
+        nextIndex = Math.max(nextIndex, data.log().getFirstIndex());
         while (nextIndex <= commitIndex
                 && byteCount < MAX_STEP_BYTES
                 && !data.replicas().isTailAbove(REPLAY_TAIL_FRACTION)) {

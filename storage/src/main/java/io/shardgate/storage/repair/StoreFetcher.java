@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies one store at a time from whichever other member has it intact. Its owner polls it. */
 public final class StoreFetcher {
-    /** The rate of all copies that one member makes from its peers. */
+    /** The rate at which a member begins to copy from its peers. */
     public static final long COPY_BYTES_PER_SECOND = 100_000_000;
 
     private static final long REQUEST_INTERVAL_NANOS = 100 * MILLISECOND;
@@ -65,6 +65,9 @@ public final class StoreFetcher {
      */
     public @Nullable CheckpointCopy pollCopy(Target target, long bytesPerSecond) {
         long nowNanos = context.getNanoTime();
+        if (copy != null) {
+            copy.setBytesPerSecond(bytesPerSecond);
+        }
         if (copy != null && copy.getState() == CheckpointCopy.State.COMPLETED) {
             CheckpointCopy completedCopy = copy;
             copy = null;
@@ -82,6 +85,20 @@ public final class StoreFetcher {
             attempt.peer().sendMessage(attempt.request());
         }
         return null;
+    }
+
+    /** Returns the progress of the running copy, or 0. */
+    public long getCopiedBytes() {
+        return copy == null ? 0 : copy.getCopiedBytes();
+    }
+
+    boolean isCopying() {
+        return copy != null;
+    }
+
+    /** Returns whether both peers have failed to supply the target. */
+    boolean isFailing() {
+        return backoffFactor > 2;
     }
 
     public void handleReply(StoreReply reply) {

@@ -278,7 +278,7 @@ final class FollowerSession {
         transitionTo(State.INSTALLING_SNAPSHOT);
         // The snapshot may skip a readmission. The next session tells the exclusion at its index.
         excludedPosition = Membership.NO_POSITION;
-        installer = new SnapshotInstaller(context, data, snapshot, this::finishSnapshot);
+        installer = new SnapshotInstaller(context, data, listener.getRepairs(), snapshot, this::finishSnapshot);
     }
 
     private void finishSnapshot() {
@@ -338,9 +338,11 @@ final class FollowerSession {
         return Math.min(matchIndex, log.getDurableIndex());
     }
 
-    /** While the tail index is full the acknowledged index stays, which stops the primary's stream. */
+    /** While the tail index or the volume is full the acknowledged index stays, which stops the primary's stream. */
     private void sendAck(long probeId) {
-        if (state == State.STREAMING && !data.replicas().isTailAbove(1)) {
+        if (state == State.STREAMING
+                && !data.replicas().isTailAbove(1)
+                && !data.compactor().isLogFull()) {
             acknowledgedIndex = getDurableMatchIndex();
         }
         acknowledgedNanos = context.getNanoTime();

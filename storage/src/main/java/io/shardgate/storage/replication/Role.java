@@ -3,6 +3,7 @@ package io.shardgate.storage.replication;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.storage.repair.RepairService;
 
 /** What a member does in a term that has a primary. A role ends when the member's term increases. */
 public sealed interface Role permits Primary, Follower {
@@ -15,6 +16,8 @@ public sealed interface Role permits Primary, Follower {
         void handleReadIndex(long batchId, long readIndex);
 
         boolean isCoordinatorReachable();
+
+        RepairService getRepairs();
     }
 
     GroupRoute getRoute();

@@ -7,19 +7,25 @@ import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.disk.CheckpointCopy;
+import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.repair.RepairService;
 import io.shardgate.storage.repair.StoreFetcher;
 import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.GroupSnapshot;
 import io.shardgate.storage.state.MemberData;
 import java.util.ArrayDeque;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Brings a follower to the primary's snapshot. It replaces the stores one at a time, each from either peer, which is harmless under the old
  * state because a store may be ahead of the log. Saving the snapshot's state is the atomic installation.
+ *
+ * <p>While both peers are known to have every store, it copies none. It deletes the outdated ones and installs the state, so
+ * that the member stores the log while {@link RepairService} copies them. No other member then has to retain that log.
  */
 final class SnapshotInstaller {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
@@ -29,13 +35,16 @@ final class SnapshotInstaller {
     private final GroupSnapshot snapshot;
     private final ArrayDeque<GroupSnapshot.Shard> remainingShards;
     private final StoreFetcher fetcher;
+    private final RepairService repairs;
     private final Runnable completion;
     private final CoalescedTask pollTask;
 
     private boolean isWaitingForDisk;
     private boolean isCancelled;
 
-    SnapshotInstaller(NodeContext context, MemberData data, GroupSnapshot snapshot, Runnable completion) {
+    SnapshotInstaller(
+            NodeContext context, MemberData data, RepairService repairs, GroupSnapshot snapshot, Runnable completion) {
+        this.repairs = repairs;
 
         this.data = data;
         this.snapshot = snapshot;
@@ -72,6 +81,7 @@ final class SnapshotInstaller {
             // A store may have been damaged since its turn. The log that could repair it is about to be discarded.
             snapshot.listStoredShards().stream()
                     .filter(stored -> !data.replicas().hasReplica(stored.getStoreId(), stored.sequence()))
+                    .filter(stored -> !canCopyLater() || hasFiles(stored.getStoreId()))
                     .forEach(remainingShards::add);
             if (remainingShards.isEmpty() && !data.compactor().isSaving()) {
                 installState();
@@ -94,15 +104,33 @@ final class SnapshotInstaller {
         } else if (shard.sequence() == 0) {
             isWaitingForDisk = true;
             data.state().createStore(shard.getStoreId(), this::resumeInstallation);
+        } else if (canCopyLater()) {
+            fetcher.cancelFetch();
+            isWaitingForDisk = true;
+            data.state().deleteStore(shard.getStoreId(), this::finishShard);
         } else {
+            long bytesPerSecond = repairs.recordSnapshotProgress(
+                    remainingShards.stream()
+                            .map(remaining -> remaining.route().shardId())
+                            .collect(Collectors.toSet()),
+                    fetcher.getCopiedBytes());
             CheckpointCopy copy = fetcher.pollCopy(
                     new StoreFetcher.Target(shard.getStoreId(), shard.sequence(), snapshot.recoveryTerm()),
-                    StoreFetcher.COPY_BYTES_PER_SECOND);
+                    bytesPerSecond);
             if (copy != null) {
                 isWaitingForDisk = true;
                 data.state().replaceStore(shard.getStoreId(), copy, this::resumeInstallation);
             }
         }
+    }
+
+    /** Otherwise this member's old stores and log, with a damaged peer's log, may be the only second copy of a shard. */
+    private boolean canCopyLater() {
+        return repairs.getPeerReports().findRedundantIndex(snapshot.recoveryTerm()) >= snapshot.index();
+    }
+
+    private boolean hasFiles(StoreId storeId) {
+        return data.replicas().findReplica(storeId) != null || data.replicas().isBusy(storeId);
     }
 
     private void finishShard() {

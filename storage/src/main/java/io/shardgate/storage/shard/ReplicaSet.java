@@ -76,7 +76,7 @@ public final class ReplicaSet {
 
     /** Returns a damaged replica that stands for a store which the node lacks. */
     public ShardReplica createMissingReplica(StoreId storeId) {
-        LOGGER.error("{} is missing; refusing its shard until it is repaired", storeId);
+        LOGGER.warn("{} is missing; refusing its shard until it is copied from a peer", storeId);
         damageListener.handleDamage();
         return new ShardReplica(this, storeId, nextReplicaId++, null);
     }
@@ -153,12 +153,17 @@ public final class ReplicaSet {
     }
 
     public void deleteReplica(StoreId storeId) {
+        deleteReplica(storeId, () -> {});
+    }
+
+    public void deleteReplica(StoreId storeId, Runnable callback) {
         closeReplica(
                 storeId,
                 () -> context.runBlocking(
-                        WorkerLane.MAINTENANCE,
-                        () -> context.disk().deleteStore(storeId),
-                        () -> busyStoreIds.remove(storeId)));
+                        WorkerLane.MAINTENANCE, () -> context.disk().deleteStore(storeId), () -> {
+                            busyStoreIds.remove(storeId);
+                            callback.run();
+                        }));
     }
 
     public void deleteCheckpoint(CheckpointLocation checkpoint) {

@@ -168,6 +168,15 @@ public final class GroupState {
         });
     }
 
+    /** Deletes a store, which leaves its shard damaged. No entry takes effect meanwhile. */
+    public void deleteStore(StoreId storeId, Runnable callback) {
+        pendingStoreCount++;
+        replicas.deleteReplica(storeId, () -> {
+            shards.forEach(this::attachReplica);
+            finishStoreChange(callback);
+        });
+    }
+
     /** Creates an empty store. No entry takes effect meanwhile. */
     public void createStore(StoreId storeId, Runnable callback) {
         pendingStoreCount++;

@@ -9,12 +9,16 @@ import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
 import java.util.HashMap;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Bounds a member's disk use. It flushes the stores that hold back the log, saves the group state, and then deletes the
  * log entries and stores that the saved state no longer needs.
  */
 public final class LogCompactor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogCompactor.class);
+
     private final NodeContext context;
     private final ReplicatedLog log;
     private final ReplicaSet replicas;
@@ -24,6 +28,7 @@ public final class LogCompactor {
     private long requestedReplayIndex;
     private boolean hasFlushed;
     private boolean isSaving;
+    private boolean isLogFull;
     private boolean isSuspended;
 
     LogCompactor(NodeContext context, ReplicatedLog log, ReplicaSet replicas, GroupState state, GroupSnapshot saved) {
@@ -34,14 +39,19 @@ public final class LogCompactor {
         this.saved = saved;
     }
 
-    /** Takes the next step. {@code followerIndex} is the first log index that another member still needs. */
-    public void compactLog(long followerIndex) {
+    /**
+     * Takes the next step.
+     *
+     * @param followerIndex the first log index that another member still needs
+     * @param repairIndex the first log index that must stay, also for a restart, because a store is damaged or missing
+     */
+    public void compactLog(long followerIndex, long repairIndex) {
+        updateLogFull();
         if (isSuspended || isSaving || state.isChangingStores()) {
             return;
         }
         long replayBytes = log.getBudget().getReplayBytes();
-        // A repaired store may need every entry since its damage was found, also after a restart.
-        long replayIndex = state.hasDamagedShard() ? saved.replayIndex() : state.getCommitIndex() + 1;
+        long replayIndex = Math.min(repairIndex, state.getCommitIndex() + 1);
         for (ShardState shard : state.listShards()) {
             if (shard.getPhase().hasStore()) {
                 long shardReplayIndex = shard.getReplica().getReplayIndex();
@@ -54,17 +64,13 @@ public final class LogCompactor {
         boolean isLogLong =
                 state.getCommitIndex() > saved.index() && log.getBytesFrom(saved.index() + 1) > replayBytes / 8;
         boolean isRequestMet = saved.replayIndex() < requestedReplayIndex && requestedReplayIndex <= replayIndex;
+        log.discardBefore(Math.min(findFirstKeptIndex(log, saved), Math.min(followerIndex, repairIndex)));
         if (hasFlushed || isLogLong || isRequestMet || savedChangeCount != state.getChangeCount()) {
             hasFlushed = false;
             savedChangeCount = state.getChangeCount();
             isSaving = true;
             GroupSnapshot snapshot = state.createSnapshot(Math.max(replayIndex, saved.replayIndex()));
-            log.syncLog(() -> saveSnapshot(snapshot, WorkerLane.MAINTENANCE, () -> {
-                deleteUnusedStores();
-                discardLog(followerIndex);
-            }));
-        } else {
-            discardLog(followerIndex);
+            log.syncLog(() -> saveSnapshot(snapshot, WorkerLane.MAINTENANCE, this::deleteUnusedStores));
         }
     }
 
@@ -109,12 +115,23 @@ public final class LogCompactor {
         savedChangeCount = -1;
     }
 
-    /** A damaged member's log may hold the only second copy of writes that the intact, lagging peer lacks. */
-    private void discardLog(long followerIndex) {
-        if (state.hasDamagedShard()) {
-            return;
+    /** Returns whether the member must take no more entries, because it can discard none and is short of space. */
+    public boolean isLogFull() {
+        return isLogFull;
+    }
+
+    private void updateLogFull() {
+        boolean wasLogFull = isLogFull;
+        LogBudget budget = log.getBudget();
+        isLogFull = budget.isExhausted() && state.hasDamagedShard();
+        if (isLogFull != wasLogFull) {
+            LOGGER.warn(
+                    "{} acknowledging entries: logBytes={} freeBytes={} damagedShardCount={}",
+                    isLogFull ? "Stopped" : "Resumed",
+                    budget.logBytes(),
+                    budget.space().freeBytes(),
+                    state.listDamagedShards().size());
         }
-        log.discardBefore(Math.min(findFirstKeptIndex(log, saved), followerIndex));
     }
 
     /**
