@@ -42,10 +42,12 @@ class IdentityDriver(FaultDriver):
         time.sleep(0.1)
         if is_cloned:
             shutil.copytree(node.data_directory, successor.data_directory)
-        if generator.random() < 0.3:
-            node.send_signal(signal.SIGCONT)
-        time.sleep(min(duration, 4))
         self.cluster.start_node(successor)
+        if generator.random() < 0.5:
+            # The clone becomes old meanwhile. The coordinator refuses the successor while the former process answers.
+            node.send_signal(signal.SIGCONT)
+            time.sleep(duration + 2)
+            node.send_signal(signal.SIGSTOP)
         nodes[nodes.index(node)] = successor
         self.cluster.wait_until_recovered(nodes)
         other_node = self.select_node([member for member in nodes if member is not successor], generator)
