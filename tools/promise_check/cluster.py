@@ -58,6 +58,9 @@ class Node:
     def count_log_matches(self, text: str) -> int:
         return self.log_path.read_bytes().count(text.encode())
 
+    def list_quarantines(self) -> list[Path]:
+        return [*self.data_directory.glob("quarantine*"), *self.data_directory.glob("zookeeper/quarantine*")]
+
     def has_exited(self) -> bool:
         return self.process is not None and self.process.poll() is not None
 

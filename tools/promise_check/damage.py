@@ -81,7 +81,7 @@ class DamageDriver(FaultDriver):
     def check_quarantines(self, fault: str, node: Node, nodes: list[Node]) -> None:
         """Deletes the quarantines of the damaged node as the manual allows. No other node may have one."""
         if fault.startswith("bit flip"):
-            for directory in node.data_directory.glob("quarantine*"):
+            for directory in node.list_quarantines():
                 self.delete_quarantine(node, directory)
         super().check_quarantines(fault, node, nodes)
 

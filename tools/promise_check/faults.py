@@ -178,7 +178,7 @@ class FaultDriver:
     def check_quarantines(self, fault: str, node: Node, nodes: list[Node]) -> None:
         """No fault of this class damages a file, so a quarantine means that a node wrote or read its files wrongly."""
         for member in nodes:
-            for directory in member.data_directory.glob("quarantine*"):
+            for directory in member.list_quarantines():
                 raise RuntimeError(f"{member.node_id} created {directory.name} after {fault!r} of {node.node_id}")
 
     def apply_fault(self, fault: str, node: Node, nodes: list[Node], duration: float, generator: random.Random) -> None:
