@@ -5,7 +5,7 @@ package io.shardgate.commands;
  *
  * @param timeMillis the best estimate, between {@code earliestMillis} and {@code latestMillis}
  * @param isCertain whether no short error of the clocks can have affected {@code timeMillis}
- * @param uptimeMillis the monotonic time since the primary's process started
+ * @param uptimeMillis the monotonic time since the primary's process started, or 0 if it reaches no follower
  */
 public record TimeBounds(
         long timeMillis, long earliestMillis, long latestMillis, boolean isCertain, long uptimeMillis) {

@@ -115,6 +115,38 @@ class WrongClockTest {
         assertThat(sendIncrement(oldId)).startsWith("REQIDEXPIRED ").contains("watermark");
     }
 
+    @Test
+    void primaryThatReachesNoFollowerExecutesNoExpiredId() {
+        assertIncrements(createRequestId(0));
+
+        sendWhileFollowersAreDown(createRequestId(-DAY_MILLIS));
+
+        assertIncrements(createRequestId(0));
+    }
+
+    @Test
+    void primaryAndRouterThatStayAheadExpireNoCurrentIdWhileNoFollowerIsReachable() {
+        assertIncrements(createRequestId(0));
+        setClocks(List.of(scenario.getPrimary(0), scenario.router), DAY_MILLIS);
+        scenario.runForMillis(61 * MINUTE_MILLIS);
+        assertIncrements(createRequestId(0));
+        String requestId = createRequestId(0);
+
+        sendWhileFollowersAreDown(requestId);
+
+        assertIncrements(requestId);
+    }
+
+    private void sendWhileFollowersAreDown(String requestId) {
+        List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
+        followers.forEach(Host::killProcess);
+        scenario.runForMillis(4_000);
+        assertThat(sendIncrement(requestId)).startsWith("TIMEOUT ");
+        followers.forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+        scenario.cluster.waitUntilHealthy();
+    }
+
     /** Sends a write with a correct ID and a plain write every 30 seconds. */
     private void checkWritesUntil(long endMillis) {
         while (getTrueTimeMillis() < endMillis) {

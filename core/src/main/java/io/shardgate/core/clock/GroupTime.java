@@ -9,11 +9,12 @@ import java.util.function.ToLongFunction;
  * @param timeMillis the group time: the median of the process clocks, or the earlier of two
  * @param deadlineBaseMillis the start of a new relative deadline: the later of {@code timeMillis} and what it becomes if
  *     the pending steps last
- * @param earliestMillis the earliest process clock or wall clock, or 0 if only one member is reachable
+ * @param earliestMillis the earliest process clock or wall clock
  * @param latestMillis the latest process clock or wall clock
  * @param confirmedMillis a time that two confirmed clocks have passed, or 0. Neither one wrong clock nor a short error of
  *     all clocks advances it, so irreversible decisions use it.
  * @param isAgreed whether two confirmed clocks without a pending step show {@code timeMillis}
+ * @param clockCount the number of reachable members, the primary included
  */
 public record GroupTime(
         long timeMillis,
@@ -21,7 +22,8 @@ public record GroupTime(
         long earliestMillis,
         long latestMillis,
         long confirmedMillis,
-        boolean isAgreed) {
+        boolean isAgreed,
+        int clockCount) {
     private static final long MAX_AGREED_SKEW_MILLIS = 60_000;
 
     /** {@code readings} has at least one element, and all are of the same instant. */
@@ -38,13 +40,14 @@ public record GroupTime(
         return new GroupTime(
                 timeMillis,
                 laterTimes[medianIndex],
-                readings.size() < 2 ? 0 : sortTimes(readings, ClockReading::getEarlierMillis)[0],
+                sortTimes(readings, ClockReading::getEarlierMillis)[0],
                 laterTimes[laterTimes.length - 1],
                 confirmed.size() < 2
                         ? 0
                         : sortTimes(confirmed, ClockReading::getEarlierMillis)[confirmed.size() - 2]
                                 - ProcessClock.MAX_SLEWED_MILLIS,
-                agreeingCount >= 2);
+                agreeingCount >= 2,
+                readings.size());
     }
 
     private static long[] sortTimes(List<ClockReading> readings, ToLongFunction<ClockReading> timeGetter) {

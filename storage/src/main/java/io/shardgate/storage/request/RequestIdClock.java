@@ -36,7 +36,8 @@ final class RequestIdClock {
                 Math.min(group.earliestMillis(), routerMillis),
                 group.isAgreed() ? group.timeMillis() : Math.max(group.latestMillis(), routerMillis),
                 group.isAgreed(),
-                uptimeMillis);
+                // A lone clock may be wrong, so it expires only the IDs that the shard already knew to be too old.
+                group.clockCount() == 1 ? 0 : uptimeMillis);
     }
 
     /** Returns the time by which records are freed. A router holds it back even if two members stay ahead for long. */
