@@ -118,7 +118,8 @@ final class StatusBuilder {
                                 0,
                                 "",
                                 0,
-                                member.getLocation()));
+                                member.getLocation(),
+                                null));
             }
         }
         return List.copyOf(statuses.values());
@@ -143,7 +144,8 @@ final class StatusBuilder {
                 heartbeat.unappliedEntryCount(),
                 node.refusalReason,
                 heartbeat.maxFormatLevel(),
-                node.toMember().getLocation());
+                node.toMember().getLocation(),
+                node.isRunning() ? node.getStoreHealth().rebuild() : null);
     }
 
     private static Role getRole(Group group, String nodeId) {

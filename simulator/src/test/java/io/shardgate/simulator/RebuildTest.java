@@ -5,6 +5,7 @@ import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.simulator.cluster.ClusterSettings;
@@ -89,6 +90,31 @@ class RebuildTest {
 
         assertThat(snapshotSessionIds).isEmpty();
         assertThat(storeRequests).map(RebuildTest::getShardId).containsOnly(2);
+    }
+
+    @Test
+    void statusShowsTheCopiedAndTheRemainingBytes() {
+        Fault lastCopyHold = damage.holdCopies(member, 2);
+        startRebuild(true);
+        scenario.runForMillis(5_000);
+
+        ClusterStatus status = scenario.cluster.fetchStatus();
+
+        List<Long> sizes = status.shards().stream()
+                .map(ClusterStatus.ShardStatus::sizeBytes)
+                .toList();
+        assertThat(status.nodes())
+                .filteredOn(node -> node.rebuild() != null)
+                .singleElement()
+                .satisfies(node -> {
+                    assertThat(node.nodeId()).isEqualTo(member.getNodeId());
+                    assertThat(node.rebuild().remainingShardCount()).isEqualTo(1);
+                    assertThat(node.rebuild().copiedBytes()).isEqualTo(sizes.get(0) + sizes.get(1));
+                    assertThat(node.rebuild().totalBytes()).isEqualTo(sizes.get(0) + sizes.get(1) + sizes.get(2));
+                });
+        lastCopyHold.endFault();
+        scenario.checkRecovery();
+        assertThat(scenario.cluster.fetchStatus().nodes()).allMatch(node -> node.rebuild() == null);
     }
 
     @Test

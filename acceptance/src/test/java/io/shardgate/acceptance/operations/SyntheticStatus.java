@@ -95,7 +95,8 @@ final class SyntheticStatus {
                 random.nextInt(400),
                 "",
                 2,
-                Location.UNKNOWN);
+                Location.UNKNOWN,
+                null);
     }
 
     private ShardStatus createShard(int shardId) {

@@ -69,6 +69,7 @@ final class StatusReport {
                 status.moves().stream().filter(move -> !move.hasEnded()).toList();
         sections.add(runningMoves.isEmpty() ? "No move is running." : MoveReport.formatList(runningMoves));
         sections.addAll(formatPlacement(status.placement()));
+        sections.addAll(RebuildReport.formatRebuilds(status.nodes()));
         status.problems().forEach(problem -> sections.add("Problem: " + Table.escapeControlCharacters(problem)));
         return String.join("\n\n", sections);
     }
@@ -116,7 +117,8 @@ final class StatusReport {
                 .put("commitIndex", node.commitIndex())
                 .put("lagEntries", node.lagEntryCount())
                 .put("unappliedEntries", node.unappliedEntryCount())
-                .put("problem", node.problem());
+                .put("problem", node.problem())
+                .set("rebuild", RebuildReport.toJson(node.rebuild()));
     }
 
     private static ObjectNode toJson(ShardStatus shard) {

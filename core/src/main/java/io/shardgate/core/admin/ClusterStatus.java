@@ -2,6 +2,7 @@ package io.shardgate.core.admin;
 
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.Location;
+import io.shardgate.core.topology.RebuildProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public record ClusterStatus(
      * @param lagEntryCount committed entries of the group that the node has not logged
      * @param problem why the node was refused; otherwise empty
      * @param maxFormatLevel the newest level that the node's release supports, or 0 if it has sent no heartbeat
+     * @param rebuild absent unless the node is running and lacks a store
      */
     public record NodeStatus(
             @Tag(1) String nodeId,
@@ -74,7 +76,8 @@ public record ClusterStatus(
             @Tag(12) long unappliedEntryCount,
             @Tag(13) String problem,
             @Tag(30) int maxFormatLevel,
-            @Tag(60) Location location) {}
+            @Tag(60) Location location,
+            @Tag(90) @Nullable RebuildProgress rebuild) {}
 
     public enum Role {
         @Tag(1)
