@@ -22,6 +22,7 @@ import io.shardgate.core.admin.AdminCommand.RemoveGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import io.shardgate.core.admin.AdminCommand.SetLag;
+import io.shardgate.core.admin.AdminCommand.SetLinkFault;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminCommand.UpgradeCluster;
 import io.shardgate.core.admin.AdminResult;
@@ -56,6 +57,7 @@ final class AdminService {
     private final RecoveryCommands recovery;
     private final MoveCommands moves;
     private final StatusBuilder statusBuilder;
+    private final LinkFaultService linkFaults;
     private final Set<OpenRequest> pollingRequests = new LinkedHashSet<>();
     private final Set<OpenRequest> unansweredRequests = new LinkedHashSet<>();
     private final CoalescedTask timedPollTask;
@@ -68,7 +70,8 @@ final class AdminService {
             RecoveryCommands recovery,
             MoveCommands moves,
             StatusBuilder statusBuilder,
-            FormatLevelManager formatLevels) {
+            FormatLevelManager formatLevels,
+            LinkFaultService linkFaults) {
         this.context = context;
         this.formatLevels = formatLevels;
         this.topology = topology;
@@ -76,6 +79,7 @@ final class AdminService {
         this.recovery = recovery;
         this.moves = moves;
         this.statusBuilder = statusBuilder;
+        this.linkFaults = linkFaults;
         this.timedPollTask = context.createCoalescedTask(this::pollAll);
         this.deferredPollTask = context.createCoalescedTask(this::pollAll);
     }
@@ -173,6 +177,7 @@ final class AdminService {
             case PreviewRecovery preview -> recovery.previewRecovery(preview);
             case CheckStop check -> maintenance.checkStop(check);
             case SetLag lag -> maintenance.setLag(requestId, lag);
+            case SetLinkFault fault -> linkFaults.setLinkFault(requestId, fault);
             case DrainGroup drain -> moves.drainGroup(drain);
             case CancelDrain cancel -> moves.cancelDrain(cancel);
             case MoveShard move -> moves.moveShard(requestId, move);
@@ -190,6 +195,7 @@ final class AdminService {
         return switch (command) {
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;
+            case SetLinkFault _ -> true;
             default -> false;
         };
     }

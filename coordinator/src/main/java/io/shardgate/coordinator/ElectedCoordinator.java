@@ -8,6 +8,7 @@ import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
+import io.shardgate.core.message.FaultMessage.LinkFaultReport;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
@@ -30,6 +31,7 @@ final class ElectedCoordinator {
     private final GroupRecoveries recoveries;
     private final Balancer balancer;
     private final StatusBuilder statusBuilder;
+    private final LinkFaultService linkFaults;
     private final AdminService adminService;
 
     ElectedCoordinator(
@@ -54,6 +56,7 @@ final class ElectedCoordinator {
         PlacementManager placement = new PlacementManager(context, state, supervisors, topology);
         statusBuilder = new StatusBuilder(context, state, tracker, balancer, publisher, formatLevels, placement);
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
+        linkFaults = new LinkFaultService(context);
         adminService = new AdminService(
                 context,
                 topology,
@@ -61,7 +64,8 @@ final class ElectedCoordinator {
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new MoveCommands(state, tracker, scheduler, balancer),
                 statusBuilder,
-                formatLevels);
+                formatLevels,
+                linkFaults);
         tracker.setEndListener(() -> {
             scheduler.requestDrainStep();
             adminService.handleStateChange();
@@ -80,6 +84,7 @@ final class ElectedCoordinator {
                 findSupervisor(ready.nodeId()).ifPresent(group -> group.handleSwitchoverReady(ready));
             case Holdings holdings -> recoveries.handleHoldings(holdings);
             case FaultReply reply -> handleFaultReply(sender, reply);
+            case LinkFaultReport report -> linkFaults.handleReport(sender, report);
             case MapSubscribe request
             when formatLevels.admitRouter(sender, request.maxFormatLevel()) ->
                 publisher.handleSubscribe(sender, request);

@@ -84,9 +84,10 @@ final class MaintenanceCommands {
         Node node = state.nodes.get(command.nodeId());
         if (node == null && state.findGroupOf(command.nodeId()) == null) {
             throw new CommandException("nodeId=" + command.nodeId() + " is not a storage node");
-        } else if (command.applyDelayNanos() < SetLag.UNCHANGED || command.receiveDelayNanos() < SetLag.UNCHANGED) {
-            throw new CommandException("applyDelayNanos=" + command.applyDelayNanos() + " and receiveDelayNanos="
-                    + command.receiveDelayNanos() + " must not be negative");
+        } else if (command.applyDelayNanos() < SetLag.UNCHANGED
+                || command.receiveDelayNanos() < SetLag.UNCHANGED
+                || command.syncDelayNanos() < SetLag.UNCHANGED) {
+            throw new CommandException("a delay must not be negative: " + command);
         }
         if (node != null) {
             FaultReply reply = node.faultReply;
@@ -95,13 +96,15 @@ final class MaintenanceCommands {
                     throw new CommandException(command.nodeId() + " was started without --enable-fault-injection");
                 }
                 return new Done(command.nodeId() + " has an apply delay of "
-                        + NANOSECONDS.toMillis(node.injectedLag.applyDelayNanos()) + " ms and a receive delay of "
-                        + NANOSECONDS.toMillis(node.injectedLag.receiveDelayNanos()) + " ms");
+                        + NANOSECONDS.toMillis(node.injectedLag.applyDelayNanos()) + " ms, a receive delay of "
+                        + NANOSECONDS.toMillis(node.injectedLag.receiveDelayNanos()) + " ms and a sync delay of "
+                        + NANOSECONDS.toMillis(node.injectedLag.syncDelayNanos()) + " ms");
             }
             node.injectedLag = new InjectLag(
                     requestId,
                     resolveDelay(command.applyDelayNanos(), node.injectedLag.applyDelayNanos()),
-                    resolveDelay(command.receiveDelayNanos(), node.injectedLag.receiveDelayNanos()));
+                    resolveDelay(command.receiveDelayNanos(), node.injectedLag.receiveDelayNanos()),
+                    resolveDelay(command.syncDelayNanos(), node.injectedLag.syncDelayNanos()));
             node.sendMessage(node.injectedLag);
         }
         return new Pending(command.nodeId() + " has not answered");

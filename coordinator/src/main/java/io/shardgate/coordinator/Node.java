@@ -45,7 +45,7 @@ final class Node {
     long duplicateIncarnation;
 
     long duplicateSeenAtMillis;
-    InjectLag injectedLag = new InjectLag(0, 0, 0);
+    InjectLag injectedLag = new InjectLag(0, 0, 0, 0);
 
     @Nullable
     FaultReply faultReply;

@@ -29,7 +29,8 @@ public record ProcessSettings(
         SecuritySettings security,
         IoBackend ioBackend,
         Duration batchInterval,
-        Location location) {
+        Location location,
+        boolean areLinkFaultsEnabled) {
     public static final long MINIMUM_MEMORY_BYTES = 64L << 20;
 
     private static final Duration MAXIMUM_BATCH_INTERVAL = Duration.ofMillis(5);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.Location;
 import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.transport.LinkFaultAgent;
 import io.shardgate.transport.MessageSamples;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.ProcessIdentity;
@@ -63,6 +64,9 @@ public abstract class ServerProcess implements AutoCloseable {
             registry = new MetricRegistry();
             HttpServer server = new HttpServer(settings.getHttpAddress(), settings.createTransportSettings(), registry);
             httpServer = addResource(server);
+            if (settings.areLinkFaultsEnabled()) {
+                startLinkFaultAgent();
+            }
             startComponents(server);
             codecWarmUp.join();
         } catch (RuntimeException e) {
@@ -81,6 +85,17 @@ public abstract class ServerProcess implements AutoCloseable {
                 settings.location().equals(Location.UNKNOWN)
                         ? ""
                         : ", in " + settings.location().formatName());
+    }
+
+    private void startLinkFaultAgent() {
+        NettyEnvironment environment = addResource(new NettyEnvironment(
+                "link-faults",
+                new ProcessIdentity(settings.nodeId()),
+                Service.COORDINATOR,
+                settings.createTransportSettings(),
+                new MetricRegistry(),
+                this::handleFailure));
+        environment.startStateMachine(() -> new LinkFaultAgent(environment, identity, settings.coordinatorAddresses()));
     }
 
     /** Registers {@code resource} to be closed before those that were added earlier. */

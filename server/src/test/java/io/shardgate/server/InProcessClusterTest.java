@@ -163,7 +163,8 @@ class InProcessClusterTest {
                 SECURITY,
                 IoBackend.detectDefault(),
                 Duration.ZERO,
-                Location.UNKNOWN);
+                Location.UNKNOWN,
+                false);
     }
 
     private Jedis connectClient() {

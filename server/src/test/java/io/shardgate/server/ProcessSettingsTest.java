@@ -35,7 +35,8 @@ class ProcessSettingsTest {
                 security,
                 IoBackend.NIO,
                 Duration.ZERO,
-                Location.UNKNOWN);
+                Location.UNKNOWN,
+                false);
     }
 
     private static ProcessSettings createSettings(String listen, SecuritySettings security) {

@@ -52,11 +52,11 @@ class IdentityTest {
         asyncFollower.setPaused(false);
         scenario.runForMillis(1_500);
         successor.setPaused(false);
-        syncFollower.injectLag(0, 5 * Durations.SECOND);
+        syncFollower.injectLag(0, 5 * Durations.SECOND, 0);
         scenario.submitDeposit();
         primary.killProcess();
         staleName.endFault();
-        syncFollower.injectLag(0, 0);
+        syncFollower.injectLag(0, 0, 0);
 
         assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
         assertThat(asyncFollower.isRunning()).isFalse();

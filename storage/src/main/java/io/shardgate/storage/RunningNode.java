@@ -233,6 +233,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         if (isEnabled) {
             data.replicas().setApplyDelayNanos(lag.applyDelayNanos());
             roles.setReceiveDelayNanos(lag.receiveDelayNanos());
+            data.log().setSyncDelayNanos(lag.syncDelayNanos());
             data.replicas().startApply();
         }
         sender.sendMessage(new FaultReply(lag.callId(), isEnabled));

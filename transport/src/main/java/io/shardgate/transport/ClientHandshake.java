@@ -10,15 +10,14 @@ import org.jspecify.annotations.Nullable;
 final class ClientHandshake extends Handshake {
     private final ConnectionRole role;
     private final @Nullable Secret secret;
-    private final ProcessIdentity identity;
     private final OutboundPeer.Target target;
     private final ServerName expectedServer;
 
     ClientHandshake(
             ConnectionRole role, @Nullable Secret secret, ProcessIdentity identity, OutboundPeer.Target target) {
+        super(identity);
         this.role = role;
         this.secret = secret;
-        this.identity = identity;
         this.target = target;
         this.expectedServer = identity.getExpectedServer(target);
     }

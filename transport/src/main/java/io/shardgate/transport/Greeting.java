@@ -9,6 +9,7 @@ import java.util.List;
  * @param code the client's {@link ConnectionRole}, or the server's {@link Handshake.Status}
  * @param server from the client, the server that it expects; from the server, what {@link ProcessIdentity#announceServer}
  *     returns
+ * @param linkFaultNodeId the sender's node ID if it has fault injection; otherwise empty
  */
 record Greeting(
         @Tag(1) int code,
@@ -16,7 +17,8 @@ record Greeting(
         @Tag(3) byte[] nonce,
         @Tag(4) int minFormatLevel,
         @Tag(5) int maxFormatLevel,
-        @Tag(6) ServerName server) {
+        @Tag(6) ServerName server,
+        @Tag(20) String linkFaultNodeId) {
     /**
      * Identifies the accepting side independently of its address.
      *

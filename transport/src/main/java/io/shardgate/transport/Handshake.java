@@ -1,5 +1,7 @@
 package io.shardgate.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -52,10 +54,16 @@ abstract class Handshake extends ByteToMessageDecoder {
         OTHER_COORDINATORS
     }
 
+    final ProcessIdentity identity;
+
     private byte[] sentGreeting = {};
     private byte[] receivedGreeting = {};
     private @Nullable Greeting decodedGreeting;
     private boolean hasFailed;
+
+    Handshake(ProcessIdentity identity) {
+        this.identity = identity;
+    }
 
     abstract void handleGreeting(ChannelHandlerContext context, Greeting greeting) throws HandshakeException;
 
@@ -158,7 +166,13 @@ abstract class Handshake extends ByteToMessageDecoder {
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
         sentGreeting = encodeGreeting(new Greeting(
-                code, secret != null, nonce, FormatLevels.MIN_SUPPORTED, FormatLevels.MAX_SUPPORTED, server));
+                code,
+                secret != null,
+                nonce,
+                FormatLevels.MIN_SUPPORTED,
+                FormatLevels.MAX_SUPPORTED,
+                server,
+                identity.getLinkFaultNodeId()));
         var _ = context.writeAndFlush(Unpooled.wrappedBuffer(sentGreeting), context.voidPromise());
     }
 
@@ -176,6 +190,10 @@ abstract class Handshake extends ByteToMessageDecoder {
     }
 
     final void completeHandshake(ChannelHandlerContext context, ConnectionRole role) {
+        String remoteNodeId = requireNonNull(decodedGreeting).linkFaultNodeId();
+        if (!remoteNodeId.isEmpty() && !identity.getLinkFaultNodeId().isEmpty()) {
+            context.pipeline().addAfter(context.name(), "link-fault", new LinkFaultFilter(identity, remoteNodeId));
+        }
         context.fireUserEventTriggered(role);
         context.pipeline().remove(this);
     }

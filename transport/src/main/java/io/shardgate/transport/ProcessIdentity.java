@@ -1,5 +1,6 @@
 package io.shardgate.transport;
 
+import io.shardgate.core.topology.LinkFaults.LinkFault;
 import io.shardgate.transport.Greeting.ServerName;
 import io.shardgate.transport.Handshake.Status;
 import java.security.SecureRandom;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the event loops of one process claim and check in their handshakes. Thread-safe.
@@ -26,9 +28,30 @@ public final class ProcessIdentity {
     private final long incarnation = new SecureRandom().nextLong();
     private final Map<String, LinkedHashSet<Long>> coordinatorIncarnationsByAddress = new HashMap<>();
     private long clusterId;
+    private volatile boolean areLinkFaultsEnabled;
+    private volatile Map<String, LinkFault> linkFaultsByNodeId = Map.of();
 
     public ProcessIdentity(String nodeId) {
         this.nodeId = nodeId;
+    }
+
+    /** Affects only the connections that are opened afterwards. */
+    void enableLinkFaults() {
+        areLinkFaultsEnabled = true;
+    }
+
+    /** Returns the node ID if link faults are enabled, and otherwise an empty string. */
+    String getLinkFaultNodeId() {
+        return areLinkFaultsEnabled ? nodeId : "";
+    }
+
+    void setLinkFaults(Map<String, LinkFault> faultsByNodeId) {
+        linkFaultsByNodeId = Map.copyOf(faultsByNodeId);
+    }
+
+    @Nullable
+    LinkFault findLinkFault(String remoteNodeId) {
+        return linkFaultsByNodeId.get(remoteNodeId);
     }
 
     /** Ignores 0, which the state machines of a process that do not know the cluster ID report. */

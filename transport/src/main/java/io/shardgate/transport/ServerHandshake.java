@@ -12,14 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class ServerHandshake extends Handshake {
     private final SecuritySettings security;
     private final Set<ConnectionRole> acceptedRoles;
-    private final ProcessIdentity identity;
     private final Service service;
     private ConnectionRole role = ConnectionRole.PROCESS;
     private @Nullable Secret secret;
 
     ServerHandshake(
             SecuritySettings security, Set<ConnectionRole> acceptedRoles, ProcessIdentity identity, Service service) {
-        this.identity = identity;
+        super(identity);
         this.service = service;
         this.security = security;
         this.acceptedRoles = acceptedRoles;

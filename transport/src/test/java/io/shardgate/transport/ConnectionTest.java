@@ -46,7 +46,8 @@ class ConnectionTest {
                 new byte[32],
                 FormatLevels.MIN_SUPPORTED,
                 FormatLevels.MAX_SUPPORTED,
-                new Greeting.ServerName(Service.STORAGE, nodeId, 0, List.of())));
+                new Greeting.ServerName(Service.STORAGE, nodeId, 0, List.of()),
+                ""));
     }
 
     /** Opens a socket that has sent the greeting of a process without a secret. */

@@ -93,7 +93,8 @@ class ServerIdentityTest {
 
     @Test
     void refusesAServerWithoutACommonFormatLevel() throws Exception {
-        assertThat(awaitFailure(Handshake.encodeGreeting(new Greeting(0, false, new byte[32], 90, 91, createName(1)))))
+        assertThat(awaitFailure(
+                        Handshake.encodeGreeting(new Greeting(0, false, new byte[32], 90, 91, createName(1), ""))))
                 .hasMessageContaining("format levels 90 to 91");
     }
 

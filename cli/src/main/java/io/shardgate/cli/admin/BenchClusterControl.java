@@ -105,7 +105,8 @@ public final class BenchClusterControl implements ClusterControl {
 
     @Override
     public void injectLag(String nodeId, Duration applyDelay, Duration receiveDelay) throws IOException {
-        executeCommand(new AdminCommand.SetLag(nodeId, applyDelay.toNanos(), receiveDelay.toNanos()));
+        executeCommand(new AdminCommand.SetLag(
+                nodeId, applyDelay.toNanos(), receiveDelay.toNanos(), AdminCommand.SetLag.UNCHANGED));
     }
 
     @Override

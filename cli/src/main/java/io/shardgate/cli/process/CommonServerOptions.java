@@ -86,7 +86,8 @@ public final class CommonServerOptions {
                 loadSecuritySettings(),
                 Objects.requireNonNullElseGet(ioBackend, IoBackend::detectDefault),
                 batchInterval,
-                location);
+                location,
+                isFaultInjectionEnabled);
     }
 
     private SecuritySettings loadSecuritySettings() {

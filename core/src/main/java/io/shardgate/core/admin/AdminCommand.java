@@ -162,7 +162,18 @@ public sealed interface AdminCommand {
     record SetLag(
             @Tag(1) String nodeId,
             @Tag(2) long applyDelayNanos,
-            @Tag(3) long receiveDelayNanos) implements AdminCommand {
+            @Tag(3) long receiveDelayNanos,
+            @Tag(4) long syncDelayNanos)
+            implements AdminCommand {
         public static final long UNCHANGED = -1;
     }
+
+    /** Replaces the injected fault of each link between the two lists of processes. No delay and no drop clears it. */
+    @Tag(70)
+    record SetLinkFault(
+            @Tag(1) List<String> firstNodeIds,
+            @Tag(2) List<String> secondNodeIds,
+            @Tag(3) long delayNanos,
+            @Tag(4) boolean isDropping)
+            implements AdminCommand {}
 }

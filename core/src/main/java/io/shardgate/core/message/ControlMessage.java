@@ -233,7 +233,9 @@ public sealed interface ControlMessage extends Message {
     record InjectLag(
             @Tag(1) long callId,
             @Tag(2) long applyDelayNanos,
-            @Tag(3) long receiveDelayNanos) implements ControlMessage {}
+            @Tag(3) long receiveDelayNanos,
+            @Tag(4) long syncDelayNanos)
+            implements ControlMessage {}
 
     @Tag(85)
     record FaultReply(@Tag(1) long callId, @Tag(2) boolean isEnabled) implements ControlMessage {}

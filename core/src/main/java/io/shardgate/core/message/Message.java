@@ -5,6 +5,7 @@ public sealed interface Message
         permits AdminMessage,
                 ControlMessage,
                 DataMessage,
+                FaultMessage,
                 MapMessage,
                 MoveMessage,
                 RecoveryMessage,

@@ -71,8 +71,9 @@ public final class StorageHost extends DiskHost {
         return isRunning() && getStatus().isVerified() && !getStatus().isBlank();
     }
 
-    public void injectLag(long applyDelayNanos, long receiveDelayNanos) {
-        callNode(target -> target.handleMessage(DISCARDING_PEER, new InjectLag(1, applyDelayNanos, receiveDelayNanos)));
+    public void injectLag(long applyDelayNanos, long receiveDelayNanos, long syncDelayNanos) {
+        callNode(target -> target.handleMessage(
+                DISCARDING_PEER, new InjectLag(1, applyDelayNanos, receiveDelayNanos, syncDelayNanos)));
     }
 
     public void beginShutdown() {

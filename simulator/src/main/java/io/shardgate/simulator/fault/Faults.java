@@ -188,8 +188,8 @@ final class Faults {
                 return diskLosses.replaceMember(faultyHost);
             }
             case LAG -> {
-                faultyHost.injectLag(chooseLagNanos(), chooseLagNanos());
-                activeFaults.scheduleEnd(() -> faultyHost.injectLag(0, 0));
+                faultyHost.injectLag(chooseLagNanos(), chooseLagNanos(), chooseLagNanos());
+                activeFaults.scheduleEnd(() -> faultyHost.injectLag(0, 0, 0));
             }
             case OVERLOAD -> {
                 SimulatedProcess process = faultyHost.getProcess();

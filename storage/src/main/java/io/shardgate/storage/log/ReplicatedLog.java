@@ -35,6 +35,7 @@ public final class ReplicatedLog {
     private final LogPositions positions;
     private final ArrayDeque<Batch> submittedBatches = new ArrayDeque<>();
     private final LongConsumer syncTimer;
+    private final DelayInjector<Runnable> syncDelay;
     private TermHistory terms = new TermHistory(List.of());
     private Runnable durabilityListener = () -> {};
     /** A ring buffer of the entries from {@code firstCachedIndex} to {@code lastIndex}. */
@@ -52,6 +53,7 @@ public final class ReplicatedLog {
     public ReplicatedLog(NodeContext context, LogStore store, long index, List<TermStart> termStarts) {
         this.context = context;
         this.store = store;
+        this.syncDelay = new DelayInjector<>(context, Runnable::run);
         this.positions = new LogPositions(Math.clamp(
                 Math.min(
                         context.settings().retainedLogBytes() / 32,
@@ -185,7 +187,7 @@ public final class ReplicatedLog {
         submittedIndex = lastIndex;
         submittedBatches.add(batch);
         long startNanos = context.getNanoTime();
-        context.runBlocking(WorkerLane.LOG, () -> store.appendEntries(entries), () -> {
+        runSync(() -> store.appendEntries(entries), () -> {
             syncTimer.accept(context.getNanoTime() - startNanos);
             durableIndex = Math.max(durableIndex, submittedBatches.remove().lastIndex);
             durabilityListener.run();
@@ -195,7 +197,12 @@ public final class ReplicatedLog {
     /** Runs {@code callback} once the present log, and every earlier task of the log lane, is durable. */
     public void syncLog(Runnable callback) {
         submitBatch();
-        context.runBlocking(WorkerLane.LOG, () -> {}, callback);
+        runSync(() -> {}, callback);
+    }
+
+    /** Fault injection: each sync ends {@code delayNanos} later. */
+    public void setSyncDelayNanos(long delayNanos) {
+        syncDelay.setDelayNanos(delayNanos);
     }
 
     /** Removes the entries after {@code index}, which must not include one up to {@code commitIndex}. */
@@ -271,6 +278,10 @@ public final class ReplicatedLog {
         firstIndex = index;
         terms.discardBefore(index - 1);
         positions.discardBefore(index);
+    }
+
+    private void runSync(Runnable task, Runnable callback) {
+        context.runBlocking(WorkerLane.LOG, task, () -> syncDelay.submitEvent(callback));
     }
 
     private void startAfter(long index, List<TermStart> termStarts) {

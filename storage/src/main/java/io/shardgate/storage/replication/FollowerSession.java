@@ -18,6 +18,7 @@ import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
+import io.shardgate.storage.log.DelayInjector;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.state.GroupSnapshot;
@@ -65,7 +66,7 @@ final class FollowerSession {
     private final PrimaryLink primary;
     private final long term;
     private final CoalescedTask submitTask;
-    private final AppendDelayInjector delayInjector;
+    private final DelayInjector<Append> delayInjector;
 
     private State state = State.SYNCING;
     private long requestId;
@@ -101,7 +102,7 @@ final class FollowerSession {
         this.term = announcement.term();
         this.recoveries = announcement.recoveries();
         this.submitTask = new CoalescedTask(context.environment(), this::submitLog);
-        this.delayInjector = new AppendDelayInjector(context, this::appendEntries);
+        this.delayInjector = new DelayInjector<>(context, this::appendEntries);
     }
 
     long getSessionId() {
@@ -195,7 +196,7 @@ final class FollowerSession {
             return;
         }
         knownCommitIndex = Math.max(knownCommitIndex, append.commitIndex());
-        delayInjector.submitAppend(append);
+        delayInjector.submitEvent(append);
         if (append.probeId() != 0) {
             sendAck(append.probeId());
         }
@@ -245,7 +246,7 @@ final class FollowerSession {
         transitionTo(next);
         sessionId = 0;
         acknowledgedIndex = 0;
-        delayInjector.discardAppends();
+        delayInjector.discardEvents();
 
         if (installer != null) {
             installer.cancelInstallation();
