@@ -87,5 +87,7 @@ the only copy of acknowledged writes would then sit in a directory that operator
   first recovery deleted or ignored an old copy that the second one needed. A recovery now waits for the owner of every shard that it
   has a copy of. The first form of that rule gave a shard to the group that would have to fetch it from the one being recovered, and
   10 of 1,200 runs lost writes.
+- A plan without any memory settled for a worse copy while the holder of a better one was unreachable (1 of 4,800 runs). The coordinator
+  now waits for a copy that it has seen. It does not store that, so its failover at the same moment can still lose the better copy.
 - The first plan ended the recovery when the primary had logged it. Two members that never saw that entry could then be appointed
   at the old generations. It now ends when a follower has the entry too.

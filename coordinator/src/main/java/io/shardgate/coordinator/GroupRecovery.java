@@ -17,10 +17,13 @@ import io.shardgate.core.message.RecoveryMessage.MoveRole;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +57,9 @@ final class GroupRecovery {
     /** What the operator has given up. It is not stored: the running command repeats it to a new coordinator. */
     private RecoverGroup consent;
 
+    /** The best copy of each shard that any survey for the current command has found. */
+    private final Map<Integer, ShardCopy> knownCopiesByShardId = new HashMap<>();
+
     private @Nullable HoldingsSurvey survey;
 
     /** The term in which two members were fenced before {@link #survey} began; 0 for a preview. */
@@ -79,6 +85,16 @@ final class GroupRecovery {
 
     void setConsent(RecoverGroup command) {
         consent = command;
+    }
+
+    /** Gives up the known copies that are better than those of {@code accepted}, on which the operator has based a command. */
+    void acceptPreview(RecoveryPreview accepted) {
+        knownCopiesByShardId
+                .values()
+                .removeIf(known -> accepted.shards().stream()
+                        .noneMatch(shard -> shard.shardId() == known.shardId()
+                                && shard.sequence() >= known.sequence()
+                                && !shard.holderId().isEmpty()));
     }
 
     void handleHoldings(Holdings holdings) {
@@ -115,6 +131,7 @@ final class GroupRecovery {
                 || !consent.listMissingOptions(requireNonNull(preview)).isEmpty()
                 || plan.candidates.size() < group.listNodes(Node::isRunning).size()
                 || !plan.awaitedGroupIds.isEmpty()
+                || !listUnreachableCopies(plan).isEmpty()
                 || !plan.candidates.stream().allMatch(candidate -> isFenced(candidate.holdings(), replies))) {
             return null;
         }
@@ -135,6 +152,24 @@ final class GroupRecovery {
     private static boolean isFenced(Holdings holdings, List<FenceReply> replies) {
         return replies.stream()
                 .anyMatch(reply -> reply.incarnation() == holdings.incarnation() && reply.term() == holdings.term());
+    }
+
+    /** Lists the copies that are better than those of {@code plan}, and whose holders have stopped answering. */
+    private List<ShardCopy> listUnreachableCopies(RecoveryPlan plan) {
+        return plan.keptShards.stream()
+                .flatMap(kept -> Stream.ofNullable(
+                                knownCopiesByShardId.get(kept.route().shardId()))
+                        .filter(known -> kept.copy() == null
+                                || known.sequence() > kept.copy().sequence()))
+                .filter(known -> !plan.hasAnswer(known.holder().node().getId()))
+                .toList();
+    }
+
+    private void recordKnownCopies(RecoveryPlan plan) {
+        plan.keptShards.stream()
+                .flatMap(kept -> Stream.ofNullable(kept.copy()))
+                .forEach(copy -> knownCopiesByShardId.merge(
+                        copy.shardId(), copy, BinaryOperator.maxBy(Comparator.comparingLong(ShardCopy::sequence))));
     }
 
     private static List<ShardCopy> listMissingCopies(RecoveryPlan plan) {
@@ -174,6 +209,9 @@ final class GroupRecovery {
         RecoveryPlan plan = primariesByGroupId.containsKey(group.id)
                 ? new RecoveryPlan(state, group, current, primariesByGroupId)
                 : null;
+        if (plan != null) {
+            recordKnownCopies(plan);
+        }
         preview = plan == null
                 ? new RecoveryPreview(
                         group.id, "", List.of(), listAbsentMemberIds(group), List.of(), describeUnadmittedMembers())
@@ -241,6 +279,9 @@ final class GroupRecovery {
         listMissingCopies(plan)
                 .forEach(copy -> waitReasons.add("shard " + copy.shardId() + " must be copied from "
                         + copy.holder().node().getId()));
+        listUnreachableCopies(plan)
+                .forEach(copy -> waitReasons.add(copy.holder().node().getId() + " had more of shard " + copy.shardId()
+                        + " and must answer again; repeat the command to go on without it"));
         plan.undecidedMoves.forEach(
                 move -> waitReasons.add("move " + move.plan().moveId() + " must end"));
         return new RecoveryPreview(

@@ -54,6 +54,7 @@ final class RecoveryCommands {
         }
         recovery.discardPreview();
         checkCommand(group, command, preview);
+        recovery.acceptPreview(preview);
         recovery.setConsent(command);
         blockedSinceMillisByGroupId.remove(group.id);
         if (group.isRecovering()) {

@@ -98,6 +98,10 @@ final class RecoveryPlan {
                 .orElseThrow();
     }
 
+    boolean hasAnswer(String nodeId) {
+        return answers.stream().anyMatch(answer -> answer.node().getId().equals(nodeId));
+    }
+
     boolean isRecoveredElsewhere(int shardId) {
         Group owner =
                 state.groups.get(requireNonNull(routesByShardId.get(shardId)).groupId());

@@ -113,7 +113,11 @@ class LostHistoryTest extends RecoveryFixture {
         }
         String lostToken = incrementCounter();
 
-        recoverFrom(survivor, () -> survivor.replaceImage(oldImage));
+        recoverFrom(survivor, () -> {
+            survivor.replaceImage(oldImage);
+            scenario.cluster.getCoordinators().forEach(Host::killProcess);
+            scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        });
 
         assertThat(readValue(keptToken)).isEqualTo("1");
         assertThat(getSequence(incrementCounter())).isGreaterThan(getSequence(lostToken));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
@@ -20,6 +21,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
+import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -125,6 +127,31 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
         runRecovery(new RecoverGroup(1));
 
         scenario.checkRecovery();
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    @Test
+    void recoveryWaitsForTheHolderOfABetterCopyThatStopsAnswering() {
+        StorageHost holder = scenario.getAsyncFollower(0);
+        StorageHost survivor = scenario.getAsyncFollower(1);
+        Fault lag =
+                scenario.network.dropMessages(Scenario.hasReceiver(survivor).and(Scenario.hasType(MoveInBegin.class)));
+        scenario.network.dropMessages(Scenario.hasReceiver(holder).and(Scenario.hasType(MoveOutEnd.class)));
+        Fault commitDelay = scenario.appendUncommittedHandoff();
+        scenario.context.scheduler().scheduleAction(10 * MILLISECOND, commitDelay::endFault);
+        String token = incrementCounter();
+        scenario.awaitMove(1);
+        loseOtherDisks(survivor, lag);
+        List<AdminResult> results = new ArrayList<>();
+        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(1), 60 * SECOND, results::add);
+        scenario.runUntilSent(Scenario.hasType(Fence.class));
+
+        holder.setPaused(true);
+        scenario.runForMillis(10_000);
+        holder.setPaused(false);
+
+        assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
+        scenario.runForMillis(500);
         assertThat(readValue(token)).isEqualTo("1");
     }
 
