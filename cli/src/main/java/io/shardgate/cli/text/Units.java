@@ -1,5 +1,7 @@
 package io.shardgate.cli.text;
 
+import java.util.stream.LongStream;
+import io.shardgate.core.runtime.ByteSizes;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +17,12 @@ public final class Units {
     public static final long MEBIBYTE = 1L << 20;
     public static final long GIBIBYTE = 1L << 30;
 
-    private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([a-z]*)");
+    /** Larger values mean "unlimited", and are reduced to these, whose sums and small multiples still fit a long. */
+private static final Duration MAX_DURATION = Duration.ofDays(3650);
+
+private static final long MAX_SIZE_BYTES = 1L << 50;
+
+private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([a-z]*)");
     private static final Map<String, Long> NANOS_BY_UNIT = Map.of(
             "ns", 1L,
             "us", 1_000L,
@@ -39,7 +46,6 @@ public final class Units {
             Map.entry("mib", MEBIBYTE),
             Map.entry("gib", GIBIBYTE),
             Map.entry("tib", 1L << 40));
-    private static final List<String> SIZE_UNITS = List.of("B", "KiB", "MiB", "GiB", "TiB");
 
     private Units() {}
 
@@ -52,13 +58,12 @@ public final class Units {
     }
 
     public static Duration parseDuration(String text) {
-        return Duration.ofNanos(
-                text.equals("0") ? 0 : parseQuantity(text, NANOS_BY_UNIT, "a duration such as 50ms, 5s, 10m or 1h"));
+        return Duration.ofNanos(text.equals("0") ? 0 : parseQuantity(text, NANOS_BY_UNIT, MAX_DURATION.toNanos(), "a duration such as 50ms, 5s, 10m or 1h"));
     }
 
     /** Also accepts a rate such as {@code 100MB/s}. */
     public static long parseSize(String text) {
-        return parseQuantity(text.replaceFirst("/s$", ""), BYTES_BY_UNIT, "a size such as 512KiB, 100MB or 2GiB");
+        return parseQuantity(text.replaceFirst("/s$", ""), BYTES_BY_UNIT, MAX_SIZE_BYTES, "a size such as 512KiB, 100MB or 2GiB");
     }
 
     public static String formatDuration(Duration duration) {
@@ -76,23 +81,26 @@ public final class Units {
         return BigDecimal.valueOf(duration.toNanos(), 9).stripTrailingZeros().toPlainString() + "s";
     }
 
-    public static String formatSize(long byteCount) {
-        int unitIndex = Math.min((63 - Long.numberOfLeadingZeros(byteCount | 1)) / 10, SIZE_UNITS.size() - 1);
-        double value = (double) byteCount / (1L << (10 * unitIndex));
-        return String.format(Locale.ROOT, unitIndex == 0 ? "%.0f %s" : "%.1f %s", value, SIZE_UNITS.get(unitIndex));
-    }
+    public static String formatSize(long byteCount) { return ByteSizes.formatSize(byteCount); }
 
-    private static long parseQuantity(String text, Map<String, Long> factors, String expectedForm) {
+    /** Like {@link #formatSize}, but exact if rounding would hide the difference from one of {@code otherSizes}. */
+public static String formatDistinctSize(long byteCount, long... otherSizes) {
+String text = formatSize(byteCount);
+if (LongStream.of(otherSizes).noneMatch(other -> other != byteCount && formatSize(other).equals(text))) { return text; }
+return text + " (" + byteCount + " bytes)";
+}
+
+private static long parseQuantity(String text, Map<String, Long> factors, long maxValue, String expectedForm) {
         Matcher matcher = QUANTITY.matcher(text.toLowerCase(Locale.ROOT));
         Long factor = matcher.matches() ? factors.get(matcher.group(2)) : null;
         if (factor == null) {
             throw new TypeConversionException("'" + text + "' is not " + expectedForm);
         }
         try {
-            return new BigDecimal(matcher.group(1))
+            return Math.min(maxValue, new BigDecimal(matcher.group(1))
                     .multiply(BigDecimal.valueOf(factor))
                     .toBigInteger()
-                    .longValueExact();
+                    .longValueExact());
         } catch (ArithmeticException exception) {
             throw new TypeConversionException("'" + text + "' is too large");
         }

@@ -1,5 +1,6 @@
 package io.shardgate.cli.text;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +18,13 @@ class UnitsTest {
         assertThat(Units.parseDuration(Units.formatExactDuration(expected))).isEqualTo(expected);
     }
 
-    @ParameterizedTest
+    @Test
+void reducesValuesThatWouldOverflowLater() {
+assertThat(Units.parseDuration("100000d")).isEqualTo(Duration.ofDays(3650));
+assertThat(Units.parseSize("9000000TB")).isEqualTo(1L << 50);
+}
+
+@ParameterizedTest
     @ValueSource(strings = {"", "50", "-1s", "1 fortnight", "s", "1e3s", "999999999999d"})
     void rejectsInvalidDuration(String text) {
         assertThatThrownBy(() -> Units.parseDuration(text)).hasMessageContaining("'" + text + "'");

@@ -71,7 +71,7 @@ final class FreezePolicy {
         double relaxation = Math.min(1, (double) (nowNanos - firstFitNanos) / RELAXATION_NANOS);
         double remainingShare = 1 - (double) (nowNanos - firstFitNanos) / MAX_POSTPONEMENT_NANOS;
         isPostponedByStall = (sourcePeakNanos + targetPeakNanos) * remainingShare > getMaxDrainNanos()
-                || targetPeakNanos > budgetNanos * 2 / 5;
+                || targetPeakNanos > budgetNanos / 5 * 2;
         return !isPostponedByStall
                 && drainNanos <= Math.max(3 * commitLatencyNanos, (long) (relaxation * getMaxDrainNanos()));
     }
@@ -81,6 +81,6 @@ final class FreezePolicy {
     }
 
     private long getMaxDrainNanos() {
-        return budgetNanos * 3 / 10;
+        return budgetNanos / 10 * 3;
     }
 }
