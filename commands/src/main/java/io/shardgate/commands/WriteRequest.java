@@ -31,6 +31,11 @@ public final class WriteRequest {
         speculation = null;
     }
 
+    /** Returns whether the write is more than a deletion. An execution must have found the arguments valid. */
+    public boolean mayAddData() {
+        return getCommand().mayAddData();
+    }
+
     /** Throws CommandException if the arguments are not a valid write. */
     DataCommand getCommand() {
         if (command == null) {

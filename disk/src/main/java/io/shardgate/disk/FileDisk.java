@@ -11,13 +11,13 @@ import io.shardgate.disk.file.FileFunction;
 import io.shardgate.disk.file.FileTask;
 import io.shardgate.disk.file.Quarantines;
 import io.shardgate.disk.file.StateFiles;
-import io.shardgate.disk.file.VolumeMonitor;
 import io.shardgate.disk.log.SegmentSizes;
 import io.shardgate.disk.log.SegmentedLog;
 import io.shardgate.disk.store.StoreCatalog;
 import io.shardgate.disk.transfer.IncomingCopy;
 import io.shardgate.disk.transfer.TransferService;
 import io.shardgate.storage.disk.CheckpointCopy;
+import io.shardgate.storage.disk.DescriptorUsage;
 import io.shardgate.storage.disk.Disk;
 import io.shardgate.storage.disk.LogStore;
 import io.shardgate.storage.disk.Quarantine;
@@ -43,7 +43,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final StateFiles stateFiles;
     private final StoreCatalog stores;
     private final Quarantines quarantines;
-    private final VolumeMonitor volume;
+    private final CapacityMonitor capacity;
     private final CloseGuard guard = new CloseGuard("disk");
     private volatile @Nullable SegmentedLog log;
     private volatile @Nullable TransferService transferService;
@@ -52,7 +52,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.dataDirectory = dataDirectory;
         this.deleter = deleter;
         Path liveDirectory = dataDirectory.getLiveDirectory();
-        volume = new VolumeMonitor(dataDirectory.getRoot());
+        deleter.getReserve().releaseForMetadata(0);
         quarantines = new Quarantines(dataDirectory.getRoot(), deleter);
         temporaryDirectory = liveDirectory.resolve("temporary");
         deleter.deleteIfExists(temporaryDirectory);
@@ -69,6 +69,7 @@ public final class FileDisk implements Disk, AutoCloseable {
                 settings.transferAddress(),
                 STORE_IDLE_DELAY);
         stores = new StoreCatalog(storeSettings, deleter);
+        capacity = new CapacityMonitor(deleter.getReserve(), stores);
     }
 
     /** Locks the data directory, and creates it if it is absent. It reads no content, so it finds no corruption. */
@@ -106,7 +107,17 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public VolumeSpace getVolumeSpace() {
-        return volume.getSpace();
+        return capacity.getSpace();
+    }
+
+    @Override
+    public DescriptorUsage getDescriptorUsage() {
+        return capacity.getDescriptors();
+    }
+
+    /** Throws unless the disk space and the limit on file descriptors suffice to open every store. */
+    public void checkCapacity() {
+        runOperation("use dataDirectory=" + dataDirectory.getRoot(), capacity::checkStartUp);
     }
 
     @Override
@@ -117,6 +128,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void writeStateFile(String name, byte[] content) {
+        deleter.getReserve().releaseForMetadata(content.length);
         runOperation("write state file=" + name, () -> stateFiles.writeFile(name, content));
     }
 
@@ -220,9 +232,9 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private void closeFiles() throws IOException {
         guard.waitForCalls();
-        try (volume;
-                deleter;
-                stores) {
+        try (deleter;
+                stores;
+                capacity) {
             SegmentedLog openedLog = log;
             if (openedLog != null) {
                 openedLog.close();

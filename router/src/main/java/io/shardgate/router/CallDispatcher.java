@@ -153,9 +153,9 @@ final class CallDispatcher {
         call.delayReason = CallErrors.describeRefusal(reason);
         call.isOutcomeUnknown |= call.isWrite && reason == RefusalReason.OUTCOME_UNKNOWN;
         call.hasWaitedThroughStall |= reason == RefusalReason.STALLED || hasWaitedLong(call, nowNanos);
-        if (!call.isOutcomeUnknown && (reason == RefusalReason.BAD_TOKEN || reason == RefusalReason.THROTTLED)) {
-            completeCall(
-                    call, reason == RefusalReason.BAD_TOKEN ? CallErrors.BAD_TOKEN : CallErrors.THROTTLED, nowNanos);
+        CallResult finalError = CallErrors.findFinalError(reason);
+        if (!call.isOutcomeUnknown && finalError != null) {
+            completeCall(call, finalError, nowNanos);
         } else if (reason == RefusalReason.DISK_BUSY && !call.isOutcomeUnknown && !hasOtherDisk(call, node)) {
             shedCall(call, CallErrors.DISK_BUSY, nowNanos);
         } else if (!call.isWrite) {

@@ -2,6 +2,7 @@ package io.shardgate.router;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.router.CallResult.Status;
+import org.jspecify.annotations.Nullable;
 
 /** The errors with which a router ends a call. */
 final class CallErrors {
@@ -11,9 +12,12 @@ final class CallErrors {
     static final CallResult GROUP_OVERLOADED =
             CallResult.createError(Status.TRYAGAIN, "the shard's replicas are overloaded");
     static final CallResult DISK_BUSY = CallResult.createError(Status.TRYAGAIN, "the shard's disks are overloaded");
-    static final CallResult THROTTLED =
+    private static final CallResult THROTTLED =
             CallResult.createError(Status.TRYAGAIN, "a move is throttling the shard's writes");
-    static final CallResult BAD_TOKEN =
+    private static final CallResult NO_SPACE = CallResult.createError(
+            Status.NOSPACE,
+            "not executed, because the shard's group is out of disk space; delete data, move shards or enlarge the volumes");
+    private static final CallResult BAD_TOKEN =
             CallResult.createError(Status.BADTOKEN, "the token is ahead of the shard; use NEW");
     static final CallResult REFUSED_ID_TIME = CallResult.createError(
             Status.TIMEOUT, "the shard refused the request ID's time after a send with an unknown outcome");
@@ -29,6 +33,16 @@ final class CallErrors {
         return CallResult.createError(isOutcomeUnknown ? Status.TIMEOUT : Status.TRYAGAIN, description);
     }
 
+    /** Returns the error of a refusal that the router does not retry, or null. */
+    static @Nullable CallResult findFinalError(RefusalReason reason) {
+        return switch (reason) {
+            case BAD_TOKEN -> BAD_TOKEN;
+            case THROTTLED -> THROTTLED;
+            case NO_SPACE -> NO_SPACE;
+            default -> null;
+        };
+    }
+
     static String describeRefusal(RefusalReason reason) {
         return switch (reason) {
             case STALE_ROUTE -> "the route is stale";
@@ -39,6 +53,7 @@ final class CallErrors {
             case DAMAGED -> "a store of the shard is damaged";
             case THROTTLED -> "a move is throttling the shard's writes";
             case BAD_TOKEN -> "the token is ahead of the shard";
+            case NO_SPACE -> "the group is out of disk space";
             case STALLED -> "the storage node has stalled";
             case OUTCOME_UNKNOWN -> "the primary lost its term";
         };

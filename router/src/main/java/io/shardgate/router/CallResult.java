@@ -20,7 +20,9 @@ public record CallResult(Status status, byte[] reply, long sequence) {
         TRYAGAIN,
         /** The write may have been applied, or may be applied later. */
         TIMEOUT,
-        BADTOKEN
+        BADTOKEN,
+        /** Not applied, now or later. A retry helps only after space was freed. */
+        NOSPACE
     }
 
     /** Returns an error whose prefix is the name of {@code status}. */

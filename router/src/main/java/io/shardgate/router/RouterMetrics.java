@@ -41,7 +41,7 @@ final class RouterMetrics {
                     reason,
                     metrics.createCounter("shardgate_router_refusals_total", help, "reason", formatLabel(reason)));
         }
-        for (Status status : List.of(Status.TRYAGAIN, Status.TIMEOUT, Status.BADTOKEN)) {
+        for (Status status : List.of(Status.TRYAGAIN, Status.TIMEOUT, Status.BADTOKEN, Status.NOSPACE)) {
             String help = "Routed requests that ended in an error of the router.";
             errorsByStatus.put(
                     status, metrics.createCounter("shardgate_router_errors_total", help, "error", formatLabel(status)));

@@ -1,13 +1,14 @@
 package io.shardgate.cli.process;
 
 import io.shardgate.disk.file.DurableFiles;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Chooses the directory to which RocksDB, Netty and Snappy extract their native libraries. */
 final class NativeLibraryDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(NativeLibraryDirectory.class);
@@ -21,19 +22,24 @@ final class NativeLibraryDirectory {
         if (canHoldLibraries(temporaryDirectory)) {
             return;
         }
-        Path replacement = dataDirectory == null ? null : dataDirectory.resolve("native").toAbsolutePath();
+        Path replacement =
+                dataDirectory == null ? null : dataDirectory.resolve("native").toAbsolutePath();
         if (replacement != null && canHoldLibraries(replacement)) {
             LOGGER.info("{}={} is read-only or noexec; using {}", PROPERTY_NAME, temporaryDirectory, replacement);
             System.setProperty(PROPERTY_NAME, replacement.toString());
         } else {
-            LOGGER.warn("No native library can be loaded: {}={} and dataDirectory={} are absent, read-only or noexec",
-                    PROPERTY_NAME, temporaryDirectory, dataDirectory);
+            LOGGER.warn(
+                    "No native library can be loaded: {}={} and dataDirectory={} are absent, read-only or noexec",
+                    PROPERTY_NAME,
+                    temporaryDirectory,
+                    dataDirectory);
         }
     }
 
     private static boolean canHoldLibraries(Path directory) {
         try {
-            File probe = Files.createTempFile(DurableFiles.createDirectories(directory), "shardgate-probe", null).toFile();
+            File probe = Files.createTempFile(DurableFiles.createDirectories(directory), "shardgate-probe", null)
+                    .toFile();
             // On a noexec mount, no file is executable whatever its mode.
             boolean isExecutable = probe.setExecutable(true) && probe.canExecute();
             Files.delete(probe.toPath());

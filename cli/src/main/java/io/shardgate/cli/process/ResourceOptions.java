@@ -25,24 +25,29 @@ public final class ResourceOptions {
             description = "Cores that size the thread pools. Default: those of the machine, at most 8.")
     private @Nullable Integer coreCount;
 
-    public ProcessResources resolveResources(Role role) { return resolveResources(role, Machine.detectMachine()); }
+    public ProcessResources resolveResources(Role role) {
+        return resolveResources(role, Machine.detectMachine());
+    }
 
-ProcessResources resolveResources(Role role, Machine machine) {
+    ProcessResources resolveResources(Role role, Machine machine) {
         if (memoryBytes != null && memoryBytes < MIN_MEMORY_BYTES) {
             throw new CommandException("--memory is %s, but must be at least %s"
-                    .formatted(Units.formatDistinctSize(memoryBytes, MIN_MEMORY_BYTES), Units.formatDistinctSize(MIN_MEMORY_BYTES, memoryBytes)));
-}
-long limitBytes = machine.totalMemoryBytes();
-if (memoryBytes != null && memoryBytes > limitBytes) {
-throw new CommandException("--memory is %s, but the memory limit of this machine or container is %s".formatted(Units.formatDistinctSize(memoryBytes, limitBytes), Units.formatDistinctSize(limitBytes, memoryBytes)));
-}
+                    .formatted(
+                            Units.formatDistinctSize(memoryBytes, MIN_MEMORY_BYTES),
+                            Units.formatDistinctSize(MIN_MEMORY_BYTES, memoryBytes)));
+        }
+        long limitBytes = machine.totalMemoryBytes();
+        if (memoryBytes != null && memoryBytes > limitBytes) {
+            throw new CommandException("--memory is %s, but the memory limit of this machine or container is %s"
+                    .formatted(
+                            Units.formatDistinctSize(memoryBytes, limitBytes),
+                            Units.formatDistinctSize(limitBytes, memoryBytes)));
+        }
         if (coreCount != null && coreCount < 1) {
             throw new CommandException("--cores is " + coreCount + ", but must be at least 1");
         }
         return new ProcessResources(
-                memoryBytes != null
-                        ? memoryBytes
-                        : ProcessResources.getDefaultMemoryBytes(role, machine),
+                memoryBytes != null ? memoryBytes : ProcessResources.getDefaultMemoryBytes(role, machine),
                 coreCount != null
                         ? coreCount
                         : Math.min(Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_CORE_COUNT),

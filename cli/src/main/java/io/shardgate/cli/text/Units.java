@@ -1,14 +1,13 @@
 package io.shardgate.cli.text;
 
-import java.util.stream.LongStream;
 import io.shardgate.core.runtime.ByteSizes;
 import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -18,11 +17,11 @@ public final class Units {
     public static final long GIBIBYTE = 1L << 30;
 
     /** Larger values mean "unlimited", and are reduced to these, whose sums and small multiples still fit a long. */
-private static final Duration MAX_DURATION = Duration.ofDays(3650);
+    private static final Duration MAX_DURATION = Duration.ofDays(3650);
 
-private static final long MAX_SIZE_BYTES = 1L << 50;
+    private static final long MAX_SIZE_BYTES = 1L << 50;
 
-private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([a-z]*)");
+    private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([a-z]*)");
     private static final Map<String, Long> NANOS_BY_UNIT = Map.of(
             "ns", 1L,
             "us", 1_000L,
@@ -58,12 +57,17 @@ private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([a
     }
 
     public static Duration parseDuration(String text) {
-        return Duration.ofNanos(text.equals("0") ? 0 : parseQuantity(text, NANOS_BY_UNIT, MAX_DURATION.toNanos(), "a duration such as 50ms, 5s, 10m or 1h"));
+        return Duration.ofNanos(
+                text.equals("0")
+                        ? 0
+                        : parseQuantity(
+                                text, NANOS_BY_UNIT, MAX_DURATION.toNanos(), "a duration such as 50ms, 5s, 10m or 1h"));
     }
 
     /** Also accepts a rate such as {@code 100MB/s}. */
     public static long parseSize(String text) {
-        return parseQuantity(text.replaceFirst("/s$", ""), BYTES_BY_UNIT, MAX_SIZE_BYTES, "a size such as 512KiB, 100MB or 2GiB");
+        return parseQuantity(
+                text.replaceFirst("/s$", ""), BYTES_BY_UNIT, MAX_SIZE_BYTES, "a size such as 512KiB, 100MB or 2GiB");
     }
 
     public static String formatDuration(Duration duration) {
@@ -81,26 +85,33 @@ private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([a
         return BigDecimal.valueOf(duration.toNanos(), 9).stripTrailingZeros().toPlainString() + "s";
     }
 
-    public static String formatSize(long byteCount) { return ByteSizes.formatSize(byteCount); }
+    public static String formatSize(long byteCount) {
+        return ByteSizes.formatSize(byteCount);
+    }
 
     /** Like {@link #formatSize}, but exact if rounding would hide the difference from one of {@code otherSizes}. */
-public static String formatDistinctSize(long byteCount, long... otherSizes) {
-String text = formatSize(byteCount);
-if (LongStream.of(otherSizes).noneMatch(other -> other != byteCount && formatSize(other).equals(text))) { return text; }
-return text + " (" + byteCount + " bytes)";
-}
+    public static String formatDistinctSize(long byteCount, long... otherSizes) {
+        String text = formatSize(byteCount);
+        if (LongStream.of(otherSizes)
+                .noneMatch(other -> other != byteCount && formatSize(other).equals(text))) {
+            return text;
+        }
+        return text + " (" + byteCount + " bytes)";
+    }
 
-private static long parseQuantity(String text, Map<String, Long> factors, long maxValue, String expectedForm) {
+    private static long parseQuantity(String text, Map<String, Long> factors, long maxValue, String expectedForm) {
         Matcher matcher = QUANTITY.matcher(text.toLowerCase(Locale.ROOT));
         Long factor = matcher.matches() ? factors.get(matcher.group(2)) : null;
         if (factor == null) {
             throw new TypeConversionException("'" + text + "' is not " + expectedForm);
         }
         try {
-            return Math.min(maxValue, new BigDecimal(matcher.group(1))
-                    .multiply(BigDecimal.valueOf(factor))
-                    .toBigInteger()
-                    .longValueExact());
+            return Math.min(
+                    maxValue,
+                    new BigDecimal(matcher.group(1))
+                            .multiply(BigDecimal.valueOf(factor))
+                            .toBigInteger()
+                            .longValueExact());
         } catch (ArithmeticException exception) {
             throw new TypeConversionException("'" + text + "' is too large");
         }

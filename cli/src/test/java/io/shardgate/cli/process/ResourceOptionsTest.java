@@ -1,9 +1,11 @@
 package io.shardgate.cli.process;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import picocli.CommandLine;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
 class ResourceOptionsTest {
     private static final Machine CONTAINER = new Machine(4, 2L << 30, 1L << 30);
 
@@ -21,6 +23,7 @@ class ResourceOptionsTest {
     }
 
     private static ProcessResources resolveMemory(String memory) {
-        return CommandLine.populateCommand(new ResourceOptions(), "--memory", memory).resolveResources(Role.STORAGE, CONTAINER);
+        return CommandLine.populateCommand(new ResourceOptions(), "--memory", memory)
+                .resolveResources(Role.STORAGE, CONTAINER);
     }
 }

@@ -1,10 +1,10 @@
 package io.shardgate.cli.text;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,12 +19,12 @@ class UnitsTest {
     }
 
     @Test
-void reducesValuesThatWouldOverflowLater() {
-assertThat(Units.parseDuration("100000d")).isEqualTo(Duration.ofDays(3650));
-assertThat(Units.parseSize("9000000TB")).isEqualTo(1L << 50);
-}
+    void reducesValuesThatWouldOverflowLater() {
+        assertThat(Units.parseDuration("100000d")).isEqualTo(Duration.ofDays(3650));
+        assertThat(Units.parseSize("9000000TB")).isEqualTo(1L << 50);
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @ValueSource(strings = {"", "50", "-1s", "1 fortnight", "s", "1e3s", "999999999999d"})
     void rejectsInvalidDuration(String text) {
         assertThatThrownBy(() -> Units.parseDuration(text)).hasMessageContaining("'" + text + "'");

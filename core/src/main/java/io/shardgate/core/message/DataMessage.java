@@ -146,6 +146,9 @@ public sealed interface DataMessage extends Message {
         DAMAGED,
         /** The plain write may have waited through a stall of the node. Send it again unless its client has left. */
         @Tag(13)
-        STALLED
+        STALLED,
+        /** The group lacks the disk space for the write, whose request ID stays unused. The client gets NOSPACE at once. */
+        @Tag(20)
+        NO_SPACE
     }
 }

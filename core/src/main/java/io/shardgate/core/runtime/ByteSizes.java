@@ -1,7 +1,8 @@
 package io.shardgate.core.runtime;
 
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
+
 /** Formats sizes for operators. */
 public final class ByteSizes {
     private static final List<String> UNITS = List.of("B", "KiB", "MiB", "GiB", "TiB");

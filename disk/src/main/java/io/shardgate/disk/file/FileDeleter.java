@@ -30,6 +30,7 @@ public final class FileDeleter implements AutoCloseable {
     private static final Duration FREE_SPACE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Path trashDirectory;
+    private final SpaceReserve reserve;
     private final BackgroundThread thread = new BackgroundThread("file-deleter", this::deleteTrash);
 
     /** Trash that must stay whole, because a power loss could still undo its rename. */
@@ -40,9 +41,15 @@ public final class FileDeleter implements AutoCloseable {
     /** Resumes the deletion of the content of {@code trashDirectory}. */
     public FileDeleter(Path trashDirectory) throws IOException {
         this.trashDirectory = DurableFiles.createDirectories(trashDirectory);
+        reserve = new SpaceReserve(trashDirectory.resolveSibling("reserve"), Files.getFileStore(trashDirectory));
         if (!DurableFiles.listDirectory(trashDirectory).isEmpty()) {
             thread.requestRun();
         }
+    }
+
+    /** Returns the reserve beside the trash directory, which frees space at once. */
+    public SpaceReserve getReserve() {
+        return reserve;
     }
 
     /** Removes a file or directory from its parent, atomically and durably. Its space is freed later. */

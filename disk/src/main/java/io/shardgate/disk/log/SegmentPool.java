@@ -94,8 +94,13 @@ final class SegmentPool implements AutoCloseable {
     synchronized void prepareSpare() throws IOException {
         if (spare == null && isSpareRequested) {
             Segment newest = segments.getLast();
+            // A nearly full volume gets small segments, which leave its space to the stores.
+            long limitBytes = DirectIo.alignDown(directory.toFile().getUsableSpace() / 16);
             spare = createSegment(
-                    newest.number() + 1, Math.min(newest.capacityBytes() * GROWTH_FACTOR, sizes.maxBytes()));
+                    newest.number() + 1,
+                    Math.min(
+                            Math.min(newest.capacityBytes() * GROWTH_FACTOR, sizes.maxBytes()),
+                            Math.max(sizes.initialBytes(), limitBytes)));
         }
     }
 
@@ -126,6 +131,11 @@ final class SegmentPool implements AutoCloseable {
             segments.removeFirst();
         }
         deleter.waitForFreeSpace();
+    }
+
+    /** Precedes a write that allocates {@code byteCount} bytes. */
+    void provideSpace(long byteCount) {
+        deleter.getReserve().releaseForData(byteCount);
     }
 
     /** Allows the segments with a lower number to be recycled or deleted. */
@@ -182,6 +192,7 @@ final class SegmentPool implements AutoCloseable {
 
     private Segment createSegment(long number, long newFileBytes) throws IOException {
         List<Path> freeFiles = listFiles(FREE_SUFFIX);
+        provideSpace(freeFiles.isEmpty() ? newFileBytes : 0);
         Path path = freeFiles.isEmpty() ? Files.write(directory.resolve("new.tmp"), new byte[0]) : freeFiles.getFirst();
         long capacityBytes = freeFiles.isEmpty() ? newFileBytes : DirectIo.alignDown(Files.size(path));
         Segment segment = new Segment(getPath(number, SEGMENT_SUFFIX), number, createSalt(), capacityBytes);

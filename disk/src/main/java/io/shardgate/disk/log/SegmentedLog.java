@@ -150,6 +150,9 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
         guard.beginCall();
         try {
             selectSegment(batchBytes);
+            if (writer.getEndOffset() + batchBytes > writer.getSegment().capacityBytes()) {
+                pool.provideSpace(batchBytes);
+            }
             recordAdder.runTask();
             writer.syncBatch();
             requestSpareIfDue();

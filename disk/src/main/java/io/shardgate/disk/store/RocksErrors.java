@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -23,6 +24,11 @@ final class RocksErrors {
     static boolean isCorruption(RocksDBException failure) {
         return hasCode(failure, Status.Code.Corruption)
                 && !String.valueOf(failure.getMessage()).contains("IO error");
+    }
+
+    /** The Java binding has no code for this status. */
+    static boolean isCompactionPostponed(@Nullable String message) {
+        return String.valueOf(message).contains("Compaction too large");
     }
 
     static boolean hasCode(RocksDBException failure, Status.Code code) {

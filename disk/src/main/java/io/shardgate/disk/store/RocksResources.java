@@ -36,6 +36,7 @@ final class RocksResources implements AutoCloseable {
     private static final long TABLE_FILE_BYTES = 64 << 20;
     private static final long RATE_LIMITER_REFILL_MICROS = 1_000;
     private static final int BYTES_PER_SYNC = 128 << 10;
+    private static final long UNREACHABLE_BYTES = 1L << 60;
 
     private final Deque<AbstractNativeReference> references = new ArrayDeque<>();
     private final long memtableBudgetBytes;
@@ -48,9 +49,10 @@ final class RocksResources implements AutoCloseable {
     private final FlushOptions flushOptions;
     private volatile Runnable errorListener = () -> {};
 
-    RocksResources(long memoryBytes) throws IOException {
+    /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 10 GB. */
+    RocksResources(long memoryBytes, long volumeBytes) throws IOException {
         NativeLibrary.loadLibrary();
-        memtableBudgetBytes = memoryBytes / 4;
+        memtableBudgetBytes = Math.min(memoryBytes / 4, Math.max(volumeBytes / 48, 1 << 20));
         int compactionThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
         Env.getDefault().setBackgroundThreads(compactionThreadCount, Priority.LOW);
         Env.getDefault().setBackgroundThreads(1, Priority.HIGH);
@@ -63,6 +65,7 @@ final class RocksResources implements AutoCloseable {
         inspectOptions = createReadOptions(cache, logger).setMaxOpenFiles(20).setSkipStatsUpdateOnDbOpen(true);
         openOptions = createReadOptions(cache, logger);
         configureWrites(openOptions, cache, memoryBytes);
+        limitCompactionSizes(openOptions, volumeBytes);
         try {
             // No logger: this JNI constructor casts its handle to the wrong base class, and the JVM crashes.
             // The ratio is high because RocksDB deletes without any limit while the trash exceeds it.
@@ -87,6 +90,15 @@ final class RocksResources implements AutoCloseable {
     void setWriteRate(long bytesPerSecond) {
         rateLimiter.setBytesPerSecond(bytesPerSecond);
         fileManager.setDeleteRateBytesPerSecond(Math.max(FileDeleter.BYTES_PER_SECOND, 2 * bytesPerSecond));
+    }
+
+    /**
+     * Postpones a compaction while its input and that of the running ones exceed {@code byteCount}. RocksDB's own space limit
+     * would also fail flushes, so that limit is unreachable, and the buffer that only compactions must leave below it varies.
+     */
+    void setCompactionLimit(long byteCount) {
+        fileManager.setCompactionBufferSize(Math.max(1, UNREACHABLE_BYTES - fileManager.getTotalSize() - byteCount));
+        fileManager.setMaxAllowedSpaceUsage(UNREACHABLE_BYTES);
     }
 
     /**
@@ -185,6 +197,14 @@ final class RocksResources implements AutoCloseable {
                 .setMaxBgErrorResumeCount(0);
     }
 
+    /** Makes one compaction fit into the tenth of the volume that growing writes leave free. */
+    private static void limitCompactionSizes(Options options, long volumeBytes) {
+        long stepBytes = Math.max(volumeBytes / 128, 512 << 10);
+        options.setWriteBufferSize(Math.min(options.writeBufferSize(), stepBytes))
+                .setMaxBytesForLevelBase(Math.min(options.maxBytesForLevelBase(), 2 * stepBytes))
+                .setTargetFileSizeBase(Math.min(options.targetFileSizeBase(), stepBytes / 4));
+    }
+
     private <T extends AbstractNativeReference> T registerReference(T reference) {
         references.push(reference);
         return reference;
@@ -198,7 +218,9 @@ final class RocksResources implements AutoCloseable {
 
         @Override
         protected void log(InfoLogLevel level, String message) {
-            boolean isError = level == InfoLogLevel.ERROR_LEVEL || level == InfoLogLevel.FATAL_LEVEL;
+            // A compaction that setCompactionLimit postpones is logged as an error each second.
+            boolean isError = (level == InfoLogLevel.ERROR_LEVEL || level == InfoLogLevel.FATAL_LEVEL)
+                    && !RocksErrors.isCompactionPostponed(message);
             if (isError) {
                 errorListener.run();
             }

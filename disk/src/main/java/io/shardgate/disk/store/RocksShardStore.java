@@ -5,6 +5,7 @@ import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowVisitor;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.CloseGuard;
+import io.shardgate.disk.file.SpaceReserve;
 import io.shardgate.storage.disk.CheckpointFailedException;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreId;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
@@ -30,7 +32,7 @@ import org.rocksdb.WriteOptions;
 
 /** One shard in one RocksDB instance without a WAL. */
 final class RocksShardStore implements ShardStore {
-    private static final long MIN_GARBAGE_BYTES = 64 << 10;
+    static final long MIN_GARBAGE_BYTES = 64 << 10;
     private static final long MIN_STAGING_BYTES = 128 << 10;
 
     private final StoreContext context;
@@ -53,7 +55,12 @@ final class RocksShardStore implements ShardStore {
     private volatile long lastWriteNanos = System.nanoTime();
     private volatile long memtableBytes;
     private volatile long sizeBytes;
+
+    /** The rows in all memtables, which a flush will write. */
+    private final AtomicLong unflushedBytes = new AtomicLong();
+
     private volatile int backlog;
+    private volatile long estimatedSequence = -1;
     private volatile boolean isCompacting;
 
     /** An error that background work found. The next write or flush throws it. */
@@ -213,6 +220,9 @@ final class RocksShardStore implements ShardStore {
 
     private void writeChanges(List<RowChange> changes, long sequence) throws RocksDBException {
         byte[] encodedBatch = WriteBatchEncoder.encodeBatch(prepareChanges(changes, sequence));
+        // Any write may make RocksDB start a flush.
+        unflushedBytes.addAndGet(encodedBatch.length);
+        provideFlushSpace();
         try (WriteBatch batch = new WriteBatch(encodedBatch)) {
             database.write(context.resources().getWriteOptions(), batch);
         }
@@ -224,10 +234,19 @@ final class RocksShardStore implements ShardStore {
     public void flushStore() {
         calls.runOperation("flush", () -> {
             throwBackgroundFailure();
-            writeStagedRows();
-            database.flush(context.resources().getFlushOptions());
-            updateSizes();
+            flushRows();
         });
+    }
+
+    private void flushRows() throws RocksDBException {
+        writeStagedRows();
+        provideFlushSpace();
+        database.flush(context.resources().getFlushOptions());
+        updateSizes();
+    }
+
+    private void provideFlushSpace() {
+        context.maintenance().getReserve().releaseForData(unflushedBytes.get());
     }
 
     @Override
@@ -235,6 +254,8 @@ final class RocksShardStore implements ShardStore {
         return calls.callOperation("create a checkpoint of", () -> {
             integrity.throwIfDamaged();
             writeStagedRows();
+            provideFlushSpace();
+            context.maintenance().getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
             areSizesStale.set(true);
             try {
                 return context.checkpoints().createCheckpoint(database, integrity::recordDamage);
@@ -289,6 +310,10 @@ final class RocksShardStore implements ShardStore {
         return memtableBytes;
     }
 
+    long getUnflushedBytes() {
+        return unflushedBytes.get() + stagedRows.getUsedBytes();
+    }
+
     /** Returns {@link CompactionRate#computeBacklog} as of the last update. */
     int getBacklog() {
         return backlog;
@@ -317,6 +342,8 @@ final class RocksShardStore implements ShardStore {
     }
 
     void startFlush() {
+        provideFlushSpace();
+        areSizesStale.set(true);
         runBackgroundOperation(() -> {
             try (FlushOptions options =
                     new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
@@ -342,11 +369,9 @@ final class RocksShardStore implements ShardStore {
         }
         if (isCleanupDue.getAndSet(false)) {
             runBackgroundOperation(() -> {
-                writeStagedRows();
-                database.flush(context.resources().getFlushOptions());
-                updateSizes();
-                long garbageBytes = GarbageEstimator.estimateGarbageBytes(database, discardedRanges);
-                if (garbageBytes > Math.max(MIN_GARBAGE_BYTES, sizeBytes / 3)) {
+                flushRows();
+                if (GarbageEstimator.estimateGarbageBytes(database, discardedRanges)
+                        > Math.max(MIN_GARBAGE_BYTES, sizeBytes / 3)) {
                     compactAllFiles();
                 }
             });
@@ -354,7 +379,24 @@ final class RocksShardStore implements ShardStore {
         return true;
     }
 
-    private void compactAllFiles() throws RocksDBException {
+    /** Returns 0, without a flush, if the store has not changed since the last call. */
+    long flushAndEstimateGarbage() {
+        AtomicLong garbageBytes = new AtomicLong();
+        if (estimatedSequence != appliedSequence) {
+            estimatedSequence = appliedSequence;
+            runBackgroundOperation(() -> {
+                flushRows();
+                garbageBytes.set(GarbageEstimator.estimateGarbageBytes(database, discardedRanges));
+            });
+        }
+        return garbageBytes.get();
+    }
+
+    void compactStore() {
+        runBackgroundOperation(this::compactAllFiles);
+    }
+
+    private synchronized void compactAllFiles() throws RocksDBException {
         discardedRanges.clearRanges();
         isCompacting = true;
         try (CompactRangeOptions options = new CompactRangeOptions()
@@ -363,6 +405,11 @@ final class RocksShardStore implements ShardStore {
             if (!guard.isClosed()) {
                 database.compactRange(database.getDefaultColumnFamily(), null, null, options);
             }
+        } catch (RocksDBException e) {
+            if (!RocksErrors.isCompactionPostponed(e.getMessage())) {
+                throw e;
+            }
+            estimatedSequence = -1;
         } finally {
             isCompacting = false;
         }
@@ -388,11 +435,16 @@ final class RocksShardStore implements ShardStore {
     private void updateSizes() throws RocksDBException {
         boolean isMemtableEmpty = database.getLongProperty("rocksdb.num-entries-active-mem-table") == 0;
         memtableBytes = isMemtableEmpty ? 0 : database.getLongProperty("rocksdb.cur-size-active-mem-table");
-        sizeBytes = database.getLongProperty("rocksdb.live-sst-files-size")
-                + database.getLongProperty("rocksdb.cur-size-all-mem-tables");
+        long allMemtableBytes = database.getLongProperty("rocksdb.cur-size-all-mem-tables");
+        int immutableCount = (int) database.getLongProperty("rocksdb.num-immutable-mem-table");
+        sizeBytes = database.getLongProperty("rocksdb.live-sst-files-size") + allMemtableBytes;
+        unflushedBytes.set(allMemtableBytes);
+        if (immutableCount > 0) {
+            areSizesStale.set(true);
+            context.maintenance().recordWrite(0);
+        }
         backlog = CompactionRate.computeBacklog(
-                Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0")),
-                (int) database.getLongProperty("rocksdb.num-immutable-mem-table"));
+                Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0")), immutableCount);
     }
 
     private void throwBackgroundFailure() throws RocksDBException {

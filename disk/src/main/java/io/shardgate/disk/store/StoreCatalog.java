@@ -3,9 +3,11 @@ package io.shardgate.disk.store;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
+import io.shardgate.disk.file.SpaceReserve;
 import io.shardgate.storage.disk.ShardStore;
 import io.shardgate.storage.disk.StoreDamageException;
 import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.disk.VolumeSpace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +28,9 @@ public final class StoreCatalog implements AutoCloseable {
     private static final Pattern NAME_PATTERN =
             Pattern.compile("shard-([0-9]{1,9})-move-(-?[0-9]{1,19})-revision-([0-9]{1,18})");
     private static final int LOCK_COUNT = 64;
+
+    /** The lock, the manifest, the empty WAL and the directory, twice. */
+    private static final int EMPTY_STORE_DESCRIPTOR_COUNT = 5;
 
     private final Path directory;
     private final FileDeleter deleter;
@@ -49,6 +54,9 @@ public final class StoreCatalog implements AutoCloseable {
             String transferAddress,
             Duration idleDelay) {}
 
+    /** The open stores together. {@code sizeBytes} includes {@code unflushedBytes}. */
+    public record Usage(int storeCount, long sizeBytes, long unflushedBytes) {}
+
     /** Deletes the directories of incomplete and replaced stores. */
     public StoreCatalog(Settings settings, FileDeleter deleter) throws IOException {
         this.directory = DurableFiles.createDirectories(settings.directory());
@@ -58,10 +66,11 @@ public final class StoreCatalog implements AutoCloseable {
         for (Path path : DurableFiles.listDirectory(directory)) {
             loadDirectory(path);
         }
-        RocksResources resources = new RocksResources(settings.memoryBytes());
+        RocksResources resources =
+                new RocksResources(settings.memoryBytes(), deleter.getReserve().getVolumeBytes());
         context = new StoreContext(
                 resources,
-                new StoreMaintenance(openStoresById.values(), resources, settings.idleDelay()),
+                new StoreMaintenance(openStoresById.values(), resources, deleter.getReserve(), settings.idleDelay()),
                 new Checkpoints(settings, resources, deleter, verifier, classifier),
                 verifier,
                 classifier);
@@ -73,6 +82,34 @@ public final class StoreCatalog implements AutoCloseable {
 
     public List<StoreId> listStores() {
         return List.copyOf(revisionsById.keySet());
+    }
+
+    public Usage measureUsage() {
+        long sizeBytes = 0;
+        long unflushedBytes = 0;
+        for (RocksShardStore store : openStoresById.values()) {
+            sizeBytes += store.getSizeBytes();
+            unflushedBytes += store.getUnflushedBytes();
+        }
+        return new Usage(openStoresById.size(), sizeBytes, unflushedBytes);
+    }
+
+    /** Returns the file descriptors that the listed stores hold once they are open. */
+    public long countRequiredDescriptors() {
+        long descriptorCount = 0;
+        for (Map.Entry<StoreId, Long> store : revisionsById.entrySet()) {
+            // Opening the store diagnoses a directory that cannot be listed.
+            String[] tableNames = getPath(store.getKey(), store.getValue())
+                    .toFile()
+                    .list((_, name) -> name.endsWith(FileVerifier.TABLE_SUFFIX));
+            descriptorCount += EMPTY_STORE_DESCRIPTOR_COUNT + (tableNames == null ? 0 : tableNames.length);
+        }
+        return descriptorCount;
+    }
+
+    /** Limits compactions to the free space, and frees deleted rows promptly while that is low. */
+    public void adaptToSpace(VolumeSpace space) {
+        context.maintenance().adaptToSpace(space);
     }
 
     public ShardStore openStore(StoreId storeId) throws IOException {
@@ -179,6 +216,7 @@ public final class StoreCatalog implements AutoCloseable {
     }
 
     private RocksShardStore openInstance(StoreId storeId, Path path, boolean isNew) throws RocksDBException {
+        deleter.getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
         RocksShardStore store =
                 new RocksShardStore(storeId, path, isNew, context, () -> openStoresById.remove(storeId));
         openStoresById.put(storeId, store);

@@ -1,6 +1,9 @@
 package io.shardgate.disk.store;
 
 import io.shardgate.disk.file.BackgroundThread;
+import io.shardgate.disk.file.SpaceReserve;
+import io.shardgate.storage.disk.VolumeSpace;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -10,18 +13,29 @@ import java.util.concurrent.atomic.AtomicLong;
 final class StoreMaintenance implements AutoCloseable {
     private static final Duration SIZE_UPDATE_DELAY = Duration.ofSeconds(1);
     private static final int CHECKS_PER_BUDGET = 16;
+    private static final Duration LOW_SPACE_CLEANUP_DELAY = Duration.ofSeconds(2);
 
     private final Collection<RocksShardStore> openStores;
     private final RocksResources resources;
+    private final SpaceReserve reserve;
     private final long memtableBudgetBytes;
     private final Duration idleDelay;
     private final AtomicLong uncheckedBytes = new AtomicLong();
     private final BackgroundThread memoryThread = new BackgroundThread("store-memory", this::enforceLimits);
     private final BackgroundThread cleanupThread = new BackgroundThread("store-cleanup", this::cleanIdleStores);
     private final BackgroundThread diagnosisThread = new BackgroundThread("store-diagnosis", this::diagnoseStores);
+    private final BackgroundThread reclaimThread = new BackgroundThread("store-reclaim", this::reclaimSpace);
+
+    /** The garbage of the store that is being compacted, which counts as input but is not written again. */
+    private volatile long compactedGarbageBytes;
 
     /** {@code openStores} is a thread-safe view. A store is idle after {@code idleDelay} without a write. */
-    StoreMaintenance(Collection<RocksShardStore> openStores, RocksResources resources, Duration idleDelay) {
+    StoreMaintenance(
+            Collection<RocksShardStore> openStores,
+            RocksResources resources,
+            SpaceReserve reserve,
+            Duration idleDelay) {
+        this.reserve = reserve;
         this.openStores = openStores;
         this.resources = resources;
         this.memtableBudgetBytes = resources.getMemtableBudgetBytes();
@@ -45,11 +59,48 @@ final class StoreMaintenance implements AutoCloseable {
         cleanupThread.requestDelayedRun(idleDelay);
     }
 
+    SpaceReserve getReserve() {
+        return reserve;
+    }
+
+    void adaptToSpace(VolumeSpace space) {
+        limitCompactions(space.freeBytes());
+        if (space.freeBytes() < space.getMinFreeBytes() / 4 * 5) {
+            reclaimThread.requestDelayedRun(LOW_SPACE_CLEANUP_DELAY);
+            // The unflushed bytes count against the space, so a finished flush must be noticed at once.
+            memoryThread.requestRun();
+        }
+    }
+
     @Override
     public void close() {
+        reclaimThread.close();
         memoryThread.close();
         cleanupThread.close();
         diagnosisThread.close();
+    }
+
+    private void limitCompactions(long freeBytes) {
+        resources.setCompactionLimit(freeBytes / 8 * 7 + compactedGarbageBytes);
+    }
+
+    /** Compacts the stores with garbage, one at a time, without waiting until they are idle. */
+    private void reclaimSpace() throws IOException {
+        for (RocksShardStore store : openStores) {
+            long garbageBytes = store.flushAndEstimateGarbage();
+            if (garbageBytes > Math.max(RocksShardStore.MIN_GARBAGE_BYTES, store.getSizeBytes() / 32)) {
+                // The estimate may count a row twice.
+                compactedGarbageBytes = Math.min(garbageBytes / 2, store.getSizeBytes());
+                reserve.releaseForData(
+                        Math.min(store.getSizeBytes() - compactedGarbageBytes, reserve.getSizeBytes() / 2));
+                limitCompactions(reserve.getFileStore().getUsableSpace());
+                store.compactStore();
+                compactedGarbageBytes = 0;
+            } else if (store.getBacklog() > 0) {
+                // A compaction of level 0 may be waiting for space, and would finally stall the deletions.
+                reserve.releaseForData(Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2));
+            }
+        }
     }
 
     private void diagnoseStores() {

@@ -12,7 +12,7 @@ import org.rocksdb.RocksDBException;
 class DatabasesTest {
     @Test
     void freesTheReadOptionsThatRocksDbLeaks(@TempDir Path directory) throws IOException, RocksDBException {
-        try (RocksResources resources = new RocksResources(16 << 20)) {
+        try (RocksResources resources = new RocksResources(16 << 20, Long.MAX_VALUE)) {
             RocksDB database = RocksDB.open(resources.getCreateOptions(), directory.toString());
             database.close();
             assertThat(Databases.getDefaultReadOptions(database).isOwningHandle())

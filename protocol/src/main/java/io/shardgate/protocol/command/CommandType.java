@@ -101,6 +101,11 @@ public enum CommandType {
         };
     }
 
+    /** Returns whether this command can only remove data. */
+    public boolean isDeletion() {
+        return this == DEL || this == HDEL || this == HDELIFEQ;
+    }
+
     public String getLowerCaseName() {
         return name().toLowerCase(Locale.ROOT);
     }

@@ -57,6 +57,11 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
         return steps.isEmpty() ? type.isIncrement() : steps.stream().anyMatch(DataCommand::hasIncrement);
     }
 
+    /** Returns whether the command, or one of its steps, is a write other than a deletion. */
+    public boolean mayAddData() {
+        return steps.isEmpty() ? isWrite && !type.isDeletion() : steps.stream().anyMatch(DataCommand::mayAddData);
+    }
+
     static int getKeyCount(CommandType type, byte[][] arguments) {
         return switch (type.getLayout()) {
             case NO_KEY -> 0;

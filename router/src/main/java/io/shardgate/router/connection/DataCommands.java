@@ -32,7 +32,7 @@ final class DataCommands {
     private static final byte[] REPLY_TOO_LARGE = RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR);
 
     /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
-    private static final List<byte[]> UNBATCH_PREFIXES = Stream.of("-TOOLARGE", "-UNBATCH", "-REQIDEXPIRED")
+    private static final List<byte[]> UNBATCH_PREFIXES = Stream.of("-TOOLARGE", "-UNBATCH", "-REQIDEXPIRED", "-NOSPACE")
             .map(prefix -> prefix.getBytes(StandardCharsets.US_ASCII))
             .toList();
 

@@ -8,6 +8,7 @@ import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.storage.disk.DescriptorUsage;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.disk.VolumeSpace;
 import java.util.List;
@@ -29,6 +30,8 @@ public abstract class DiskHost extends Host {
     private int imageVersion;
     private long volumeBytes;
     private long foreignBytes;
+    private long reserveBytes;
+    private long descriptorLimit = 1 << 20;
 
     protected DiskHost(Network network, String nodeId, DiskSettings diskSettings, List<DiskObserver> diskObservers) {
         super(network, nodeId);
@@ -89,10 +92,27 @@ public abstract class DiskHost extends Host {
         foreignBytes = byteCount;
     }
 
+    /** Sets the space that only the node can use, in addition to that of a limited volume. */
+    public final void setReserveBytes(long byteCount) {
+        reserveBytes = byteCount;
+    }
+
     public final VolumeSpace getVolumeSpace() {
-        return volumeBytes == 0
-                ? UNLIMITED_SPACE
-                : new VolumeSpace(Math.max(0, volumeBytes - foreignBytes - image.getUsedBytes()), volumeBytes);
+        if (volumeBytes == 0) {
+            return UNLIMITED_SPACE;
+        }
+        long freeBytes = volumeBytes - foreignBytes - image.getUsedBytes();
+        return new VolumeSpace(
+                Math.max(0, freeBytes), volumeBytes, Math.clamp(reserveBytes + freeBytes, 0, reserveBytes), 0);
+    }
+
+    public final void setDescriptorLimit(long limit) {
+        descriptorLimit = limit;
+    }
+
+    /** Counts what a real process with small stores holds. */
+    public final DescriptorUsage getDescriptorUsage() {
+        return new DescriptorUsage(64 + (disk == null ? 0 : 6L * disk.openStores.size()), descriptorLimit);
     }
 
     /** Sets the probability that a write throws, as after a failed fsync; 1 is a full disk. */

@@ -7,6 +7,7 @@ import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
 import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.storage.disk.DescriptorUsage;
 import io.shardgate.storage.disk.Disk;
 import io.shardgate.storage.disk.LogStore;
 import io.shardgate.storage.disk.Quarantine;
@@ -50,6 +51,11 @@ public final class SimulatedDisk implements Disk {
     @Override
     public VolumeSpace getVolumeSpace() {
         return host.getVolumeSpace();
+    }
+
+    @Override
+    public DescriptorUsage getDescriptorUsage() {
+        return host.getDescriptorUsage();
     }
 
     @Override
@@ -201,7 +207,7 @@ public final class SimulatedDisk implements Disk {
     void performWrite(DiskOperation operation, Runnable effect) {
         beginBlockingCall();
         context.coverage().countEvent(operation.coverageName);
-        if (operation.needsSpace() && getVolumeSpace().freeBytes() == 0) {
+        if (operation.needsSpace() && getVolumeSpace().getAvailableBytes() == 0) {
             hasInjectedFailure = true;
             context.recordEvent("disk.full", host);
             throw new UncheckedIOException(new IOException("no space left for " + operation + " on " + host));

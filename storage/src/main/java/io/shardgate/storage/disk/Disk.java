@@ -13,6 +13,9 @@ public interface Disk {
     /** Returns the last measurement, and starts another at most every 50 ms. Does not block. */
     VolumeSpace getVolumeSpace();
 
+    /** Returns the last measurement, which {@link #getVolumeSpace} renews. Does not block. */
+    DescriptorUsage getDescriptorUsage();
+
     /** Returns the content of a small named file, or null if it was never written. */
     byte @Nullable [] readStateFile(String name);
 

@@ -1,4 +1,30 @@
 package io.shardgate.storage.disk;
 
-/** The space of the file system that holds a data directory. {@code freeBytes} is what this process may still use. */
-public record VolumeSpace(long freeBytes, long totalBytes) {}
+/**
+ * The space of the file system that holds a data directory. journal/disk-space.md explains the thresholds.
+ *
+ * @param freeBytes what any process of this user may still allocate
+ * @param reserveBytes the node's preallocated reserve, less what its unflushed rows will take; may be negative
+ * @param storeBytes the size of the node's open stores
+ */
+public record VolumeSpace(long freeBytes, long totalBytes, long reserveBytes, long storeBytes) {
+    /** Describes a volume without a reserve and without stores. */
+    public VolumeSpace(long freeBytes, long totalBytes) {
+        this(freeBytes, totalBytes, 0, 0);
+    }
+
+    /** Returns the value of {@code freeBytes} below which data must not grow, so that compactions still fit. */
+    public long getMinFreeBytes() {
+        return Math.min(totalBytes / 10, Math.min((512L << 20) + storeBytes / 16, 16L << 30));
+    }
+
+    /** Returns the space that further log entries could take. */
+    public long getAvailableBytes() {
+        return freeBytes + reserveBytes;
+    }
+
+    /** Returns the value of {@link #getAvailableBytes} below which not even deletions are logged. */
+    public long getMinAvailableBytes() {
+        return Math.min(totalBytes / 80, Math.min((4L << 20) + storeBytes / 32, 64L << 20));
+    }
+}

@@ -1,0 +1,113 @@
+package io.shardgate.disk;
+
+import static io.shardgate.core.runtime.ByteSizes.formatSize;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.shardgate.disk.file.BackgroundThread;
+import io.shardgate.disk.file.SpaceReserve;
+import io.shardgate.disk.store.StoreCatalog;
+import io.shardgate.storage.disk.DescriptorUsage;
+import io.shardgate.storage.disk.VolumeSpace;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.FileStore;
+import java.time.Duration;
+
+/**
+ * Measures the volume's space and the process's file descriptors on a background thread, because statfs can block. It adapts
+ * the reserve and the compactions to each measurement. Thread-safe.
+ */
+final class CapacityMonitor implements AutoCloseable {
+    private static final Duration MEASUREMENT_DELAY = Duration.ofMillis(50);
+
+    /** Counting lists every descriptor, so it is repeated earlier only after a store was opened or closed. */
+    private static final Duration DESCRIPTOR_COUNT_INTERVAL = Duration.ofSeconds(5);
+
+    private static final long MIN_RESERVE_BYTES = 8 << 20;
+    private static final long MAX_COMPACTION_RESERVE_BYTES = 512 << 20;
+
+    /** The event loops, the log and the first connections. */
+    private static final int START_UP_DESCRIPTOR_COUNT = 64;
+
+    private final SpaceReserve reserve;
+    private final StoreCatalog stores;
+    private final UnixOperatingSystemMXBean system =
+            (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    private final BackgroundThread thread = new BackgroundThread("capacity-monitor", this::updateMeasurements);
+    private volatile VolumeSpace space;
+    private volatile DescriptorUsage descriptors;
+    private long nextDescriptorCountNanos = System.nanoTime();
+    private int countedStoreCount;
+
+    CapacityMonitor(SpaceReserve reserve, StoreCatalog stores) throws IOException {
+        this.reserve = reserve;
+        this.stores = stores;
+        space = measureSpace(stores.measureUsage());
+        descriptors = countDescriptors();
+    }
+
+    /** Returns the last measurement, and schedules the next one. */
+    VolumeSpace getSpace() {
+        thread.requestDelayedRun(MEASUREMENT_DELAY);
+        return space;
+    }
+
+    DescriptorUsage getDescriptors() {
+        return descriptors;
+    }
+
+    /** Throws unless the space and the descriptors suffice to open every store. */
+    void checkStartUp() throws IOException {
+        int storeCount = stores.listStores().size();
+        long requiredCount = descriptors.openCount() + START_UP_DESCRIPTOR_COUNT + stores.countRequiredDescriptors();
+        if (requiredCount > descriptors.limit()) {
+            throw new IOException(storeCount + " shards need " + requiredCount + " file descriptors, but the limit is "
+                    + descriptors.limit() + "; raise it with 'ulimit -n' or LimitNOFILE");
+        }
+        long availableBytes = reserve.getFileStore().getUsableSpace() + reserve.getSizeBytes();
+        // Each store deletes its former metadata before the next one is opened.
+        long requiredBytes = 8 * SpaceReserve.STORE_METADATA_BYTES;
+        if (availableBytes < requiredBytes) {
+            throw new IOException("a start needs " + formatSize(requiredBytes) + " of disk space, but "
+                    + formatSize(availableBytes) + " is free; delete other files or enlarge the volume");
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+    }
+
+    private void updateMeasurements() throws IOException {
+        StoreCatalog.Usage usage = stores.measureUsage();
+        long targetBytes = MIN_RESERVE_BYTES
+                + usage.storeCount() * SpaceReserve.STORE_METADATA_BYTES
+                + usage.unflushedBytes()
+                + Math.min(usage.sizeBytes() / 4, MAX_COMPACTION_RESERVE_BYTES);
+        space = measureSpace(usage);
+        stores.adaptToSpace(space);
+        if (usage.storeCount() != countedStoreCount || System.nanoTime() - nextDescriptorCountNanos >= 0) {
+            countedStoreCount = usage.storeCount();
+            nextDescriptorCountNanos = System.nanoTime() + DESCRIPTOR_COUNT_INTERVAL.toNanos();
+            descriptors = countDescriptors();
+        }
+        reserve.resizeReserve(Math.min(targetBytes, space.totalBytes() / 16), space.getMinAvailableBytes() * 4);
+    }
+
+    /** The reserve is read first, so that a concurrent release cannot make the sum too small. */
+    private VolumeSpace measureSpace(StoreCatalog.Usage usage) throws IOException {
+        long reserveBytes = reserve.getSizeBytes() - usage.unflushedBytes();
+        FileStore fileStore = reserve.getFileStore();
+        return new VolumeSpace(fileStore.getUsableSpace(), fileStore.getTotalSpace(), reserveBytes, usage.sizeBytes());
+    }
+
+    private DescriptorUsage countDescriptors() {
+        long limit = system.getMaxFileDescriptorCount();
+        try {
+            return new DescriptorUsage(system.getOpenFileDescriptorCount(), limit);
+        } catch (InternalError e) {
+            // The JDK reports in this way that it got no descriptor for the list of descriptors.
+            return new DescriptorUsage(limit, limit);
+        }
+    }
+}

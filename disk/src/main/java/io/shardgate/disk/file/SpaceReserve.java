@@ -1,0 +1,112 @@
+package io.shardgate.disk.file;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A preallocated file without content, which keeps space from other programs. It shrinks just before a write that would not
+ * fit, and only by the deficit, because a program that has filled the volume would take any surplus. Thread-safe.
+ */
+public final class SpaceReserve {
+    /** The manifest and the options that opening a store, or creating its checkpoint, writes. */
+    public static final long STORE_METADATA_BYTES = 64 << 10;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpaceReserve.class);
+    private static final boolean IS_SUPPORTED = System.getProperty("os.name").equals("Linux");
+
+    /** Covers directory blocks and the small writes of other threads. */
+    private static final long MARGIN_BYTES = 256 << 10;
+
+    /** Only state files and a restart may use this last part. */
+    private static final long METADATA_RESERVE_BYTES = 1 << 20;
+
+    /** The writer that caused a release gets this long to use the space. */
+    private static final long GROWTH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Path path;
+    private final FileStore fileStore;
+    private final long volumeBytes;
+    private volatile long sizeBytes;
+    private long nextGrowthNanos = System.nanoTime();
+
+    /** Adopts the file {@code path} if it exists. {@link #resizeReserve} creates it. */
+    SpaceReserve(Path path, FileStore fileStore) throws IOException {
+        this.path = path;
+        this.fileStore = fileStore;
+        volumeBytes = fileStore.getTotalSpace();
+        sizeBytes = path.toFile().length();
+    }
+
+    public FileStore getFileStore() {
+        return fileStore;
+    }
+
+    /** Returns the size that the volume had at the start. */
+    public long getVolumeBytes() {
+        return volumeBytes;
+    }
+
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Makes {@code byteCount} bytes free for the log or for table files, as far as the reserve allows. */
+    public void releaseForData(long byteCount) {
+        releaseDeficit(byteCount, METADATA_RESERVE_BYTES);
+    }
+
+    /** Like {@link #releaseForData}, but may use the whole reserve. */
+    public void releaseForMetadata(long byteCount) {
+        releaseDeficit(byteCount, 0);
+    }
+
+    /** Changes the size toward {@code targetBytes}, unless it is near. Growth leaves {@code minFreeBytes} free. */
+    public synchronized void resizeReserve(long targetBytes, long minFreeBytes) throws IOException {
+        if (sizeBytes > 2 * targetBytes) {
+            truncateFile(targetBytes);
+        } else if (IS_SUPPORTED && sizeBytes < targetBytes / 8 * 7 && System.nanoTime() - nextGrowthNanos >= 0) {
+            long newSizeBytes = Math.min(targetBytes, sizeBytes + fileStore.getUsableSpace() - minFreeBytes);
+            if (newSizeBytes > sizeBytes) {
+                boolean _ = path.toFile().createNewFile();
+                if (!FileAllocator.allocateBlocks(path, newSizeBytes)) {
+                    LOGGER.warn("Cannot extend reserve={} to sizeBytes={}", path, newSizeBytes);
+                    nextGrowthNanos = System.nanoTime() + GROWTH_DELAY_NANOS;
+                }
+                sizeBytes = Files.size(path);
+            }
+        }
+    }
+
+    /** A failure is only logged, because the caller's write then reports whether it matters. */
+    private void releaseDeficit(long byteCount, long minSizeBytes) {
+        try {
+            if (sizeBytes > minSizeBytes && computeDeficit(byteCount) > 0) {
+                synchronized (this) {
+                    long releasedBytes = Math.min(computeDeficit(byteCount), sizeBytes - minSizeBytes);
+                    truncateFile(sizeBytes - Math.max(0, releasedBytes));
+                    nextGrowthNanos = System.nanoTime() + GROWTH_DELAY_NANOS;
+                }
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot release byteCount={} of reserve={}: {}", byteCount, path, e.toString());
+        }
+    }
+
+    private long computeDeficit(long byteCount) throws IOException {
+        return byteCount + MARGIN_BYTES - fileStore.getUsableSpace();
+    }
+
+    /** A journaling file system reuses the freed blocks only after the sync. */
+    private void truncateFile(long newSizeBytes) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.getChannel().truncate(newSizeBytes).force(true);
+            sizeBytes = file.length();
+        }
+    }
+}

@@ -1,0 +1,4 @@
+package io.shardgate.storage.disk;
+
+/** The open file descriptors of the process, sockets included, and their limit. */
+public record DescriptorUsage(long openCount, long limit) {}
