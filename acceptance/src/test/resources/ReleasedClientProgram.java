@@ -79,12 +79,12 @@ final class ReleasedClientProgram {
 
     private static void scanKeys(Session session) {
         for (int index = 0; index < 50; index++) {
-            session.executeCommand(Commands.setValue("released-key-" + index, "value"));
+            session.executeCommand(Commands.setValue("{released}:key-" + index, "value"));
         }
         Set<String> keys = new HashSet<>();
         String cursor = "0";
         do {
-            var page = session.executeCommand(Commands.scanKeys("released-key-*", cursor));
+            var page = session.executeCommand(Commands.scanKeys("{released}:key-*", cursor));
             keys.addAll(page.elements());
             cursor = page.cursor();
         } while (!cursor.equals("0"));
