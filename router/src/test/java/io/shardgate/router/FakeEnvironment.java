@@ -1,5 +1,6 @@
 package io.shardgate.router;
 
+import io.shardgate.core.topology.Location;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -36,6 +37,8 @@ public final class FakeEnvironment implements Environment, Metrics {
     private final Map<String, Long> counters = new HashMap<>();
     private final List<SentMessage<Message>> sentMessages = new ArrayList<>();
     private final RandomGenerator random;
+    Location location = Location.UNKNOWN;
+
     private long nowNanos = -TimeUnit.SECONDS.toNanos(1);
     private long lastTimerId;
     private boolean arePeersWritable = true;
@@ -159,4 +162,7 @@ public final class FakeEnvironment implements Environment, Metrics {
 
     @Override
     public void registerGauge(String name, String help, DoubleSupplier value, String... labels) {}
+
+@Override
+public Location getLocation() { return location; }
 }

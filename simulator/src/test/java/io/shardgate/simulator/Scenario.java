@@ -70,7 +70,10 @@ final class Scenario {
         this(1, ClusterSettings.createDefault(groupCount, 2, shardCount));
     }
 
-    Scenario(long seed, ClusterSettings settings) {
+    Scenario(long seed, ClusterSettings settings) { this(seed, settings, _ -> {}); }
+
+/** {@code configuration} runs before any process starts. */
+Scenario(long seed, ClusterSettings settings, Consumer<SimulatedCluster> configuration) {
         context = new SimulationContext(seed, Boolean.getBoolean("simulator.trace") ? System.out::println : null);
         cluster = new SimulatedCluster(context, settings);
         network = cluster.getNetwork();
@@ -80,7 +83,8 @@ final class Scenario {
         session = new Session(players);
         player = players.getShardPlayers(0).getFirst();
         router = cluster.getRouters().getFirst();
-        cluster.createCluster();
+        configuration.accept(cluster);
+cluster.createCluster();
         cluster.waitUntilHealthy();
         runUntil(() ->
                 cluster.getRouters().stream().allMatch(host -> host.getRouter().isReady()));
