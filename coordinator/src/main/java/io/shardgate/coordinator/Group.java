@@ -162,6 +162,12 @@ final class Group {
                         == 2;
     }
 
+    /** Counts the members other than {@code nodeId} that can answer a fence. */
+    int countActivePeers(String nodeId) {
+        return listNodes(node -> node.isActive() && !node.getId().equals(nodeId))
+                .size();
+    }
+
     List<Move> listOutgoingMoves() {
         return moves.stream()
                 .filter(move -> move.getPlan().source().groupId() == id)

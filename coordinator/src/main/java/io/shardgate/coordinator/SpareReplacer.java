@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Replaces members that stay down with spares; see journal/zones-and-spares.md. It stores no state of its own. */
 final class SpareReplacer {
@@ -21,8 +22,10 @@ final class SpareReplacer {
     /** A node that has just started may be meant for {@code group add}, or may be in a restart loop. */
     private static final long MIN_SPARE_UPTIME_MILLIS = 60_000;
 
-    /** A return discards the spare's copy, so an ordinary restart in the group must not cause it. */
+    /** A return discards the spare's copy, so an ordinary restart of the spare must not cause it. */
     private static final long RETURN_DELAY_MILLIS = 30_000;
+
+    private static final int MAX_LISTED_SPARE_COUNT = 5;
 
     private final CoordinatorContext context;
     private final ClusterState state;
@@ -76,9 +79,7 @@ final class SpareReplacer {
 
     private static Optional<String> findGroupProblem(Outage outage) {
         Group group = outage.group();
-        if (group.isDraining() && group.shardIds.isEmpty()) {
-            return Optional.of("the group is drained");
-        } else if (!group.canSpare(outage.member().nodeId())) {
+        if (!group.canSpare(outage.member().nodeId())) {
             return Optional.of("the other two members must be verified and intact");
         } else if (!MemberOutages.isExcluded(group, outage.member().nodeId())) {
             return Optional.of("the primary has not reported it unreachable");
@@ -88,18 +89,19 @@ final class SpareReplacer {
 
     /** Starts the replacement, or returns why it waits. */
     private Optional<String> tryReplacement(Outage outage) {
-        Optional<Node> best = listSpares().stream()
+        List<Node> spares = listSpares();
+        Optional<Node> best = spares.stream()
+                .filter(spare -> findSpareProblem(outage, spare).isEmpty())
                 .min(Comparator.comparing(
-                                (Node spare) -> findSpareProblem(outage, spare).isPresent())
-                        .thenComparing(
-                                Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member())));
-        if (best.isEmpty()) {
-            return Optional.of("no spare is running");
-        }
+                        Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member())));
         String downtime = "it has been down for " + outage.downMillis() / 1_000 + " s";
-        Optional<String> spareProblem = findSpareProblem(outage, best.get());
-        if (spareProblem.isPresent()) {
-            return Optional.of("no spare is eligible: " + spareProblem.get());
+        if (spares.isEmpty()) {
+            return Optional.of("no spare is running");
+        } else if (best.isEmpty()) {
+            return Optional.of(spares.stream()
+                    .flatMap(spare -> findSpareProblem(outage, spare).stream())
+                    .limit(MAX_LISTED_SPARE_COUNT)
+                    .collect(Collectors.joining("; ", "no spare is eligible: ", "")));
         } else if (outage.downMillis() < replaceAfterMillis) {
             return Optional.of(downtime + ", and --replace-after is " + Math.ceilDiv(replaceAfterMillis, 1_000) + " s");
         } else if (countRebuilds() >= MAX_REBUILD_COUNT) {
@@ -124,8 +126,8 @@ final class SpareReplacer {
     }
 
     /**
-     * Gives a position back to its former member, whose disk is listed until the spare is verified, if the spare or another
-     * member has failed. Otherwise a replacement could keep a group unavailable although two intact disks are running.
+     * Gives a position back to its former member, whose disk is listed until the spare is verified, if the spare has
+     * failed. The other two members must be running: the return needs a new term, in which the former member is not verified.
      */
     private void returnFormerMembers() {
         Map<String, Long> neededSinceMillis = new HashMap<>();
@@ -134,7 +136,7 @@ final class SpareReplacer {
             if (group == null) {
                 continue;
             }
-            findStalledSuccessor(group, former).ifPresent(successorId -> {
+            findFailedSuccessor(group, former).ifPresent(successorId -> {
                 long sinceMillis = neededSinceMillisByNodeId.getOrDefault(former.getId(), context.getMillis());
                 neededSinceMillis.put(former.getId(), sinceMillis);
                 if (context.getMillis() - sinceMillis >= Math.min(replaceAfterMillis, RETURN_DELAY_MILLIS)) {
@@ -142,8 +144,7 @@ final class SpareReplacer {
                                     group,
                                     successorId,
                                     former,
-                                    "the former member is running, and the rebuild is stalled: "
-                                            + group.describeProblem())
+                                    "it failed during its rebuild, and the former member is running")
                             .ifPresent(reason -> waitReasons.add(
                                     "group " + group.id + ": the return of " + former.getId() + " waits: " + reason));
                 }
@@ -152,12 +153,12 @@ final class SpareReplacer {
         neededSinceMillisByNodeId = neededSinceMillis;
     }
 
-    private Optional<String> findStalledSuccessor(Group group, Node former) {
+    private Optional<String> findFailedSuccessor(Group group, Node former) {
         return group.getMembership().members().stream()
                 .filter(member -> member.diskId() == former.heartbeat.diskId())
                 .map(Member::nodeId)
-                .filter(nodeId ->
-                        !group.isLive() || (outages.isDown(nodeId) && MemberOutages.isExcluded(group, nodeId)))
+                .filter(nodeId -> outages.isDown(nodeId) && group.countActivePeers(nodeId) == 2)
+                .filter(nodeId -> MemberOutages.isExcluded(group, nodeId) || !group.isServing())
                 .findFirst();
     }
 

@@ -113,10 +113,21 @@ final class TopologyCommands {
         if (formerMember == null && group.getAllocatedTerm() > 0 && !group.canSpare(oldNodeId)) {
             return new Pending(
                     "the other two members of groupId=" + group.id + " must be verified: " + group.describeProblem());
+        } else if (formerMember != null && isRebuiltByLonePrimary(group, oldNodeId)) {
+            return new Pending("groupId=" + group.id + " could not appoint a primary after the return of " + newNodeId
+                    + "; start its third member, or let the rebuild of " + oldNodeId + " finish");
         }
         group.updateRecord(stored -> stored.withLastRequestId(hashReplacement(command)));
         supervisors.getSupervisor(group).replaceMember(oldNodeId, newMember);
         return awaitReplacement(command);
+    }
+
+    /** Such a group serves again when the rebuild ends, but a new term would need a forced recovery. */
+    private static boolean isRebuiltByLonePrimary(Group group, String nodeId) {
+        List<Node> activeNodes = group.listNodes(Node::isActive);
+        return activeNodes.size() == 2
+                && group.countActivePeers(nodeId) == 1
+                && activeNodes.stream().anyMatch(node -> node.isPrimaryOf(group.getAllocatedTerm()));
     }
 
     /** Lets a member that has moved to the zone of another member join there with its data. */

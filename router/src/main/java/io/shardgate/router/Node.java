@@ -32,7 +32,7 @@ final class Node {
     Group group;
     Role role;
     Health health = Health.RESPONSIVE;
-Distance distance = Distance.SAME_REGION;
+    Distance distance = Distance.SAME_REGION;
     int readCount;
     int writeCount;
     int utilizationPercent;

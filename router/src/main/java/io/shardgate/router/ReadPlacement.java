@@ -23,17 +23,17 @@ final class ReadPlacement {
     private static final int PRIMARY_LIMIT_DIVISOR = 4;
     private static final Role[] ROLES = Role.values();
 
-/** The preference for a near member falls to zero over this range, so that routers do not all leave it at once. */
-private static final int PREFERENCE_RANGE_PERCENT = 30;
+    /** The preference for a near member falls to zero over this range, so that routers do not all leave it at once. */
+    private static final int PREFERENCE_RANGE_PERCENT = 30;
 
-private static final int MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT = 80;
-private static final int MAX_NEAR_PRIMARY_UTILIZATION_PERCENT = 60;
+    private static final int MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT = 80;
+    private static final int MAX_NEAR_PRIMARY_UTILIZATION_PERCENT = 60;
 
-/** A busy near primary still gets one read in this many, whose reply refreshes its utilization. */
-private static final int READS_PER_PRIMARY_SAMPLE = 128;
+    /** A busy near primary still gets one read in this many, whose reply refreshes its utilization. */
+    private static final int READS_PER_PRIMARY_SAMPLE = 128;
 
-/** A longer queue shows a follower that is slow although its event loop is not busy, as with a slow disk. */
-private static final int MAX_NEAR_EXCESS_READ_COUNT = 16;
+    /** A longer queue shows a follower that is slow although its event loop is not busy, as with a slow disk. */
+    private static final int MAX_NEAR_EXCESS_READ_COUNT = 16;
 
     private final RouterSettings settings;
     private final RandomGenerator random;
@@ -60,7 +60,10 @@ private static final int MAX_NEAR_EXCESS_READ_COUNT = 16;
         boolean isAsyncUsable = checkUsable(asyncFollower, call, nowNanos);
         if (isAsyncUsable && (isSimplePolicy || checkAsyncCanAnswer(call, shard, group, nowNanos))) {
             Node follower = isSyncUsable ? selectFollower(syncFollower, asyncFollower) : asyncFollower;
-return preferNearPrimary(follower, primary, call, nowNanos); } if (isSyncUsable) { return preferNearPrimary(syncFollower, primary, call, nowNanos);
+            return preferNearPrimary(follower, primary, call, nowNanos);
+        }
+        if (isSyncUsable) {
+            return preferNearPrimary(syncFollower, primary, call, nowNanos);
         }
         if (checkUsable(primary, call, nowNanos)) {
             return primary;
@@ -138,29 +141,36 @@ return preferNearPrimary(follower, primary, call, nowNanos); } if (isSyncUsable)
     }
 
     /** Prefers the nearer follower while it has spare capacity. */
-private Node selectFollower(Node first, Node second) {
-if (first.distance == second.distance) { return selectByLoad(first, second); }
-boolean isFirstNearer = first.distance.compareTo(second.distance) < 0;
-Node near = isFirstNearer ? first : second;
-Node far = isFirstNearer ? second : first;
-// A queue within the admission limit usually costs less than a round trip to another region.
-boolean isQueued = far.distance != Distance.OTHER_REGION && near.readCount > far.readCount + MAX_NEAR_EXCESS_READ_COUNT;
-return !isQueued && drawPreference(near, MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT) ? near : selectByLoad(first, second);
-}
+    private Node selectFollower(Node first, Node second) {
+        if (first.distance == second.distance) {
+            return selectByLoad(first, second);
+        }
+        boolean isFirstNearer = first.distance.compareTo(second.distance) < 0;
+        Node near = isFirstNearer ? first : second;
+        Node far = isFirstNearer ? second : first;
+        // A queue within the admission limit usually costs less than a round trip to another region.
+        boolean isQueued =
+                far.distance != Distance.OTHER_REGION && near.readCount > far.readCount + MAX_NEAR_EXCESS_READ_COUNT;
+        return !isQueued && drawPreference(near, MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT)
+                ? near
+                : selectByLoad(first, second);
+    }
 
-/** A primary takes a follower's read only to save a round trip to another region, and only while it has spare capacity. */
-private Node preferNearPrimary(Node follower, Node primary, Call call, long nowNanos) {
-boolean isPreferred = follower.distance == Distance.OTHER_REGION && primary.distance != Distance.OTHER_REGION
- && checkUsable(primary, call, nowNanos)
- && (drawPreference(primary, MAX_NEAR_PRIMARY_UTILIZATION_PERCENT) || random.nextInt(READS_PER_PRIMARY_SAMPLE) == 0);
-return isPreferred ? primary : follower;
-}
+    /** A primary takes a follower's read only to save a round trip to another region, and only while it has spare capacity. */
+    private Node preferNearPrimary(Node follower, Node primary, Call call, long nowNanos) {
+        boolean isPreferred = follower.distance == Distance.OTHER_REGION
+                && primary.distance != Distance.OTHER_REGION
+                && checkUsable(primary, call, nowNanos)
+                && (drawPreference(primary, MAX_NEAR_PRIMARY_UTILIZATION_PERCENT)
+                        || random.nextInt(READS_PER_PRIMARY_SAMPLE) == 0);
+        return isPreferred ? primary : follower;
+    }
 
-private boolean drawPreference(Node near, int maxUtilizationPercent) {
-return random.nextInt(PREFERENCE_RANGE_PERCENT) < maxUtilizationPercent - near.utilizationPercent;
-}
+    private boolean drawPreference(Node near, int maxUtilizationPercent) {
+        return random.nextInt(PREFERENCE_RANGE_PERCENT) < maxUtilizationPercent - near.utilizationPercent;
+    }
 
-/** Chooses at random, in inverse proportion to the cost. Always taking the cheaper node would make routers oscillate. */
+    /** Chooses at random, in inverse proportion to the cost. Always taking the cheaper node would make routers oscillate. */
     private Node selectByLoad(Node first, Node second) {
         int firstCost = estimateCost(first);
         return random.nextInt(firstCost + estimateCost(second)) < firstCost ? second : first;

@@ -116,8 +116,11 @@ final class RoutingTable {
                 (member, role) -> nodesByPeer.computeIfAbsent(
                         environment.getPeer(member.nodeId(), member.address()),
                         peer -> new Node(peer, group, role, nowNanos)));
-for (Role role : Role.values()) {
-group.getNode(role).distance = Distance.computeDistance(environment.getLocation(), route.listMembers().get(role.ordinal()).getLocation()); }
+        for (Role role : Role.values()) {
+            group.getNode(role).distance = Distance.computeDistance(
+                    environment.getLocation(),
+                    route.listMembers().get(role.ordinal()).getLocation());
+        }
         return true;
     }
 

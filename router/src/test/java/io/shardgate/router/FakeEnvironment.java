@@ -1,6 +1,5 @@
 package io.shardgate.router;
 
-import io.shardgate.core.topology.Location;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -9,6 +8,7 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.Location;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -163,6 +163,8 @@ public final class FakeEnvironment implements Environment, Metrics {
     @Override
     public void registerGauge(String name, String help, DoubleSupplier value, String... labels) {}
 
-@Override
-public Location getLocation() { return location; }
+    @Override
+    public Location getLocation() {
+        return location;
+    }
 }

@@ -1,15 +1,13 @@
 package io.shardgate.router;
 
-import io.shardgate.core.message.DataMessage.RouteReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RoutingHints;
-import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.Member;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +34,10 @@ class NearReadTest {
         for (int index = 0; index < 100; index++) {
             fixture.submitCommand("GET b");
         }
-        assertThat(fixture.takeRequests()).hasSize(100).filteredOn(sent -> sent.address().equals("a1")).hasSizeBetween(50, 70);
+        assertThat(fixture.takeRequests())
+                .hasSize(100)
+                .filteredOn(sent -> sent.address().equals("a1"))
+                .hasSizeBetween(50, 70);
     }
 
     @Test
@@ -57,7 +58,14 @@ class NearReadTest {
 
     private void setLocations(Location primary, Location syncFollower, Location asyncFollower) {
         fixture.environment.location = OWN_ZONE;
-        GroupRoute route = new GroupRoute(0, 1, 1, new Member("a0", "a0", primary), new Member("a1", "a1", syncFollower), new Member("a2", "a2", asyncFollower), 0);
+        GroupRoute route = new GroupRoute(
+                0,
+                1,
+                1,
+                new Member("a0", "a0", primary),
+                new Member("a1", "a1", syncFollower),
+                new Member("a2", "a2", asyncFollower),
+                0);
         fixture.deliverMessage("a0", new RouteReply(RouterFixture.CLUSTER_ID, route));
     }
 

@@ -8,6 +8,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.simulator.check.Checkers;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.RandomPlacement;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.fault.FaultInjector;
 import io.shardgate.simulator.fault.RandomMoves;
@@ -68,7 +69,12 @@ public final class Simulation {
 
     private static void runPhases(SimulationContext context, long seed) {
         SeededRandom random = context.random();
-        SimulatedCluster cluster = new SimulatedCluster(context, ClusterSettings.createRandom(random));
+        ClusterSettings settings = ClusterSettings.createRandom(random);
+        RandomPlacement placement =
+                hasForcedRecoveries(seed) ? RandomPlacement.NONE : RandomPlacement.choosePlacement(random);
+        SimulatedCluster cluster =
+                new SimulatedCluster(context, settings.withPlacement(placement.createSettings(random)));
+        placement.assignLocations(cluster);
         context.writeTrace(cluster.getSettings()::toString);
         Checkers checkers = Checkers.attachTo(cluster);
         cluster.getNetwork().addObserver(new MessageCoverage(context.coverage()));

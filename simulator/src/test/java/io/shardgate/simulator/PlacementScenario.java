@@ -17,16 +17,20 @@ abstract class PlacementScenario {
     SimulatedCluster cluster;
 
     void createCluster(int groupCount, List<String> zones) {
-        createCluster(groupCount, new PlacementSettings(DELAY_MILLIS, DELAY_MILLIS), zones.stream().map(zone -> new Location("", zone)).toList());
+        createCluster(
+                groupCount,
+                new PlacementSettings(DELAY_MILLIS, DELAY_MILLIS),
+                zones.stream().map(zone -> new Location("", zone)).toList());
     }
 
     void createCluster(int groupCount, PlacementSettings placement, List<Location> locations) {
-        scenario = new Scenario(1, ClusterSettings.createDefault(groupCount, 1, groupCount).withPlacement(placement), created -> {
-            List<StorageHost> hosts = created.listStorageHosts();
-            for (int index = 0; index < hosts.size(); index++) {
-                hosts.get(index).setLocation(locations.get(index % locations.size()));
-            }
-        });
+        scenario = new Scenario(
+                1, ClusterSettings.createDefault(groupCount, 1, groupCount).withPlacement(placement), created -> {
+                    List<StorageHost> hosts = created.listStorageHosts();
+                    for (int index = 0; index < hosts.size(); index++) {
+                        hosts.get(index).setLocation(locations.get(index % locations.size()));
+                    }
+                });
         cluster = scenario.cluster;
         scenario.submitDeposit();
     }

@@ -1,16 +1,12 @@
 package io.shardgate.simulator;
 
-import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.coordinator.PlacementSettings;
-import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
-import io.shardgate.core.admin.AdminCommand.AddGroup;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
-import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.topology.Location;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -18,9 +14,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-
 
 class PrimarySpreadTest extends PlacementScenario {
     @Test
@@ -37,7 +31,8 @@ class PrimarySpreadTest extends PlacementScenario {
         restartPosition(0);
         scenario.runForMillis(DELAY_MILLIS - 1_000);
         assertThat(listPrimaryZones()).doesNotContain("a");
-        assertThat(cluster.fetchStatus().placement().primarySpread()).contains("a=0", "waits: the group has been stable for");
+        assertThat(cluster.fetchStatus().placement().primarySpread())
+                .contains("a=0", "waits: the group has been stable for");
 
         scenario.runUntilSent(hasType(ControlMessage.PrepareSwitchover.class));
         scenario.runForMillis(1_500);
@@ -51,7 +46,10 @@ class PrimarySpreadTest extends PlacementScenario {
 
     @Test
     void secondReturnOfAPrimaryWaitsTwiceAsLong() {
-        createCluster(1, new PlacementSettings(DELAY_MILLIS, DELAY_MILLIS), List.of(new Location("us", "a"), new Location("eu", "b"), new Location("eu", "c")));
+        createCluster(
+                1,
+                new PlacementSettings(DELAY_MILLIS, DELAY_MILLIS),
+                List.of(new Location("us", "a"), new Location("eu", "b"), new Location("eu", "c")));
         assertThat(scenario.fetchGroup(0).region()).isNull();
         Fault fault = scenario.network.dropMessages(hasType(ControlMessage.SwitchoverReady.class));
         scenario.runUntilSent(hasType(ControlMessage.PrepareSwitchover.class));
@@ -74,7 +72,8 @@ class PrimarySpreadTest extends PlacementScenario {
         scenario.getElectedCoordinator().killProcess();
         scenario.runForMillis(3 * DELAY_MILLIS);
         assertThat(listPrimaryZones()).containsExactly("b", "b", "c", "c", "b", "c");
-        assertThat(cluster.fetchStatus().placement().primarySpread()).isEqualTo("a=0, b=3, c=3; 2 chosen by an operator");
+        assertThat(cluster.fetchStatus().placement().primarySpread())
+                .isEqualTo("a=0, b=3, c=3; 2 chosen by an operator");
 
         restartPosition(0);
         scenario.runForMillis(2 * DELAY_MILLIS);
@@ -91,7 +90,8 @@ class PrimarySpreadTest extends PlacementScenario {
     }
 
     private void restartPosition(int position) {
-        List<StorageHost> hosts = streamGroupIds().mapToObj(groupId -> getHost(groupId, position)).toList();
+        List<StorageHost> hosts =
+                streamGroupIds().mapToObj(groupId -> getHost(groupId, position)).toList();
         hosts.forEach(Host::cutPower);
         scenario.runForMillis(5_000);
         scenario.submitDeposit();
@@ -99,7 +99,9 @@ class PrimarySpreadTest extends PlacementScenario {
     }
 
     private List<String> listPrimaryZones() {
-        return streamGroupIds().mapToObj(groupId -> scenario.getPrimary(groupId).getLocation().zone()).toList();
+        return streamGroupIds()
+                .mapToObj(groupId -> scenario.getPrimary(groupId).getLocation().zone())
+                .toList();
     }
 
     private IntStream streamGroupIds() {

@@ -70,10 +70,12 @@ final class Scenario {
         this(1, ClusterSettings.createDefault(groupCount, 2, shardCount));
     }
 
-    Scenario(long seed, ClusterSettings settings) { this(seed, settings, _ -> {}); }
+    Scenario(long seed, ClusterSettings settings) {
+        this(seed, settings, _ -> {});
+    }
 
-/** {@code configuration} runs before any process starts. */
-Scenario(long seed, ClusterSettings settings, Consumer<SimulatedCluster> configuration) {
+    /** {@code configuration} runs before any process starts. */
+    Scenario(long seed, ClusterSettings settings, Consumer<SimulatedCluster> configuration) {
         context = new SimulationContext(seed, Boolean.getBoolean("simulator.trace") ? System.out::println : null);
         cluster = new SimulatedCluster(context, settings);
         network = cluster.getNetwork();
@@ -84,7 +86,7 @@ Scenario(long seed, ClusterSettings settings, Consumer<SimulatedCluster> configu
         player = players.getShardPlayers(0).getFirst();
         router = cluster.getRouters().getFirst();
         configuration.accept(cluster);
-cluster.createCluster();
+        cluster.createCluster();
         cluster.waitUntilHealthy();
         runUntil(() ->
                 cluster.getRouters().stream().allMatch(host -> host.getRouter().isReady()));

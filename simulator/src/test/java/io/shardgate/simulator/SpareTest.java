@@ -2,27 +2,24 @@ package io.shardgate.simulator;
 
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.coordinator.PlacementSettings;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
-import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
-import io.shardgate.core.admin.AdminCommand.AddGroup;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.message.ReplicationMessage;
-import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.topology.Location;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-
 class SpareTest extends PlacementScenario {
+    private Fault replicationFault;
+
     @Test
     void replacesAPrimaryThatIsDownForFiveMinutes() {
         createCluster(1, PlacementSettings.DEFAULT, List.of(Location.UNKNOWN));
@@ -37,7 +34,10 @@ class SpareTest extends PlacementScenario {
         scenario.runForMillis(8_000);
         assertThat(isMember(spare)).isTrue();
         assertThat(fetchProblems()).isEmpty();
-        assertThat(fetchActions()).singleElement().asString().contains("replaced storage-0-0 with storage-0-3, because it has been down for 300 s");
+        assertThat(fetchActions())
+                .singleElement()
+                .asString()
+                .contains("replaced storage-0-0 with storage-0-3, because it has been down for 300 s");
         cluster.runCommand(new ReplaceNode(failed.getNodeId(), spare.getNodeId(), false), AdminResult.Done.class);
         scenario.checkRecovery();
     }
@@ -155,11 +155,33 @@ class SpareTest extends PlacementScenario {
     }
 
     @Test
-    void returnsTheFormerMemberIfThePrimaryFailsDuringTheRebuild() {
-        startBlockedRebuild();
+    void finishesTheRebuildIfThePrimaryFailsAndTheFormerMemberRestarts() {
+        StorageHost spare = startBlockedRebuild();
         scenario.submitDeposit();
         scenario.getPrimary(0).cutPower();
         getHost(0, 2).startProcess();
+        scenario.runForMillis(2 * DELAY_MILLIS);
+        assertThat(scenario.<AdminResult>awaitResult(callback -> cluster.getAdmin()
+                        .sendCommand(new ReplaceNode(spare.getNodeId(), "storage-0-2", false), 2 * SECOND, callback)))
+                .isNotInstanceOf(AdminResult.Done.class);
+        scenario.runForMillis(1_000);
+        spare.killProcess();
+        scenario.runForMillis(2 * DELAY_MILLIS);
+        assertThat(isMember(spare)).isTrue();
+
+        replicationFault.endFault();
+        spare.startProcess();
+        scenario.submitDeposit();
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(300);
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void returnsTheFormerMemberIfTheGroupRestartsWithoutTheSpare() {
+        startBlockedRebuild();
+        scenario.submitDeposit();
+        cluster.getGroupHosts(0).forEach(Host::cutPower);
+        cluster.getGroupHosts(0).subList(0, 3).forEach(Host::startProcess);
 
         scenario.submitDeposit();
         assertThat(scenario.readGold(scenario.player)).isEqualTo(300);
@@ -168,7 +190,10 @@ class SpareTest extends PlacementScenario {
 
     @Test
     void usesOnlyASpareThatKeepsTheRegionAndSeparateZones() {
-        createCluster(1, new PlacementSettings(DELAY_MILLIS, DELAY_MILLIS), THREE_ZONES.stream().map(zone -> new Location("eu", zone)).toList());
+        createCluster(
+                1,
+                new PlacementSettings(DELAY_MILLIS, DELAY_MILLIS),
+                THREE_ZONES.stream().map(zone -> new Location("eu", zone)).toList());
         startSpare(0, new Location("eu", "a"));
         startSpare(0, new Location("us", "c"));
         startSpare(0, new Location("eu", ""));
@@ -191,7 +216,8 @@ class SpareTest extends PlacementScenario {
     }
 
     private void blockReplication(StorageHost host) {
-        scenario.network.dropMessages(hasType(ReplicationMessage.class).and(hasReceiver(host)));
+        replicationFault =
+                scenario.network.dropMessages(hasType(ReplicationMessage.class).and(hasReceiver(host)));
     }
 
     private void restartRepeatedly(StorageHost host) {
@@ -205,7 +231,9 @@ class SpareTest extends PlacementScenario {
 
     private void assertJoinsAfterWholeDelay(StorageHost spare) {
         scenario.runForMillis(DELAY_MILLIS - 1_000);
-        assertThat(spare.getStatus().hasJoined()).as("the spare has joined before the delay").isFalse();
+        assertThat(spare.getStatus().hasJoined())
+                .as("the spare has joined before the delay")
+                .isFalse();
         scenario.runForMillis(8_000);
         assertThat(isMember(spare)).as("the spare is a member after the delay").isTrue();
     }

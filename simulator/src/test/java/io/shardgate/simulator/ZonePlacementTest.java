@@ -1,33 +1,25 @@
 package io.shardgate.simulator;
 
-import static io.shardgate.simulator.Scenario.hasReceiver;
-import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.coordinator.PlacementSettings;
-import io.shardgate.core.admin.AdminCommand.ReplaceNode;
-import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminCommand.AddGroup;
+import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.admin.ClusterStatus.GroupStatus;
-import io.shardgate.core.message.ReplicationMessage;
-import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.topology.Location;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.simulator.runtime.Host;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-
 
 class ZonePlacementTest extends PlacementScenario {
     @Test
     void groupInASharedZoneNeedsTheOption() {
         createCluster(1, THREE_ZONES);
-        List<String> nodeIds = Stream.of("a", "b", "a").map(zone -> startSpare(0, zone).getNodeId()).toList();
-        assertThat(cluster.runCommand(new AddGroup(nodeIds, true), AdminResult.Failed.class).toString())
+        List<String> nodeIds = Stream.of("a", "b", "a")
+                .map(zone -> startSpare(0, zone).getNodeId())
+                .toList();
+        assertThat(cluster.runCommand(new AddGroup(nodeIds, true), AdminResult.Failed.class)
+                        .toString())
                 .contains("storage-0-3 and storage-0-5 share zone=a", "--allow-shared-zone");
     }
 
@@ -36,8 +28,12 @@ class ZonePlacementTest extends PlacementScenario {
         createCluster(1, THREE_ZONES);
         String sharingId = startSpare(0, "a").getNodeId();
         String unknownId = startSpare(0, "").getNodeId();
-        assertThat(cluster.runCommand(new ReplaceNode("storage-0-2", sharingId, false), AdminResult.Failed.class).toString()).contains("share zone=a");
-        assertThat(cluster.runCommand(new ReplaceNode("storage-0-2", unknownId, false), AdminResult.Failed.class).toString()).contains(unknownId + " has no --zone");
+        assertThat(cluster.runCommand(new ReplaceNode("storage-0-2", sharingId, false), AdminResult.Failed.class)
+                        .toString())
+                .contains("share zone=a");
+        assertThat(cluster.runCommand(new ReplaceNode("storage-0-2", unknownId, false), AdminResult.Failed.class)
+                        .toString())
+                .contains(unknownId + " has no --zone");
 
         cluster.runCommand(new ReplaceNode("storage-0-2", sharingId, false, true), AdminResult.Done.class);
         assertThat(fetchProblems()).contains("storage-0-0 and storage-0-3 share zone=a");
@@ -68,7 +64,9 @@ class ZonePlacementTest extends PlacementScenario {
             cluster.waitUntilHealthy();
         }
         assertThat(scenario.fetchGroup(0).region()).isEqualTo("eu");
-        assertThat(scenario.getRoute(0).listMembers()).extracting(member -> member.getLocation().formatName()).containsExactlyInAnyOrder("eu/a", "eu/b", "eu/c");
+        assertThat(scenario.getRoute(0).listMembers())
+                .extracting(member -> member.getLocation().formatName())
+                .containsExactlyInAnyOrder("eu/a", "eu/b", "eu/c");
     }
 
     private StorageHost moveToSharedZone() {

@@ -33,6 +33,11 @@ public record ClusterSettings(
                 groupCount, routerCount, shardCount, primarySilenceMillis, newTiming, newDisk, newLimits, placement);
     }
 
+    /** Returns whether a spare replaces a member within the duration of a simulation. */
+    public boolean usesSpares() {
+        return placement.replaceAfterMillis() < PlacementSettings.DEFAULT.replaceAfterMillis();
+    }
+
     public ClusterSettings withPlacement(PlacementSettings newPlacement) {
         return new ClusterSettings(
                 groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, newPlacement);

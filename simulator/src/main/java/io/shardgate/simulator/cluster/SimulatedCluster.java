@@ -81,6 +81,7 @@ public final class SimulatedCluster {
     public StorageHost addDuplicateHost(StorageHost formerHost, DiskImage image, boolean hasSameAddress) {
         StorageHost duplicate = new StorageHost(this, formerHost.getGroupId(), formerHost.getNodeId());
         duplicate.replaceImage(image);
+        duplicate.setLocation(formerHost.getLocation());
         duplicate.changeAddress(hasSameAddress ? formerHost.getAddress() : network.allocateAddress());
         Collections.replaceAll(groups.get(formerHost.getGroupId()), formerHost, duplicate);
         Collections.replaceAll(hosts, formerHost, duplicate);

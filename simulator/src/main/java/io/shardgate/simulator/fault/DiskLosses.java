@@ -48,6 +48,9 @@ final class DiskLosses implements NetworkObserver {
     private final List<Map<String, byte[]>> oldMetadata = new ArrayList<>();
     private boolean isMetadataRolledBack;
 
+    /** The hosts that stay down until their spare has joined. */
+    private final Map<String, StorageHost> lostHostsBySpareId = new HashMap<>();
+
     DiskLosses(SimulatedCluster cluster, ActiveFaults activeFaults) {
         this.cluster = cluster;
         this.random = cluster.getContext().random();
@@ -59,6 +62,7 @@ final class DiskLosses implements NetworkObserver {
     public void handleSend(Envelope envelope) {
         if (envelope.message() instanceof JoinGrant) {
             lastGrantedHostsByNodeId.put(envelope.receiver().getNodeId(), envelope.receiver());
+            restartLostHost(envelope.receiver().getNodeId());
         } else if (envelope.message() instanceof JoinRefusal refusal
                 && envelope.receiver() instanceof StorageHost host) {
             cluster.getContext().scheduler().scheduleAction(0, () -> followAdvice(host, refusal));
@@ -157,13 +161,22 @@ final class DiskLosses implements NetworkObserver {
 
     /** The old member may be stopped or running, and returns in either case. */
     boolean replaceMember(StorageHost oldHost) {
-        if (replacedHosts.contains(oldHost) || !canLoseDisk(oldHost)) {
+        if (replacedHosts.contains(oldHost) || !canLoseDisk(oldHost) || !lostHostsBySpareId.isEmpty()) {
             return false;
         }
         StorageHost newHost = cluster.addStorageHost(oldHost.getGroupId());
         recoveringNodeIds.add(newHost.getNodeId());
         activeFaults.superviseHost(newHost);
+        newHost.setLocation(oldHost.getLocation());
         newHost.startProcess();
+        if (cluster.getSettings().usesSpares()) {
+            replacedHosts.add(oldHost);
+            lostHostsBySpareId.put(newHost.getNodeId(), oldHost);
+            activeFaults.retireHost(oldHost);
+            oldHost.cutPower();
+            scheduleLostHostCheck(newHost);
+            return true;
+        }
         if (random.nextBoolean(0.7)) {
             oldHost.cutPower();
         }
@@ -176,6 +189,23 @@ final class DiskLosses implements NetworkObserver {
             }
         });
         return true;
+    }
+
+    /** If another member restarts before the lost one is excluded, only the lost host or a forced recovery restores the group. */
+    private void scheduleLostHostCheck(StorageHost spare) {
+        cluster.getContext().scheduler().scheduleAction(20 * SECOND, () -> {
+            if (cluster.findPrimary(spare.getGroupId()) == null) {
+                restartLostHost(spare.getNodeId());
+            }
+        });
+    }
+
+    private void restartLostHost(String spareId) {
+        StorageHost oldHost = lostHostsBySpareId.remove(spareId);
+        if (oldHost != null) {
+            activeFaults.superviseHost(oldHost);
+            activeFaults.scheduleEnd(oldHost::startProcess);
+        }
     }
 
     boolean rollBackMetadata() {

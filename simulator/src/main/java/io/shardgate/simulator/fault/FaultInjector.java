@@ -41,11 +41,7 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
 
     /** {@code faultListener} runs after the start of each fault. */
     public FaultInjector(SimulatedCluster cluster, Runnable faultListener) {
-        this(
-                cluster,
-                faultListener,
-                random ->
-                        FaultProfile.createRandom(random, cluster.getSettings().groupCount()));
+        this(cluster, faultListener, random -> FaultProfile.createRandom(random, cluster.getSettings()));
     }
 
     private FaultInjector(

@@ -6,6 +6,7 @@ import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.RecoveryMessage;
 import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.ReplicationMessage;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.storage.log.ControlEntry;
 import java.util.ArrayList;
@@ -136,15 +137,19 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
                         : listVariants(ControlMessage.class, RecoveryMessage.class, ReplicationMessage.class));
     }
 
-    static FaultProfile createRandom(SeededRandom random, int groupCount) {
-        FaultProfile base =
-                random.nextBoolean(0.4) ? EVERYTHING : groupCount == 1 || random.nextBoolean(0.25) ? FAILOVERS : MOVES;
+    static FaultProfile createRandom(SeededRandom random, ClusterSettings settings) {
+        FaultProfile base = random.nextBoolean(0.4)
+                ? EVERYTHING
+                : settings.groupCount() == 1 || random.nextBoolean(0.25) ? FAILOVERS : MOVES;
         if (random.nextBoolean(0.25)) {
             base = IDENTITIES;
         }
         List<FaultKind> kinds = new ArrayList<>();
         for (long count = random.nextLogUniform(2, base.kinds.size()); count > 0; count--) {
             kinds.add(random.chooseElement(base.kinds));
+        }
+        if (settings.usesSpares()) {
+            kinds.add(FaultKind.REPLACE_MEMBER);
         }
         List<Class<?>> messageTypes = new ArrayList<>(base.messageTypes);
         if (random.nextBoolean(0.25)) {
