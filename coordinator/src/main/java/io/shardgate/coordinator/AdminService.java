@@ -51,6 +51,7 @@ final class AdminService {
     private record OpenRequest(Peer sender, AdminRequest request, long deadlineMillis) {}
 
     private final CoordinatorContext context;
+    private final CoordinatorRegistry coordinators;
     private final FormatLevelManager formatLevels;
     private final TopologyCommands topology;
     private final MaintenanceCommands maintenance;
@@ -65,6 +66,7 @@ final class AdminService {
 
     AdminService(
             CoordinatorContext context,
+            CoordinatorRegistry coordinators,
             TopologyCommands topology,
             MaintenanceCommands maintenance,
             RecoveryCommands recovery,
@@ -73,6 +75,7 @@ final class AdminService {
             FormatLevelManager formatLevels,
             LinkFaultService linkFaults) {
         this.context = context;
+        this.coordinators = coordinators;
         this.formatLevels = formatLevels;
         this.topology = topology;
         this.maintenance = maintenance;
@@ -171,6 +174,9 @@ final class AdminService {
             case UpgradeCluster _ -> formatLevels.upgradeCluster();
             case AddGroup add -> topology.addGroup(add);
             case RemoveGroup remove -> topology.removeGroup(remove);
+            case ReplaceNode replace
+            when coordinators.isCoordinator(replace.oldNodeId()) ->
+                coordinators.replaceCoordinator(replace.oldNodeId(), replace.newNodeId());
             case ReplaceNode replace -> topology.replaceNode(replace);
             case SwitchPrimary switchover -> maintenance.switchPrimary(requestId, switchover);
             case RecoverGroup recover -> recovery.recoverGroup(requestId, recover);

@@ -5,6 +5,7 @@ import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.MapMessage.RouterHeartbeat;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
@@ -24,6 +25,7 @@ public final class Coordinator implements StateMachine {
     private final MetadataStore store;
     private final CoordinatorSettings settings;
     private final CoordinatorMetrics metrics;
+    private final RouterRegistry routers;
     private List<ElectionCandidate> candidates = List.of();
     private @Nullable ElectedCoordinator elected;
 
@@ -31,6 +33,7 @@ public final class Coordinator implements StateMachine {
         this.environment = environment;
         this.store = store;
         this.settings = settings;
+        this.routers = new RouterRegistry(environment::getNanoTime);
         this.metrics = new CoordinatorMetrics(environment.getMetrics());
     }
 
@@ -42,7 +45,9 @@ public final class Coordinator implements StateMachine {
 
     @Override
     public void handleMessage(Peer sender, Message message) {
-        if (elected != null) {
+        if (message instanceof RouterHeartbeat heartbeat) {
+            routers.handleHeartbeat(sender, heartbeat);
+        } else if (elected != null) {
             elected.handleMessage(sender, message);
         } else if (message instanceof AdminRequest request) {
             sender.sendMessage(new AdminReply(request.requestId(), new NotElected()));
@@ -51,6 +56,7 @@ public final class Coordinator implements StateMachine {
 
     @Override
     public void handleDisconnect(Peer peer) {
+        routers.handleDisconnect(peer);
         if (elected != null) {
             elected.handleDisconnect(peer);
         }
@@ -72,7 +78,7 @@ public final class Coordinator implements StateMachine {
             context.writer.setFormatLevel(formatLevel);
             StoredMetadata stored = StoredMetadata.decodeEntries(contents);
             StoredMetadata.listFormat1Entries(contents).forEach(context.writer::putEntry);
-            elected = new ElectedCoordinator(context, stored, formatLevel, () -> candidates);
+            elected = new ElectedCoordinator(context, stored, formatLevel, () -> candidates, store, routers);
         }
 
         @Override
@@ -85,14 +91,23 @@ public final class Coordinator implements StateMachine {
         }
 
         @Override
+        public String getNodeId() {
+            return settings.nodeId();
+        }
+
+        @Override
         public String getCandidateId() {
-            return new ElectionCandidate(settings.nodeId(), environment.getMaxFormatLevel()).formatName();
+            return new ElectionCandidate(settings.nodeId(), environment.getMaxFormatLevel(), store.getOwnAddress())
+                    .formatName();
         }
 
         @Override
         public void handleCandidates(List<String> newCandidateIds) {
             candidates =
                     newCandidateIds.stream().map(ElectionCandidate::parseName).toList();
+            if (elected != null) {
+                elected.handleCandidateChange();
+            }
         }
 
         @Override

@@ -25,6 +25,7 @@ final class ElectedCoordinator {
     private final ClusterState state;
     private final FormatLevelManager formatLevels;
     private final NodeRegistry registry;
+    private final CoordinatorRegistry coordinators;
     private final GroupSupervisors supervisors;
     private final NodeAdmission admission;
     private final MoveTracker tracker;
@@ -38,13 +39,17 @@ final class ElectedCoordinator {
             CoordinatorContext context,
             StoredMetadata stored,
             int formatLevel,
-            Supplier<List<ElectionCandidate>> candidates) {
+            Supplier<List<ElectionCandidate>> candidates,
+            MetadataStore store,
+            RouterRegistry routers) {
         Supplier<List<String>> coordinatorIds =
                 () -> candidates.get().stream().map(ElectionCandidate::nodeId).toList();
         this.context = context;
         publisher = new MapPublisher(context);
         state = new ClusterState(context, publisher, stored);
         formatLevels = new FormatLevelManager(context, state, formatLevel, candidates);
+        coordinators = new CoordinatorRegistry(store, context.writer, candidates, stored.coordinatorNames());
+        coordinators.recordNames();
         registry = new NodeRegistry(context, state);
         tracker = new MoveTracker(context, state, stored.moves());
         recoveries = new GroupRecoveries(context, state, tracker);
@@ -54,11 +59,13 @@ final class ElectedCoordinator {
         balancer = new Balancer(context, state, tracker);
         TopologyCommands topology = new TopologyCommands(context, state, supervisors);
         PlacementManager placement = new PlacementManager(context, state, supervisors, topology);
-        statusBuilder = new StatusBuilder(context, state, tracker, balancer, publisher, formatLevels, placement);
+        statusBuilder = new StatusBuilder(
+                context, routers, coordinators, state, tracker, balancer, publisher, formatLevels, placement);
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
         linkFaults = new LinkFaultService(context);
         adminService = new AdminService(
                 context,
+                coordinators,
                 topology,
                 new MaintenanceCommands(state, supervisors, coordinatorIds, context.quorumSize),
                 new RecoveryCommands(context, state, supervisors, recoveries),
@@ -102,6 +109,10 @@ final class ElectedCoordinator {
         if (group != null) {
             supervisors.getSupervisor(group).evaluateGroup();
         }
+    }
+
+    void handleCandidateChange() {
+        coordinators.recordNames();
     }
 
     void stopServices() {

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.admin.AdminResult;
 import java.util.List;
 import java.util.Map;
 
@@ -19,6 +20,10 @@ public interface MetadataStore {
         /** Returns the name under which this process takes part in the election. */
         String getCandidateId();
 
+        default String getNodeId() {
+            return getCandidateId();
+        }
+
         /** Lists the processes that take part in the election. A store without that list never calls it. */
         void handleCandidates(List<String> candidateIds);
 
@@ -31,6 +36,36 @@ public interface MetadataStore {
 
     /** Returns how many coordinators the cluster has, running or not. */
     int getCoordinatorCount();
+
+    /** Returns the advertised address of this coordinator, or an empty string if the store knows no addresses. */
+    default String getOwnAddress() {
+        return "";
+    }
+
+    /** Returns the addresses of all coordinators, running or not. */
+    default List<String> listCoordinatorAddresses() {
+        return List.of();
+    }
+
+    /** Returns what needs an operator's attention in the store itself. */
+    default List<String> listProblems() {
+        return List.of();
+    }
+
+    /** Returns whether {@code nodeId} is a coordinator with an empty directory that is not a member of the store yet. */
+    default boolean isWaitingToJoin(String nodeId) {
+        return false;
+    }
+
+    /**
+     * Starts to replace the member at {@code oldAddress}, which deposes this coordinator. Returns {@link AdminResult.Pending}
+     * or {@link AdminResult.Failed}.
+     */
+    default AdminResult requestReplacement(String oldAddress, String newNodeId) {
+        return new AdminResult.Failed(
+                "only coordinators with the embedded ZooKeeper can be replaced by a command. With"
+                        + " --zookeeper, start the new coordinator under the former host name, or change --coordinator everywhere");
+    }
 
     /** Joins the election, and joins it again after each deposition. */
     void joinElection(Listener listener);

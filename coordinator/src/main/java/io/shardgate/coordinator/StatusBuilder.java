@@ -20,6 +20,8 @@ final class StatusBuilder {
     private static final int MAX_ENDED_MOVE_COUNT = 200;
 
     private final CoordinatorContext context;
+    private final RouterRegistry routers;
+    private final CoordinatorRegistry coordinators;
     private final FormatLevelManager formatLevels;
     private final ClusterState state;
     private final MoveTracker tracker;
@@ -29,6 +31,8 @@ final class StatusBuilder {
 
     StatusBuilder(
             CoordinatorContext context,
+            RouterRegistry routers,
+            CoordinatorRegistry coordinators,
             ClusterState state,
             MoveTracker tracker,
             Balancer balancer,
@@ -36,6 +40,8 @@ final class StatusBuilder {
             FormatLevelManager formatLevels,
             PlacementManager placement) {
         this.context = context;
+        this.routers = routers;
+        this.coordinators = coordinators;
         this.formatLevels = formatLevels;
         this.state = state;
         this.tracker = tracker;
@@ -58,6 +64,8 @@ final class StatusBuilder {
                 shards,
                 describeMoves(),
                 balancer.getStatus(),
+                routers.listRouters(),
+                coordinators.listCoordinators(),
                 listProblems(),
                 formatLevels.getFormatLevel(),
                 placement.getStatus());
@@ -75,6 +83,8 @@ final class StatusBuilder {
         }
         problems.addAll(new StoreProblems(state).listProblems());
         problems.addAll(placement.listProblems());
+        problems.addAll(coordinators.listProblems());
+        problems.addAll(routers.listProblems());
         return problems;
     }
 

@@ -23,6 +23,7 @@ record StoredMetadata(
         List<GroupRecord> groups,
         List<ShardRoute> shardRoutes,
         List<MoveRecord> moves,
+        List<CoordinatorRegistry.CoordinatorName> coordinatorNames,
         List<RecoveryRecords.AppointmentsRecord> appointments,
         List<RecoveryRecords.LostRangesRecord> lostRanges,
         List<PrimaryPins.PinRecord> primaryPins) {
@@ -32,6 +33,7 @@ record StoredMetadata(
     /** A value in the store. */
     sealed interface Entry
             permits FormatRecord,
+                    CoordinatorRegistry.NamesRecord,
                     ClusterRecord,
                     GroupRecord,
                     ShardRecord,
@@ -55,12 +57,14 @@ record StoredMetadata(
         List<GroupRecord> groups = new ArrayList<>();
         List<ShardRoute> shardRoutes = new ArrayList<>();
         List<MoveRecord> moves = new ArrayList<>();
+        List<CoordinatorRegistry.CoordinatorName> coordinatorNames = List.of();
         List<PrimaryPins.PinRecord> primaryPins = new ArrayList<>();
         List<RecoveryRecords.AppointmentsRecord> appointments = new ArrayList<>();
         List<RecoveryRecords.LostRangesRecord> lostRanges = new ArrayList<>();
         for (Map.Entry<String, byte[]> pair : new TreeMap<>(contents).entrySet()) {
             switch (decodeEntry(pair.getKey(), pair.getValue())) {
                 case FormatRecord _ -> {}
+                case CoordinatorRegistry.NamesRecord entry -> coordinatorNames = entry.names();
                 case ClusterRecord entry -> cluster = entry;
                 case GroupRecord entry -> groups.add(entry);
                 case ShardRecord entry -> shardRoutes.add(entry.route());
@@ -70,7 +74,8 @@ record StoredMetadata(
                 case RecoveryRecords.LostRangesRecord entry -> lostRanges.add(entry);
             }
         }
-        return new StoredMetadata(cluster, groups, shardRoutes, moves, appointments, lostRanges, primaryPins);
+        return new StoredMetadata(
+                cluster, groups, shardRoutes, moves, coordinatorNames, appointments, lostRanges, primaryPins);
     }
 
     /** Decodes the value of {@link MetadataStore#FORMAT_KEY}, which every release can read. */

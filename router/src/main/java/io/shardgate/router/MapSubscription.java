@@ -81,8 +81,8 @@ final class MapSubscription {
     }
 
     private void sendSubscription() {
-        MapSubscribe subscription =
-                new MapSubscribe(streamId, version, routes.listChecksums(), environment.getMaxFormatLevel());
+        MapSubscribe subscription = new MapSubscribe(
+                streamId, version, routes.listChecksums(), environment.getMaxFormatLevel(), environment.getNodeId());
         if (electedCoordinator != null && !isAwaitingAnswer) {
             isAwaitingAnswer = true;
             electedCoordinator.sendMessage(subscription);
@@ -91,7 +91,7 @@ final class MapSubscription {
         }
         electedCoordinator = null;
         searchListener.run();
-        for (String address : coordinatorAddresses) {
+        for (String address : environment.getCoordinatorAddresses(coordinatorAddresses)) {
             Peer coordinator = environment.getCoordinatorPeer(address);
             if (coordinator.isWritable()) {
                 coordinator.sendMessage(subscription);

@@ -3,6 +3,7 @@ package io.shardgate.server;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.router.Router;
+import io.shardgate.router.RouterHeartbeats;
 import io.shardgate.router.server.RespServer;
 import io.shardgate.router.server.RespServerSettings;
 import io.shardgate.router.server.RouterLoop;
@@ -24,6 +25,7 @@ public final class RouterProcess extends ServerProcess {
 
     private final RouterProcessSettings settings;
     private @Nullable RespServer respServer;
+    private Runnable stopReporter = () -> {};
 
     private RouterProcess(RouterProcessSettings settings) {
         super(settings.process());
@@ -50,6 +52,11 @@ public final class RouterProcess extends ServerProcess {
         }
         respServer = addResource(
                 new RespServer(loops, settings.process().listenAddress(), RespServerSettings.createDefault()));
+        NettyEnvironment firstEnvironment = loops.getFirst().environment();
+        RouterHeartbeats heartbeats =
+                new RouterHeartbeats(firstEnvironment, settings.process().coordinatorAddresses());
+        firstEnvironment.execute(heartbeats::sendPeriodically);
+        stopReporter = () -> firstEnvironment.execute(heartbeats::reportStop);
         httpServer.setReadinessCheck(() -> loops.stream()
                 .map(loop -> loop.environment().callAsync(loop.router()::canServe))
                 .reduce(
@@ -59,6 +66,7 @@ public final class RouterProcess extends ServerProcess {
 
     @Override
     void drainComponents() {
+        stopReporter.run();
         Duration timeout =
                 Duration.ofMillis(Math.min(2 * settings.requestTimeout().toMillis(), MAXIMUM_DRAIN_TIMEOUT.toMillis()));
         try {

@@ -63,7 +63,8 @@ final class CoordinatorLink {
         if (elected != null && isReachable()) {
             elected.sendMessage(heartbeat);
         } else {
-            for (String address : context.settings().coordinatorAddresses()) {
+            for (String address : context.environment()
+                    .getCoordinatorAddresses(context.settings().coordinatorAddresses())) {
                 context.environment().getCoordinatorPeer(address).sendMessage(heartbeat);
             }
         }

@@ -63,7 +63,7 @@ public final class LinkFaultAgent implements StateMachine {
     }
 
     private void sendReports() {
-        for (String address : coordinatorAddresses) {
+        for (String address : environment.getCoordinatorAddresses(coordinatorAddresses)) {
             Peer coordinator = environment.getCoordinatorPeer(address);
             if (coordinator.isWritable()) {
                 coordinator.sendMessage(new LinkFaultReport(affectedIdentity.getLinkFaultNodeId(), faults));

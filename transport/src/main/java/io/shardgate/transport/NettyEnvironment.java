@@ -194,6 +194,11 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     }
 
     @Override
+    public String getNodeId() {
+        return identity.getNodeId();
+    }
+
+    @Override
     public Location getLocation() {
         return location;
     }

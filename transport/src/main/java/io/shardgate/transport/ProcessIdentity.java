@@ -54,6 +54,10 @@ public final class ProcessIdentity {
         return linkFaultsByNodeId.get(remoteNodeId);
     }
 
+    String getNodeId() {
+        return nodeId;
+    }
+
     /** Ignores 0, which the state machines of a process that do not know the cluster ID report. */
     synchronized void recordClusterId(long reportedClusterId) {
         if (reportedClusterId != 0) {

@@ -139,6 +139,8 @@ class StatusPageTest {
             waitForText("#health", "Healthy");
 
             cluster.terminateNode(coordinatorIds.getFirst());
+            waitForText("#problems", "coordinator " + coordinatorIds.getFirst() + " is down");
+            waitForText("#health.warning", "1 problem");
             cluster.moveShard(0, 1);
             cluster.killNode("storage-1-2");
 

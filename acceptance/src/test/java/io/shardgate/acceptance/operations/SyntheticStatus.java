@@ -8,6 +8,7 @@ import io.shardgate.core.admin.ClusterStatus.Role;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.admin.PlacementStatus;
+import io.shardgate.core.admin.ProcessStatus;
 import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import java.util.List;
@@ -48,7 +49,9 @@ final class SyntheticStatus {
                         .mapToObj(this::createMove)
                         .toList(),
                 new BalancerStatus(true, 1.7, RUNNING_MOVE_COUNT, ""),
-                List.of(),
+                List.of(new ProcessStatus("router-0", true, "")),
+                List.of(new ProcessStatus(userText, true, "10.0.0.1:7410")),
+                List.of("group " + DEGRADED_GROUP_ID + ": " + userText + " is not running"),
                 2,
                 new PlacementStatus(List.of(), List.of(), ""));
     }

@@ -10,6 +10,7 @@ import io.shardgate.core.admin.ClusterStatus.NodeStatus;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.admin.PlacementStatus;
+import io.shardgate.core.admin.ProcessStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +29,12 @@ final class StatusReport {
                 .put("formatLevel", status.formatLevel())
                 .put("routerConnectionCount", status.subscribedRouterCount());
         status.problems().forEach(json.putArray("problems")::add);
+        json.putArray("routers")
+                .addAll(status.routers().stream().map(StatusReport::toJson).toList());
+        json.putArray("coordinators")
+                .addAll(status.coordinators().stream()
+                        .map(coordinator -> toJson(coordinator).put("address", coordinator.address()))
+                        .toList());
         json.putArray("groups")
                 .addAll(status.groups().stream().map(StatusReport::toJson).toList());
         json.putArray("nodes")
@@ -40,6 +47,23 @@ final class StatusReport {
                 .put("primarySpread", status.placement().primarySpread());
         status.placement().recentActions().forEach(placement.putArray("recentActions")::add);
         return json.set("balancer", toJson(status.balancer()));
+    }
+
+    private static ObjectNode toJson(ProcessStatus process) {
+        return Output.createObject().put("id", process.id()).put("running", process.isRunning());
+    }
+
+    private static String formatProcesses(ClusterStatus status) {
+        List<String> coordinators = status.coordinators().stream()
+                .map(coordinator ->
+                        coordinator.id() + " at " + coordinator.address() + (coordinator.isRunning() ? "" : " (down)"))
+                .toList();
+        return "Coordinators: %s\nRouters: %d running"
+                .formatted(
+                        Table.escapeControlCharacters(String.join(", ", coordinators)),
+                        status.routers().stream()
+                                .filter(ProcessStatus::isRunning)
+                                .count());
     }
 
     static ObjectNode toJson(BalancerStatus balancer) {
@@ -62,6 +86,7 @@ final class StatusReport {
                                 status.formatLevel(),
                                 Table.escapeControlCharacters(status.coordinatorId()),
                                 formatBalancer(status.balancer())),
+                formatProcesses(status),
                 formatGroups(status.groups()),
                 formatNodes(status.nodes(), status.placement().spareIds()),
                 formatShards(status.shards())));

@@ -26,6 +26,8 @@ public record ClusterStatus(
         @Tag(8) List<ShardStatus> shards,
         @Tag(9) List<MoveStatus> moves,
         @Tag(10) BalancerStatus balancer,
+        @Tag(70) List<ProcessStatus> routers,
+        @Tag(71) List<ProcessStatus> coordinators,
         @Tag(20) List<String> problems,
         @Tag(30) int formatLevel,
         @Tag(60) PlacementStatus placement) {

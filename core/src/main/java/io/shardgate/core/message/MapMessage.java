@@ -20,12 +20,18 @@ public sealed interface MapMessage extends Message {
             @Tag(1) long streamId,
             @Tag(2) long version,
             @Tag(3) List<Integer> checksums,
-            @Tag(4) int maxFormatLevel) implements MapMessage {
+            @Tag(4) int maxFormatLevel,
+            @Tag(5) String routerId)
+            implements MapMessage {
         /** Creates the subscription of a router of this release. */
         public MapSubscribe(long streamId, long version, List<Integer> checksums) {
-            this(streamId, version, checksums, FormatLevels.MAX_SUPPORTED);
+            this(streamId, version, checksums, FormatLevels.MAX_SUPPORTED, "");
         }
     }
+
+    /** Tells every coordinator that a router process is running, or is stopping after SIGTERM. It has no answer. */
+    @Tag(135)
+    record RouterHeartbeat(@Tag(1) String routerId, @Tag(2) boolean isStopping) implements MapMessage {}
 
     /**
      * The routes that changed after {@code baseVersion}, or, if that is 0, all routes of the buckets whose checksums

@@ -2,6 +2,7 @@ package io.shardgate.core.runtime;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.Location;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -53,5 +54,15 @@ public interface Environment {
     /** Returns the zone and region with which this process was started. */
     default Location getLocation() {
         return Location.UNKNOWN;
+    }
+
+    /** Returns the ID with which this process was started, or an empty string if it has none. */
+    default String getNodeId() {
+        return "";
+    }
+
+    /** Returns the current addresses of the coordinators that this process knew as {@code configuredAddresses} at its start. */
+    default List<String> getCoordinatorAddresses(List<String> configuredAddresses) {
+        return configuredAddresses;
     }
 }

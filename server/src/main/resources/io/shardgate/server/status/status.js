@@ -58,7 +58,9 @@ function renderHealth(severity, text) {
   document.title = `Shardgate: ${text}`;
 }
 
-function renderSummary({ clusterId, coordinatorId, groups, nodes, shards, moves, isReady }) {
+function renderSummary(status) {
+  const { clusterId, coordinatorId, groups, nodes, shards, moves, isReady, problems, routers, coordinators } = status;
+  const formatRunning = (processes) => `${processes.filter((item) => item.isRunning).length} / ${processes.length}`;
   const unhealthyGroups = groups.filter((group) => !group.isHealthy);
   const unservedCount = shards.filter((shard) => !shard.isServed).length;
   if (shards.length === 0) {
@@ -67,6 +69,8 @@ function renderSummary({ clusterId, coordinatorId, groups, nodes, shards, moves,
     renderHealth("error", `${unservedCount} of ${shards.length} shards not served`);
   } else if (unhealthyGroups.length > 0) {
     renderHealth("warning", `${unhealthyGroups.length} of ${groups.length} groups degraded`);
+  } else if (problems.length > 0) {
+    renderHealth("warning", problems.length === 1 ? "1 problem" : `${problems.length} problems`);
   } else {
     renderHealth("success", "Healthy");
   }
@@ -75,6 +79,8 @@ function renderSummary({ clusterId, coordinatorId, groups, nodes, shards, moves,
   const totals = {
     "Healthy groups": `${groups.length - unhealthyGroups.length} / ${groups.length}`,
     "Served shards": `${shards.length - unservedCount} / ${shards.length}`,
+    Coordinators: formatRunning(coordinators),
+    Routers: formatRunning(routers),
     "Reads/s": formatCount(sumValues(shards, (shard) => shard.readsPerSecond)),
     "Writes/s": formatCount(sumValues(shards, (shard) => shard.writesPerSecond)),
     "Data, one replica": formatBytes(sumValues(shards, (shard) => shard.sizeBytes)),
@@ -89,9 +95,7 @@ function renderSummary({ clusterId, coordinatorId, groups, nodes, shards, moves,
   const createProblem = (severity, text) => createElement("li", { class: severity }, text);
   setContent(
     "problems",
-    unhealthyGroups
-      .sort((left, right) => left.isServing - right.isServing)
-      .map((group) => createProblem(getGroupSeverity(group), `Group ${group.groupId}: ${group.problem}`)),
+    problems.map((problem) => createProblem(isReady ? "warning" : "error", problem)),
     nodes
       .filter(
         (node) => node.isRunning && Math.max(node.lagEntryCount, node.unappliedEntryCount) >= LAG_WARNING_ENTRY_COUNT,

@@ -216,6 +216,11 @@ public final class SimulatedProcess implements Environment {
     }
 
     @Override
+    public String getNodeId() {
+        return host.getNodeId();
+    }
+
+    @Override
     public Location getLocation() {
         return location;
     }
