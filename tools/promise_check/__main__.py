@@ -59,6 +59,7 @@ def parse_arguments() -> argparse.Namespace:
     remote.add_argument("--tls-ca", type=Path, help="use TLS, and trust these PEM certificates")
     remote.add_argument("--routers", required=True, help="HOST:PORT,...; the password is SHARDGATE_CLIENT_PASSWORD")
     remote.add_argument("--recovery-seconds", type=float, default=10, help="delay before the final reads")
+    remote.add_argument("--wrong-clocks", action="store_true", help="an old request ID may take effect, at most once")
     commands.add_parser("check", help="check a recorded history").add_argument("history", type=Path)
     return parser.parse_args()
 
@@ -174,6 +175,7 @@ def run_remote(arguments: argparse.Namespace) -> int:
     history_path = arguments.output_directory / "history.jsonl"
     password = os.environ.get("SHARDGATE_CLIENT_PASSWORD")
     settings = create_load_settings(arguments, arguments.routers.split(","), password, arguments.tls_ca, 0)
+    settings.has_wrong_clocks = arguments.wrong_clocks
     asyncio.run(record_load(settings, history_path, lambda: time.sleep(arguments.recovery_seconds)))
     return print_report(history_path, [])
 

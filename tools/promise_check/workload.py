@@ -53,6 +53,8 @@ class LoadSettings:
     fault_free_seconds: float
     large_worker_count: int
     cold_player_count: int
+    # While a server's clock is behind, its shard may accept an old request ID.
+    has_wrong_clocks: bool = False
     # Returns False while the cluster runs release 0.1.0, which orders a pipeline only for each key.
     has_hash_tag_order: Callable[[], bool] = lambda: True
 
@@ -145,7 +147,11 @@ class Workload:
         else:
             unix_time = time.time() - 10 * self.settings.retention_seconds - 3600
             request_id = create_uuid7(unix_time, self.generator)
-            write = Write(player, f"w{next(self.identifiers)}", request_id, unix_time, kind="expired_write")
+            write = Write(player, f"w{next(self.identifiers)}", request_id, unix_time)
+            if self.settings.has_wrong_clocks:
+                await self.write_with_retries(write, session)
+                return
+            write.kind = "expired_write"
         await self.client.send_write(write, session)
 
     async def run_parallel_requests(self, session: Session, player: str) -> None:
