@@ -128,6 +128,7 @@ class WrongClockTest {
     void primaryAndRouterThatStayAheadExpireNoCurrentIdWhileNoFollowerIsReachable() {
         assertIncrements(createRequestId(0));
         setClocks(List.of(scenario.getPrimary(0), scenario.router), DAY_MILLIS);
+        restartHosts(List.of(scenario.router));
         scenario.runForMillis(61 * MINUTE_MILLIS);
         assertIncrements(createRequestId(0));
         String requestId = createRequestId(0);
