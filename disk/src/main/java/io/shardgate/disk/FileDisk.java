@@ -13,6 +13,7 @@ import io.shardgate.disk.file.Quarantines;
 import io.shardgate.disk.file.StateFiles;
 import io.shardgate.disk.log.SegmentSizes;
 import io.shardgate.disk.log.SegmentedLog;
+import io.shardgate.disk.store.ReadHangs;
 import io.shardgate.disk.store.StoreCatalog;
 import io.shardgate.disk.transfer.IncomingCopy;
 import io.shardgate.disk.transfer.TransferService;
@@ -31,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The production {@link Disk}. docs/storage-format.md describes its files. */
@@ -45,6 +47,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final Quarantines quarantines;
     private final CapacityMonitor capacity;
     private final CloseGuard guard = new CloseGuard("disk");
+    private final AtomicLong operationCount = new AtomicLong();
     private volatile @Nullable SegmentedLog log;
     private volatile @Nullable TransferService transferService;
 
@@ -120,6 +123,29 @@ public final class FileDisk implements Disk, AutoCloseable {
         runOperation("use dataDirectory=" + dataDirectory.getRoot(), capacity::checkStartUp);
     }
 
+    /** Returns a number that increases with each step of a recovery from this disk. Does not block. */
+    public long getOperationCount() {
+        return operationCount.get();
+    }
+
+    /** Returns what all flushes and compactions have written, or 0 once the disk is closed. Does not block. */
+    public long getBackgroundWriteBytes() {
+        if (!guard.tryBeginCall()) {
+            return 0;
+        }
+        try {
+            return stores.getBackgroundWriteBytes();
+        } finally {
+            guard.endCall();
+        }
+    }
+
+    /** See {@link ReadHangs#recordHang}. */
+    public void recordHang(Thread thread) {
+        ReadHangs readHangs = stores.getReadHangs();
+        runOperation("record a hang", () -> readHangs.recordHang(thread));
+    }
+
     @Override
     public byte @Nullable [] readStateFile(String name) {
         return callOperation("read state file=" + name, () -> Optional.ofNullable(stateFiles.readFile(name)))
@@ -143,8 +169,8 @@ public final class FileDisk implements Disk, AutoCloseable {
             throw new IllegalStateException("the log is already open");
         }
         return callOperation("open the log", () -> {
-            SegmentedLog openedLog =
-                    SegmentedLog.openLog(dataDirectory.getLiveDirectory().resolve("log"), deleter, sizes);
+            SegmentedLog openedLog = SegmentedLog.openLog(
+                    dataDirectory.getLiveDirectory().resolve("log"), deleter, sizes, operationCount::incrementAndGet);
             log = openedLog;
             return openedLog;
         });
@@ -243,6 +269,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     private <T> T callOperation(String description, FileFunction<T> function) {
+        operationCount.incrementAndGet();
         guard.beginCall();
         try {
             return function.callTask();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
@@ -64,6 +65,18 @@ class DamagedMoveTest {
 
         assertThat(scenario.cluster.getGroupHosts(0))
                 .allMatch(host -> host.isVerified() && host.getStatus().storeHealth() == null);
+        checkGold();
+    }
+
+    @Test
+    void moveAbortsIfEveryCheckpointHangs() {
+        List<Fault> hangs = scenario.cluster.getGroupHosts(0).stream()
+                .map(host -> host.getProcess().stallLane(WorkerLane.MAINTENANCE))
+                .toList();
+
+        assertAborted(scenario.startMove(0, 1), "no progress");
+
+        hangs.forEach(Fault::endFault);
         checkGold();
     }
 

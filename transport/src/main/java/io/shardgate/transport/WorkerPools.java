@@ -2,12 +2,14 @@ package io.shardgate.transport;
 
 import io.shardgate.core.runtime.WorkerLane;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The threads of the worker lanes and of name resolution. Each starts on first use, and sleeps without spinning. */
@@ -16,6 +18,7 @@ final class WorkerPools {
 
     private final String name;
     private final Map<WorkerLane, ExecutorService> lanes = new EnumMap<>(WorkerLane.class);
+    private final List<WorkerThread> threads = new CopyOnWriteArrayList<>();
     private @Nullable ExecutorService resolverPool;
 
     WorkerPools(String name) {
@@ -25,9 +28,10 @@ final class WorkerPools {
     ExecutorService getLane(WorkerLane lane) {
         ExecutorService pool = lanes.get(lane);
         if (pool == null) {
-            pool = Executors.newFixedThreadPool(
+            pool = WorkerThread.createPool(
+                    getNamePrefix(lane.name().toLowerCase(Locale.ROOT)),
                     lane.isSerial() ? 1 : READ_THREAD_COUNT,
-                    createThreadFactory(lane.name().toLowerCase(Locale.ROOT)));
+                    threads);
             lanes.put(lane, pool);
         }
         return pool;
@@ -36,7 +40,10 @@ final class WorkerPools {
     /** Returns a pool with a thread for each pending lookup, so that one slow host name delays no other. */
     ExecutorService getResolverPool() {
         if (resolverPool == null) {
-            resolverPool = Executors.newCachedThreadPool(createThreadFactory("resolver"));
+            resolverPool = Executors.newCachedThreadPool(Thread.ofPlatform()
+                    .daemon()
+                    .name(getNamePrefix("resolver"), 0)
+                    .factory());
         }
         return resolverPool;
     }
@@ -56,7 +63,12 @@ final class WorkerPools {
         return true;
     }
 
-    private ThreadFactory createThreadFactory(String purpose) {
-        return Thread.ofPlatform().daemon().name(purpose + "-" + name + "-", 0).factory();
+    /** Callable from any thread. */
+    Stream<Watchdog.Task> streamRunningTasks() {
+        return threads.stream().flatMap(thread -> thread.findRunningTask().stream());
+    }
+
+    private String getNamePrefix(String purpose) {
+        return purpose + "-" + name + "-";
     }
 }

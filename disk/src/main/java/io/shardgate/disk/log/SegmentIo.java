@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 /** The system calls on segment files, always in whole blocks. Tests override them to inject failures. */
 class SegmentIo {
     private final DirectIo directIo;
+    private Runnable openListener = () -> {};
 
     SegmentIo(boolean isDirect) {
         directIo = new DirectIo(isDirect);
@@ -22,7 +23,13 @@ class SegmentIo {
     }
 
     FileChannel openFile(Path path, StandardOpenOption mode) throws IOException {
+        openListener.run();
         return directIo.openFile(path, mode);
+    }
+
+    /** Must precede the first use by another thread. */
+    void setOpenListener(Runnable listener) {
+        openListener = listener;
     }
 
     void writeBlocks(FileChannel channel, ByteBuffer blocks, long offset) throws IOException {

@@ -45,9 +45,13 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
         requestSpareIfDue();
     }
 
-    public static SegmentedLog openLog(Path directory, FileDeleter deleter, SegmentSizes sizes) throws IOException {
+    /** {@code progressListener} runs, on any thread, for each segment that recovery or a read opens. */
+    public static SegmentedLog openLog(
+            Path directory, FileDeleter deleter, SegmentSizes sizes, Runnable progressListener) throws IOException {
         DurableFiles.createDirectories(directory);
-        return new SegmentedLog(directory, deleter, SegmentIo.createForDirectory(directory), sizes);
+        SegmentIo io = SegmentIo.createForDirectory(directory);
+        io.setOpenListener(progressListener);
+        return new SegmentedLog(directory, deleter, io, sizes);
     }
 
     @Override

@@ -109,6 +109,11 @@ final class RocksResources implements AutoCloseable {
         errorListener = listener;
     }
 
+    /** Returns what all flushes and compactions have written. */
+    long getBackgroundWriteBytes() {
+        return rateLimiter.getTotalBytesThrough();
+    }
+
     Options getOpenOptions() {
         return openOptions;
     }

@@ -78,7 +78,7 @@ final class RocksShardStore implements ShardStore {
                     isNew ? resources.getCreateOptions() : resources.getOpenOptions(), directory.toString());
             database = opened;
             integrity = new StoreIntegrity(storeId, directory, opened, context);
-            calls = new StoreCalls(opened, guard, integrity);
+            calls = new StoreCalls(opened, guard, integrity, directory, context.readHangs());
             appliedSequence = Databases.readSequence(opened);
             largestKeys = new LargestKeys(opened);
             updateSizes();
@@ -121,7 +121,7 @@ final class RocksShardStore implements ShardStore {
             } else if (largestKeys.isAboveBound(key)) {
                 return null;
             } else if (!isCachedOnly) {
-                return database.get(key);
+                return calls.readRow(key);
             } else if (!probePolicy.shouldProbe(key)) {
                 return NOT_CACHED;
             }
@@ -153,7 +153,7 @@ final class RocksShardStore implements ShardStore {
     }
 
     private void scanDatabase(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
-        calls.runOperation("scan", () -> {
+        calls.runRead("scan", () -> {
             try (ReadOptions options = new ReadOptions()) {
                 Databases.scanRows(database, options, fromKey, toKey, visitor);
             }
@@ -289,7 +289,7 @@ final class RocksShardStore implements ShardStore {
 
     @Override
     public long verifyNextFiles(long maxBytes) {
-        return calls.callOperation("verify", () -> integrity.verifyNextFiles(maxBytes));
+        return calls.callRead("verify", () -> integrity.verifyNextFiles(maxBytes));
     }
 
     @Override

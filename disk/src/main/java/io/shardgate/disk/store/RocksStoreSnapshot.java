@@ -28,7 +28,7 @@ final class RocksStoreSnapshot implements StoreSnapshot {
 
     @Override
     public synchronized byte @Nullable [] getRow(byte[] key) {
-        return calls.callOperation("read", () -> {
+        return calls.callRead("read", () -> {
                     try (ReadOptions options = createReadOptions()) {
                         return Optional.ofNullable(calls.database().get(options, key));
                     }
@@ -38,7 +38,7 @@ final class RocksStoreSnapshot implements StoreSnapshot {
 
     @Override
     public synchronized void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
-        calls.runOperation("scan", () -> {
+        calls.runRead("scan", () -> {
             try (ReadOptions options = createReadOptions()) {
                 Databases.scanRows(
                         calls.database(),

@@ -3,11 +3,13 @@ package io.shardgate.disk.store;
 import io.shardgate.disk.file.CloseGuard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** Runs calls on the database of a store: it keeps the database open, and diagnoses their failures. */
-record StoreCalls(RocksDB database, CloseGuard guard, StoreIntegrity integrity) {
+record StoreCalls(RocksDB database, CloseGuard guard, StoreIntegrity integrity, Path directory, ReadHangs readHangs) {
     interface Operation {
         void runOperation() throws RocksDBException;
     }
@@ -21,6 +23,33 @@ record StoreCalls(RocksDB database, CloseGuard guard, StoreIntegrity integrity) 
             operation.runOperation();
             return true;
         });
+    }
+
+    /** Reads a row that may need the disk. The caller keeps the database open. */
+    byte @Nullable [] readRow(byte[] key) throws RocksDBException {
+        readHangs.beginRead(directory);
+        try {
+            return database.get(key);
+        } finally {
+            readHangs.endRead();
+        }
+    }
+
+    void runRead(String name, Operation operation) {
+        boolean _ = callRead(name, () -> {
+            operation.runOperation();
+            return true;
+        });
+    }
+
+    /** Like {@link #callOperation}, for a call that waits for no other store, so that a hang is due to this one. */
+    <T> T callRead(String name, Query<T> query) {
+        readHangs.beginRead(directory);
+        try {
+            return callOperation(name, query);
+        } finally {
+            readHangs.endRead();
+        }
     }
 
     <T> T callOperation(String name, Query<T> query) {

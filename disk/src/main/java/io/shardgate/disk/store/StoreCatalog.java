@@ -73,11 +73,20 @@ public final class StoreCatalog implements AutoCloseable {
                 new StoreMaintenance(openStoresById.values(), resources, deleter.getReserve(), settings.idleDelay()),
                 new Checkpoints(settings, resources, deleter, verifier, classifier),
                 verifier,
-                classifier);
+                classifier,
+                new ReadHangs());
     }
 
     public Checkpoints getCheckpoints() {
         return context.checkpoints();
+    }
+
+    public ReadHangs getReadHangs() {
+        return context.readHangs();
+    }
+
+    public long getBackgroundWriteBytes() {
+        return context.resources().getBackgroundWriteBytes();
     }
 
     public List<StoreId> listStores() {
@@ -203,6 +212,7 @@ public final class StoreCatalog implements AutoCloseable {
     private ShardStore openExistingStore(StoreId storeId, long revision) throws IOException {
         Path path = getPath(storeId, revision);
         StoreDirectory storeDirectory = new StoreDirectory(path, verifier, classifier);
+        context.readHangs().beginRead(path);
         try {
             storeDirectory.recoverMetadata();
             try {
@@ -212,6 +222,8 @@ public final class StoreCatalog implements AutoCloseable {
             }
         } catch (DamagedFileException e) {
             throw new StoreDamageException(storeId, String.valueOf(e.getMessage()), e);
+        } finally {
+            context.readHangs().endRead();
         }
     }
 

@@ -6,4 +6,5 @@ record StoreContext(
         StoreMaintenance maintenance,
         Checkpoints checkpoints,
         FileVerifier verifier,
-        DamageClassifier classifier) {}
+        DamageClassifier classifier,
+        ReadHangs readHangs) {}

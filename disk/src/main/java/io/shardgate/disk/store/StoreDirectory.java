@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +51,11 @@ public final class StoreDirectory {
 
     /** Verifies the format file, CURRENT and the manifest, and removes a torn last record from the manifest. */
     void recoverMetadata() throws IOException {
-        List<Path> _ = classifier.readWithRetries(() -> DurableFiles.listDirectory(path));
+        if (classifier
+                .readWithRetries(() -> DurableFiles.listDirectory(path))
+                .contains(path.resolve(ReadHangs.REPEATED_HANG_FILE_NAME))) {
+            throw new DamagedFileException("reads of store=" + path + " hung in two processes within a day");
+        }
         verifyFormatFile();
         Path manifest = classifier.readWithRetries(() -> verifier.findManifest(path));
         int validEnd = classifier.readWithRetries(
