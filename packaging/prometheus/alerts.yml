@@ -160,7 +160,7 @@ groups:
   - name: shardgate-integrity
     rules:
       - alert: ShardgateShardDamaged
-        expr: shardgate_damaged_shards > 0
+        expr: shardgate_damaged_shards > 0 unless delta(shardgate_rebuild_remaining_bytes[10m]) < -1e9
         for: 30m
         labels: {severity: critical}
         annotations:

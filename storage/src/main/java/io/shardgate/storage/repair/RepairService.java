@@ -43,6 +43,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
     private final StoreExports exports;
     private final Quarantines quarantines;
     private final TreeMap<StoreId, ShardRepair> repairs = new TreeMap<>();
+    private final Set<StoreId> deferredStoreIds = new HashSet<>();
     private final CoalescedTask stepTask;
     private final CoalescedTask pollTask;
     private final CoalescedTask announceTask;
@@ -91,6 +92,11 @@ public final class RepairService implements ReplicaSet.DamageListener {
         tracker.setRemainingShards(remainingShardIds);
         tracker.recordCopiedBytes(runningCopyBytes);
         return tracker.getRateLimit();
+    }
+
+    /** Notes that a snapshot was installed without {@code storeId}, so that its copy is not counted as a repair of damage. */
+    public void recordDeferredStore(StoreId storeId) {
+        deferredStoreIds.add(storeId);
     }
 
     /** Returns whether this member lacks a store that a peer can supply. */
@@ -244,8 +250,10 @@ public final class RepairService implements ReplicaSet.DamageListener {
     /** Returns whether {@code repair} has ended. */
     private boolean endRepair(StoreId storeId, ShardRepair repair) {
         if (repair.isComplete()) {
-            LOGGER.info("Repaired {}", storeId);
-            repairCounter.accept(1);
+            boolean isRebuilt =
+                    deferredStoreIds.remove(storeId) || data.member().isBlank();
+            LOGGER.info("{} {}", isRebuilt ? "Rebuilt" : "Repaired", storeId);
+            repairCounter.accept(isRebuilt ? 0 : 1);
         } else if (repair.isCurrent()) {
             return false;
         }

@@ -107,6 +107,7 @@ final class SnapshotInstaller {
         } else if (canCopyLater()) {
             fetcher.cancelFetch();
             isWaitingForDisk = true;
+            repairs.recordDeferredStore(shard.getStoreId());
             data.state().deleteStore(shard.getStoreId(), this::finishShard);
         } else {
             long bytesPerSecond = repairs.recordSnapshotProgress(
