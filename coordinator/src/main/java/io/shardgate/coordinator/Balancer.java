@@ -8,6 +8,7 @@ import io.shardgate.core.admin.BalancerStatus;
 import io.shardgate.core.admin.MoveStatus.Initiator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -72,6 +73,14 @@ final class Balancer {
         isBalancing = hasRunningMoves || !plannedMoves.isEmpty();
         lastDecision = hasRunningMoves ? "waiting for running moves" : "no move would help enough";
         for (PlannedMove planned : plannedMoves) {
+            String shortage = CapacityCheck.findMoveShortage(
+                    state,
+                    state.shards.get(planned.shardId()),
+                    Objects.requireNonNull(state.groups.get(planned.targetGroupId())));
+            if (!shortage.isEmpty()) {
+                lastDecision = "not moving shardId=" + planned.shardId() + ": " + shortage;
+                continue;
+            }
             tracker.startMove(new MoveShard(planned.shardId(), planned.targetGroupId()), Initiator.BALANCER, 0);
             lastDecision = "moving shardId=" + planned.shardId() + " to groupId=" + planned.targetGroupId();
         }
@@ -83,7 +92,13 @@ final class Balancer {
         for (Group group : state.groups.values()) {
             if (!group.isDraining() && group.shardReports != null && group.isServing()) {
                 int freeMoveCount = context.settings.maxMovesPerGroup() - group.moves.size();
-                estimates.put(group.id, new GroupEstimate(group.id, freeMoveCount, group.isHealthy()));
+                estimates.put(
+                        group.id,
+                        new GroupEstimate(
+                                group.id,
+                                freeMoveCount,
+                                group.isHealthy()
+                                        && CapacityCheck.findLowSpace(group).isEmpty()));
             }
         }
         for (Shard shard : state.shards) {

@@ -9,6 +9,7 @@ import io.shardgate.core.message.ControlMessage.ForcedRecovery;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RecoveryMessage.Appointment;
 import io.shardgate.core.topology.LogPosition;
+import io.shardgate.core.topology.SpaceLevel;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -135,7 +136,7 @@ final class FenceAttempt {
                 .flatMap(node -> Stream.ofNullable(findReply(node)))
                 .toList();
         Comparator<FenceReply> fitness = Comparator.comparing((FenceReply reply) -> !isAvoided(reply))
-                .thenComparing(this::isIntact)
+                .thenComparing(this::isIntactWithSpace)
                 .thenComparing(FenceReply::isVerified)
                 .thenComparing(AppointmentRule.LOG_ORDER);
         FenceReply best = AppointmentRule.listEligible(current, group).stream()
@@ -149,7 +150,7 @@ final class FenceAttempt {
         }
         waitDeadlineMillis = Math.min(waitDeadlineMillis, context.getMillis() + preference.waitMillis());
         boolean couldImprove = isAvoided(best)
-                || !isIntact(best)
+                || !isIntactWithSpace(best)
                 || (!preference.preferredNodeId().isEmpty() && !isPreferred(best));
         if (couldImprove && current.size() < activeNodes.size() && context.getMillis() < waitDeadlineMillis) {
             return;
@@ -222,9 +223,9 @@ final class FenceAttempt {
         return nodeId.equals(preference.avoidedNodeId()) || (node != null && node.heartbeat.isShuttingDown());
     }
 
-    private boolean isIntact(FenceReply reply) {
+    private boolean isIntactWithSpace(FenceReply reply) {
         Node node = state.nodes.get(reply.nodeId());
-        return node != null && !node.isDamaged();
+        return node != null && !node.isDamaged() && CapacityCheck.getSpaceLevel(node) == SpaceLevel.NORMAL;
     }
 
     private void sendUnlessRecent(Node node, Message message) {

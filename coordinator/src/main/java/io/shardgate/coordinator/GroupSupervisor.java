@@ -13,6 +13,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.SpaceLevel;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -186,8 +187,14 @@ final class GroupSupervisor {
                 .toList();
         return Stream.of(route.syncFollower().nodeId(), route.asyncFollower().nodeId())
                 .filter(fitIds::contains)
-                .sorted(Comparator.comparing(this::isDamaged).thenComparing(state.unfitNodes::isUnfit))
+                .sorted(Comparator.comparing(this::isDamaged)
+                        .thenComparing(this::getSpaceLevel)
+                        .thenComparing(state.unfitNodes::isUnfit))
                 .toList();
+    }
+
+    private SpaceLevel getSpaceLevel(String nodeId) {
+        return CapacityCheck.getSpaceLevel(requireNonNull(state.nodes.get(nodeId)));
     }
 
     private boolean isDamaged(String nodeId) {
@@ -227,7 +234,8 @@ final class GroupSupervisor {
                 allocateTerm("the primary needs its excluded follower", createPlannedPreference());
             } else if (primary.heartbeat.isShuttingDown() && !isSwitching()) {
                 listSuccessorIds().stream().findFirst().ifPresent(nodeId -> startSwitchover(0, nodeId));
-            } else if (primary.isDamaged() && !isSwitching()) {
+            } else if ((primary.isDamaged() || CapacityCheck.haveFollowersMoreSpace(group, primary))
+                    && !isSwitching()) {
                 listSuccessorIds().stream()
                         .filter(nodeId -> !isDamaged(nodeId) && hasCaughtUp(nodeId, primary))
                         .findFirst()

@@ -49,6 +49,11 @@ final class MoveCommands {
         } else if (target.isDraining()) {
             throw new CommandException("target groupId=" + target.id + " is draining");
         }
+        String shortage = CapacityCheck.findMoveShortage(state, shard, target);
+        if (!shortage.isEmpty()) {
+            throw new CommandException(
+                    "shardId=" + shard.id + " does not fit into groupId=" + target.id + ": " + shortage);
+        }
         String waitReason = tracker.findWaitReason(shard, target);
         return waitReason.isEmpty()
                 ? describeMove(tracker.startMove(command, Initiator.OPERATOR, requestId))
@@ -83,6 +88,13 @@ final class MoveCommands {
                 .toList();
         if (!isEmpty && targets.isEmpty()) {
             throw new CommandException("no other group can receive the shards of groupId=" + group.id);
+        }
+        String shortage = group.isDraining()
+                ? CapacityCheck.findDrainBlocker(state, group)
+                : CapacityCheck.findDrainShortage(state, group);
+        if (!shortage.isEmpty()) {
+            throw new CommandException("the shards of groupId=" + group.id + " do not fit into the other groups: "
+                    + shortage + (group.isDraining() ? "; the drain waits" : "; the drain has not started"));
         }
         if (!group.isDraining()) {
             group.updateRecord(stored -> stored.withDraining(true));

@@ -42,6 +42,12 @@ final class MoveScheduler {
     private void abortIfStuck(Move move) {
         Group target = state.groups.get(move.getPlan().target().groupId());
         boolean isAutomatic = move.initiator == Initiator.DRAIN || move.initiator == Initiator.BALANCER;
+        String shortage = target == null || move.progress.phase().compareTo(Phase.CATCHING_UP) > 0
+                ? ""
+                : CapacityCheck.findLowSpace(target);
+        if (!shortage.isEmpty()) {
+            tracker.abortMove(move, shortage);
+        }
         if (!isAutomatic || target == null || move.progress.phase() != Phase.COPYING) {
             return;
         }
@@ -72,9 +78,13 @@ final class MoveScheduler {
             }
             Group target = state.groups.values().stream()
                     .filter(group -> !group.isDraining() && group.moves.size() < maxMoveCount && group.isHealthy())
+                    .filter(group ->
+                            CapacityCheck.findMoveShortage(state, shard, group).isEmpty())
                     .min(Comparator.comparingLong(MoveScheduler::countExpectedShards))
                     .orElse(null);
-            if (target == null || !tracker.findWaitReason(shard, target).isEmpty()) {
+            if (target == null) {
+                continue;
+            } else if (!tracker.findWaitReason(shard, target).isEmpty()) {
                 return;
             }
             tracker.startMove(new MoveShard(shardId, target.id), Initiator.DRAIN, 0);

@@ -141,7 +141,8 @@ final class FakeNode extends RecordingPeer {
                 null,
                 FormatLevels.MIN_SUPPORTED,
                 FormatLevels.MAX_SUPPORTED,
-                location));
+                location,
+                null));
     }
 
     @Override

@@ -13,6 +13,8 @@ import io.shardgate.transport.http.HttpServer;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -31,13 +33,20 @@ public final class StorageProcess extends ServerProcess {
     private static final int TRANSFER_PORT_OFFSET = 2;
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+    /** A volume that overflows again within this time stops the process. */
+    private static final Duration MIN_REOPENING_INTERVAL = Duration.ofSeconds(5);
+
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(4);
+
     /** Further corruption indicates failing hardware, so it stops the process. */
     private static final int MAXIMUM_QUARANTINE_COUNT = 3;
 
     private final StorageProcessSettings settings;
     private final DiskSettings diskSettings;
     private final AtomicReference<@Nullable Throwable> pendingCorruption = new AtomicReference<>();
-    private @Nullable RunningNode runningNode;
+    private final AtomicBoolean isReopening = new AtomicBoolean();
+    private long nextReopeningNanos = System.nanoTime();
+    private volatile @Nullable RunningNode runningNode;
     private int quarantineCount;
 
     private StorageProcess(StorageProcessSettings settings) {
@@ -76,6 +85,7 @@ public final class StorageProcess extends ServerProcess {
     void startComponents(HttpServer httpServer) {
         Thread.ofPlatform().daemon().name("warm-up-engine").start(EngineWarmUp::executeSamples);
         FileDisk disk = addResource(FileDisk.openDisk(diskSettings));
+        disk.checkCapacity();
         NettyEnvironment transferEnvironment = createEnvironment("transfer", Service.TRANSFER);
         transferEnvironment.startStateMachine(
                 () -> disk.createTransferService(transferEnvironment, transferEnvironment));
@@ -108,7 +118,14 @@ public final class StorageProcess extends ServerProcess {
 
     @Override
     void handleFailure(Throwable cause) {
-        if (!isCorruption(cause)) {
+        if (isVolumeFull(cause) && runningNode != null) {
+            if (isReopening.compareAndSet(false, true)) {
+                Thread.ofPlatform()
+                        .name("reopen")
+                        .uncaughtExceptionHandler((_, restartFailure) -> super.handleFailure(restartFailure))
+                        .start(() -> reopenFiles(cause));
+            }
+        } else if (!isCorruption(cause)) {
             super.handleFailure(cause);
         } else if (pendingCorruption.compareAndSet(null, cause)) {
             Thread.ofPlatform()
@@ -116,6 +133,33 @@ public final class StorageProcess extends ServerProcess {
                     .uncaughtExceptionHandler((_, restartFailure) -> super.handleFailure(restartFailure))
                     .start(this::quarantineAndRestart);
         }
+    }
+
+    /** Neither the JDK nor RocksDB's background errors expose the error number. */
+    private static boolean isVolumeFull(Throwable failure) {
+        return ProcessRunner.listCauses(failure).stream()
+                .anyMatch(cause -> String.valueOf(cause.getMessage()).contains("No space left on device"));
+    }
+
+    /**
+     * Recovers as after a crash, because neither the log nor RocksDB continues after a failed write. Another program can take
+     * space between its release from the reserve and the write.
+     */
+    private synchronized void reopenFiles(Throwable cause) {
+        if (isClosed() || getFailure().isDone() || System.nanoTime() - nextReopeningNanos < 0) {
+            super.handleFailure(cause);
+            return;
+        }
+        LOGGER.error("The volume of dataDirectory={} is full; restarting the node", settings.dataDirectory(), cause);
+        CompletableFuture<Void> closeTimeout = CompletableFuture.runAsync(
+                () -> super.handleFailure(cause),
+                CompletableFuture.delayedExecutor(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        closeResources();
+        closeTimeout.cancel(false);
+        runningNode = null;
+        isReopening.set(false);
+        startOrQuarantine();
+        nextReopeningNanos = System.nanoTime() + MIN_REOPENING_INTERVAL.toNanos();
     }
 
     private static boolean isCorruption(Throwable failure) {

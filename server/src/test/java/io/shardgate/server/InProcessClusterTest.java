@@ -128,7 +128,7 @@ class InProcessClusterTest {
             assertThatThrownBy(() -> startStorage(nodeId)).hasMessageContaining(":" + occupant.getLocalPort());
         }
         startStorage(nodeId);
-        Throwable failure = new UncheckedIOException(new IOException("No space left on device"));
+        Throwable failure = new UncheckedIOException(new IOException("Input/output error"));
         storageProcesses.get(nodeId).handleFailure(failure);
         assertThat(storageProcesses.get(nodeId).getFailure()).isCompletedWithValue(failure);
     }

@@ -5,9 +5,11 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.disk.Disk;
+import io.shardgate.storage.disk.SpaceGuard;
 
 /** What every part of a storage node needs. */
-public record NodeContext(Environment environment, Disk disk, StorageSettings settings, ProcessClock clock) {
+public record NodeContext(
+        Environment environment, Disk disk, StorageSettings settings, ProcessClock clock, SpaceGuard space) {
     public static final long MILLISECOND = 1_000_000;
     public static final long SECOND = 1_000 * MILLISECOND;
 

@@ -265,6 +265,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     @Override
     public void handleTick() {
+        context.space().updateLevel();
         Role role = roles.getRole();
         if (role != null) {
             role.handleTick();
@@ -356,6 +357,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     @Override
     public void handleCommit() {
+        context.space().updateLevel();
         ticks.recordActivity();
         Primary primary = roles.findServingPrimary();
         if (moves != null) {

@@ -6,7 +6,9 @@ import static io.shardgate.storage.NodeContext.SECOND;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.runtime.Metrics;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.core.topology.StoreHealth;
+import io.shardgate.storage.disk.DescriptorUsage;
 import io.shardgate.storage.move.MoveManager;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
@@ -46,6 +48,14 @@ final class StatusReporter {
                 "shardgate_follower_lag_seconds",
                 "On a primary, the age of the oldest entry that a follower lacks",
                 () -> roles.getRole() instanceof Primary primary ? (double) primary.getFollowerLagNanos() / SECOND : 0);
+        metrics.registerGauge(
+                "shardgate_disk_space_low",
+                "1 on a member that is short of disk space",
+                () -> context.space().getLevel() == SpaceLevel.NORMAL ? 0 : 1);
+        metrics.registerGauge("shardgate_descriptor_usage_ratio", "Open file descriptors over their limit", () -> {
+            DescriptorUsage usage = context.disk().getDescriptorUsage();
+            return (double) usage.openCount() / usage.limit();
+        });
         metrics.registerGauge(
                 "shardgate_log_bytes",
                 "Size of the retained log",
@@ -95,7 +105,8 @@ final class StatusReporter {
                 storeHealth,
                 data.state().getFormatLevel(),
                 context.environment().getMaxFormatLevel(),
-                context.environment().getLocation());
+                context.environment().getLocation(),
+                context.space().describeCapacity());
     }
 
     void reportReadLoad() {

@@ -10,6 +10,7 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.storage.disk.Disk;
+import io.shardgate.storage.disk.SpaceGuard;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of a storage node. */
@@ -22,7 +23,7 @@ public final class StorageNode implements StateMachine {
     }
 
     public StorageNode(Environment environment, Disk disk, StorageSettings settings, ProcessClock clock) {
-        this.context = new NodeContext(environment, disk, settings, clock);
+        this.context = new NodeContext(environment, disk, settings, clock, new SpaceGuard(environment, disk));
         clock.registerMetrics();
         GroupClock.loadClasses();
     }

@@ -3,7 +3,7 @@ package io.shardgate.cli.local;
 import static io.shardgate.cli.process.ProcessResources.LOW_PAUSE_MEMORY_BYTES;
 import static io.shardgate.cli.text.Units.GIBIBYTE;
 import static io.shardgate.cli.text.Units.MEBIBYTE;
-import static io.shardgate.cli.text.Units.formatSize;
+import static io.shardgate.cli.text.Units.formatDistinctSize;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.cli.CommandException;
@@ -51,18 +51,18 @@ public record ClusterSizing(
                             + " and %d cores are available; use fewer --groups or --routers")
                     .formatted(
                             processCount,
-                            formatSize(minimumBytes),
+                            formatDistinctSize(minimumBytes, availableBytes),
                             Math.ceilDiv(processCount, MAX_PROCESSES_PER_CORE),
-                            formatSize(availableBytes),
+                            formatDistinctSize(availableBytes, minimumBytes),
                             machine.coreCount()));
         }
         if (requestedBytes != null && (requestedBytes < minimumBytes || requestedBytes > availableBytes)) {
             throw new CommandException("--memory is %s, but %d processes need at least %s, and %s is available"
                     .formatted(
-                            formatSize(requestedBytes),
+                            formatDistinctSize(requestedBytes, minimumBytes, availableBytes),
                             processCount,
-                            formatSize(minimumBytes),
-                            formatSize(availableBytes)));
+                            formatDistinctSize(minimumBytes, requestedBytes),
+                            formatDistinctSize(availableBytes, requestedBytes)));
         }
         long automaticBytes = Math.clamp(
                 Math.clamp(fixedBytes + shareCount * PREFERRED_SHARE_BYTES, availableBytes / 4, availableBytes / 4 * 3),

@@ -76,10 +76,13 @@ public abstract class ServerCommand implements Runnable {
 
     abstract ServerProcess startProcess(ProcessSettings settings, ProcessResources resources);
 
+    abstract @Nullable Path findDataDirectory();
+
     @Override
     public final void run() {
         Logging.configureServerLog(logFile, commonOptions.logLevel);
         ProcessResources resources = resourceOptions.resolveResources(role);
+        NativeLibraryDirectory.selectDirectory(findDataDirectory());
         ProcessSettings settings = commonOptions.createSettings(
                 nodeId,
                 listenAddress,
@@ -130,6 +133,11 @@ public abstract class ServerCommand implements Runnable {
         }
 
         @Override
+        Path findDataDirectory() {
+            return dataDirectory.path;
+        }
+
+        @Override
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
             dataDirectory.recordCoordinators(settings, zooKeeperConnectString);
             return CoordinatorProcess.startProcess(new CoordinatorProcessSettings(
@@ -150,6 +158,11 @@ public abstract class ServerCommand implements Runnable {
         }
 
         @Override
+        Path findDataDirectory() {
+            return dataDirectory.path;
+        }
+
+        @Override
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
             dataDirectory.recordCoordinators(settings, null);
             return StorageProcess.startProcess(options.createSettings(settings, dataDirectory.path, commonOptions));
@@ -158,8 +171,10 @@ public abstract class ServerCommand implements Runnable {
 
     @Command(name = "router", description = "Run a router in the foreground. It uses 2 consecutive ports.")
     public static final class RouterCommand extends ServerCommand {
-        @Option(names = "--data-dir", paramLabel = "D", description = "Ignored: a router has no state.")
-        @SuppressWarnings("UnusedVariable") // Lets one command line template serve every role.
+        @Option(
+                names = "--data-dir",
+                paramLabel = "D",
+                description = "Used only for native libraries, if the temporary directory cannot hold them.")
         private @Nullable Path dataDirectory;
 
         @Mixin
@@ -167,6 +182,12 @@ public abstract class ServerCommand implements Runnable {
 
         RouterCommand() {
             super(Role.ROUTER);
+        }
+
+        @Override
+        @Nullable
+        Path findDataDirectory() {
+            return dataDirectory;
         }
 
         @Override

@@ -8,6 +8,7 @@ import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
@@ -73,7 +74,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(40) @Nullable StoreHealth storeHealth,
             @Tag(50) int formatLevel,
             @Tag(51) int maxFormatLevel,
-            @Tag(60) @Nullable Location location)
+            @Tag(60) @Nullable Location location,
+            @Tag(90) @Nullable NodeCapacity capacity)
             implements ControlMessage {}
 
     /**

@@ -2,6 +2,7 @@ package io.shardgate.core.message;
 
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.core.topology.SpaceLevel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,8 @@ public sealed interface RepairMessage extends Message {
             @Tag(8) long recoveryTerm,
             @Tag(9) long commitLatencyNanos,
             @Tag(10) boolean needsStoreSizes,
-            @Tag(11) List<StoreSize> storeSizes)
+            @Tag(11) List<StoreSize> storeSizes,
+            @Tag(20) SpaceLevel spaceLevel)
             implements RepairMessage {}
 
     record StoreSize(@Tag(1) int shardId, @Tag(2) long byteCount) {}

@@ -33,6 +33,7 @@ public final class SpaceReserve {
     private final FileStore fileStore;
     private final long volumeBytes;
     private volatile long sizeBytes;
+    private boolean mayBeSparse = true;
     private long nextGrowthNanos = System.nanoTime();
 
     /** Adopts the file {@code path} if it exists. {@link #resizeReserve} creates it. */
@@ -68,6 +69,11 @@ public final class SpaceReserve {
 
     /** Changes the size toward {@code targetBytes}, unless it is near. Growth leaves {@code minFreeBytes} free. */
     public synchronized void resizeReserve(long targetBytes, long minFreeBytes) throws IOException {
+        if (mayBeSparse && IS_SUPPORTED && sizeBytes > 0 && fileStore.getUsableSpace() > sizeBytes + minFreeBytes) {
+            // Copying a data directory can replace the blocks with holes.
+            mayBeSparse = false;
+            boolean _ = FileAllocator.allocateBlocks(path, sizeBytes);
+        }
         if (sizeBytes > 2 * targetBytes) {
             truncateFile(targetBytes);
         } else if (IS_SUPPORTED && sizeBytes < targetBytes / 8 * 7 && System.nanoTime() - nextGrowthNanos >= 0) {

@@ -66,7 +66,7 @@ public final class CheckpointImports {
             if (running != null) {
                 running.copy.cancelCopy();
             }
-            CheckpointCopy copy = context.disk().startCopy(request.checkpoint(), request.bytesPerSecond());
+            CheckpointCopy copy = context.space().startCopy(request.checkpoint(), request.bytesPerSecond());
             running = new Import(request, copy, sender, context.getNanoTime());
             imports.put(storeId, running);
             pollTask.scheduleRun(POLL_INTERVAL_NANOS);

@@ -7,6 +7,7 @@ import io.shardgate.core.message.RepairMessage.StoreSize;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;
@@ -33,6 +34,8 @@ public final class PeerReports {
     private long nextReportNanos;
     private long scrubIndex;
     private long digest;
+    private SpaceLevel reportedSpaceLevel = SpaceLevel.NORMAL;
+    private boolean hasPeerWithLowSpace;
     private long commitLatencyNanos;
     private boolean needsStoreSizes;
 
@@ -110,11 +113,15 @@ public final class PeerReports {
     void handleReport(StoreReport report) {
         reportsByNodeId.put(report.nodeId(), new ReceivedReport(report, context.getNanoTime()));
         updateShards();
+        updatePeerSpace();
     }
 
     void handleTick() {
         updateShards();
+        updatePeerSpace();
         if (context.getNanoTime() - nextReportNanos >= 0
+                || hasPeerWithLowSpace
+                || reportedSpaceLevel != context.space().getLevel()
                 || data.state().listShards().stream().anyMatch(ShardState::hasDamagedMember)) {
             sendReports();
         }
@@ -125,6 +132,7 @@ public final class PeerReports {
             return;
         }
         nextReportNanos = context.getNanoTime() + REPORT_INTERVAL_NANOS;
+        reportedSpaceLevel = context.space().getLevel();
         StoreReport report = new StoreReport(
                 data.member().getNodeId(),
                 data.member().isBlank(),
@@ -138,7 +146,8 @@ public final class PeerReports {
                 data.state().getRecoveryTerm(),
                 commitLatencyNanos,
                 needsStoreSizes,
-                listRequestedSizes());
+                listRequestedSizes(),
+                reportedSpaceLevel);
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());
             if (peer.isWritable()) {
@@ -163,6 +172,15 @@ public final class PeerReports {
         for (ShardState shard : data.state().listShards()) {
             shard.setPeerDamage(classifyDamage(shard.getShardId(), reports));
         }
+    }
+
+    private void updatePeerSpace() {
+        List<SpaceLevel> levels = listRecentReports().stream()
+                .filter(report -> !report.isBlank())
+                .map(StoreReport::spaceLevel)
+                .toList();
+        hasPeerWithLowSpace = levels.stream().anyMatch(level -> level != SpaceLevel.NORMAL);
+        context.space().setPeerLevels(levels);
     }
 
     private static PeerDamage classifyDamage(int shardId, List<StoreReport> reports) {

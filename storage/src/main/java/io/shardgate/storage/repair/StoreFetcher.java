@@ -109,7 +109,7 @@ public final class StoreFetcher {
         if (reply.isRefused()) {
             selectNextPeer();
         } else if (reply.checkpoint() != null) {
-            copy = context.disk().startCopy(reply.checkpoint(), attempt.bytesPerSecond());
+            copy = context.space().startCopy(reply.checkpoint(), attempt.bytesPerSecond());
         }
     }
 

@@ -75,6 +75,10 @@ final class FollowerSession {
 
     private List<RecoveryPoint> recoveries;
     private boolean needsSnapshot;
+
+    /** The session has dropped a write for lack of disk space, and ignores all later entries. */
+    private boolean isWaitingForSpace;
+
     private @Nullable SnapshotInstaller installer;
 
     /** The member's log equals the primary's up to this index. */
@@ -218,6 +222,8 @@ final class FollowerSession {
     void handleTick() {
         if (state == State.REQUESTING) {
             sendFollowRequest();
+        } else if (isWaitingForSpace && hasLogSpace()) {
+            startSession();
         } else if (state.isAccepted()) {
             checkVerification();
             boolean hasWithheldAck = state == State.STREAMING && getDurableMatchIndex() > acknowledgedIndex;
@@ -245,6 +251,7 @@ final class FollowerSession {
     private void endSession(State next) {
         transitionTo(next);
         sessionId = 0;
+        isWaitingForSpace = false;
         acknowledgedIndex = 0;
         delayInjector.discardEvents();
 
@@ -301,16 +308,24 @@ final class FollowerSession {
     }
 
     private void appendEntries(Append append) {
-        if (append.firstIndex() > matchIndex + 1) {
+        if (isWaitingForSpace) {
+            advanceCommit(append.commitIndex());
+            return;
+        } else if (append.firstIndex() > matchIndex + 1) {
             startSession();
             return;
         }
         List<LogEntry> entries = append.entries();
+        boolean hasLogSpace = hasLogSpace();
         for (long i = matchIndex + 1 - append.firstIndex(); i < entries.size(); i++) {
             LogEntry entry = entries.get((int) i);
             ControlEntry control =
                     ShardWrite.isWrite(entry.payload()) ? null : ControlEntry.decodePayload(entry.payload());
-            if (control instanceof MoveInBegin begin && isCheckpointMissing(begin)) {
+            if (control == null && !hasLogSpace) {
+                LOGGER.warn("Not following beyond index={} until there is disk space", matchIndex);
+                isWaitingForSpace = true;
+                break;
+            } else if (control instanceof MoveInBegin begin && isCheckpointMissing(begin)) {
                 needsSnapshot = true;
                 startSession();
                 return;
@@ -323,6 +338,10 @@ final class FollowerSession {
             submitTask.deferRun();
         }
         advanceCommit(append.commitIndex());
+    }
+
+    private boolean hasLogSpace() {
+        return context.space().canAppendWrites() && !data.compactor().isLogFull();
     }
 
     private boolean isCheckpointMissing(MoveInBegin begin) {

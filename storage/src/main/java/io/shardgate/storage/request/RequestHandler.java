@@ -7,6 +7,7 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
@@ -115,7 +116,8 @@ public final class RequestHandler {
                         workers,
                         largeWrites,
                         pendingReplies,
-                        new ValueStaging(context)),
+                        new ValueStaging(context),
+                        context.space()),
                 access);
         heldCalls.requestRetry();
     }
@@ -193,6 +195,7 @@ public final class RequestHandler {
                                     && shard.getPhase() == ShardPhase.OWNED
                                     && shard.hasTwoCopies()
                                     && !isHoldingWrites()
+                                    && context.space().getGroupLevel() != SpaceLevel.FULL
                                     && !current.primary().isLogFull());
         }
     }
@@ -253,6 +256,10 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
         } else if (request.tokenSequence() > shard.getReplica().getAppendedSequence()) {
             confirmations.addCall(call);
+        } else if (context.space().getLevel() == SpaceLevel.FULL
+                && context.space().getGroupLevel() != SpaceLevel.FULL) {
+            // Both followers have space, so the coordinator is about to switch over.
+            heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
         } else if (!shard.hasTwoCopies()) {
             heldCalls.holdCall(call, RefusalReason.DAMAGED);
         } else if (serving.primary().isLogFull() || data.replicas().isTailAbove(1) || pendingReplies.isFull()) {

@@ -8,6 +8,9 @@ import io.shardgate.commands.RowReader;
 import io.shardgate.commands.StagedValue;
 import io.shardgate.commands.TimeBounds;
 import io.shardgate.commands.WriteResult;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.storage.disk.SpaceGuard;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.request.LargeWrites.PreparedWrite;
@@ -38,6 +41,7 @@ final class WriteExecutor {
     private final LargeWrites largeWrites;
     private final PendingReplies pendingReplies;
     private final ValueStaging staging;
+    private final SpaceGuard space;
     private final RequestIdClock clock;
 
     WriteExecutor(
@@ -49,7 +53,9 @@ final class WriteExecutor {
             WorkerQueues workers,
             LargeWrites largeWrites,
             PendingReplies pendingReplies,
-            ValueStaging staging) {
+            ValueStaging staging,
+            SpaceGuard space) {
+        this.space = space;
         this.pendingReplies = pendingReplies;
         this.staging = staging;
         this.largeWrites = largeWrites;
@@ -72,6 +78,9 @@ final class WriteExecutor {
         PreparedWrite prepared = call.preparedWrite;
         if (prepared != null && prepared.reader().isCurrent(replica)) {
             if (!prepared.result().changes().isEmpty()) {
+                if (refuseWithoutSpace(call)) {
+                    return;
+                }
                 logWrite(replica, prepared.write(), prepared.payload());
             }
             finishWrite(call, shard, prepared.result());
@@ -86,6 +95,9 @@ final class WriteExecutor {
         } else if (largeWrites.queueIfShardIsBusy(call, rows)) {
             return;
         } else if (unstagedValue != null) {
+            if (refuseWithoutSpace(call)) {
+                return;
+            }
             try {
                 logChanges(shard, unstagedValue.stageNextChunk(replica.createAppendedReader(rows)));
             } catch (RowsNotCached miss) {
@@ -106,6 +118,9 @@ final class WriteExecutor {
                 return;
             }
             if (!result.changes().isEmpty()) {
+                if (refuseWithoutSpace(call)) {
+                    return;
+                }
                 logChanges(shard, result.changes());
             }
             finishWrite(call, shard, result);
@@ -115,6 +130,20 @@ final class WriteExecutor {
     /** Fetches the rows of {@code call} and discards them. Nothing is logged. */
     void fetchWithoutExecuting(Call call, ShardReplica replica) {
         fetchAndRetry(call, replica, null, null, clock.computeBounds(call), (_, _) -> {});
+    }
+
+    /**
+     * Returns whether {@code call} was refused. This follows the lookup of its request ID, so a retry still gets its stored
+     * reply, and precedes the log entry, so a refused ID stays unused.
+     */
+    private boolean refuseWithoutSpace(Call call) {
+        SpaceLevel level = space.getGroupLevel();
+        if (level == SpaceLevel.NORMAL
+                || (level == SpaceLevel.LOW && !call.getWriteRequest().mayAddData())) {
+            return false;
+        }
+        responder.sendRefusal(call, RefusalReason.NO_SPACE);
+        return true;
     }
 
     private WriteResult runEngine(RowReader reader, Call call, TimeBounds time) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreSize;
 import io.shardgate.core.topology.RebuildProgress;
+import io.shardgate.core.topology.SpaceLevel;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,18 @@ class RebuildTrackerTest {
             copiedBytes += Math.min(maxBytesPerSecond, tracker.getRateLimit());
             tracker.recordCopiedBytes(copiedBytes);
             StoreReport report = new StoreReport(
-                    "primary", false, 1, elapsedSeconds, List.of(), 0, 0, 0, commitLatencyNanos, false, List.of());
+                    "primary",
+                    false,
+                    1,
+                    elapsedSeconds,
+                    List.of(),
+                    0,
+                    0,
+                    0,
+                    commitLatencyNanos,
+                    false,
+                    List.of(),
+                    SpaceLevel.NORMAL);
             tracker.updateRates(elapsedSeconds * SECOND, report, elapsedSeconds - lagSeconds);
         }
     }

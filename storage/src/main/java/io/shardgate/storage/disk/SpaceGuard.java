@@ -1,0 +1,161 @@
+package io.shardgate.storage.disk;
+
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.core.topology.NodeCapacity;
+import io.shardgate.core.topology.SpaceLevel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides what a member and its group may still write. See journal/disk-space.md. */
+public final class SpaceGuard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpaceGuard.class);
+
+    /** Longer than the interval at which a refused copy is repeated. */
+    private static final long BLOCKED_COPY_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private record RunningCopy(CheckpointCopy copy, long byteCount) {}
+
+    private record RefusedCopy() implements CheckpointCopy {
+        @Override
+        public State getState() {
+            return State.FAILED;
+        }
+
+        @Override
+        public long getCopiedBytes() {
+            return 0;
+        }
+
+        @Override
+        public void cancelCopy() {}
+
+        @Override
+        public void setBytesPerSecond(long bytesPerSecond) {}
+    }
+
+    private final Environment environment;
+    private final Disk disk;
+    private final List<RunningCopy> runningCopies = new ArrayList<>();
+    private List<SpaceLevel> peerLevels = List.of();
+    private SpaceLevel level = SpaceLevel.NORMAL;
+    private SpaceLevel groupLevel = SpaceLevel.NORMAL;
+    private boolean canAppendWrites = true;
+    private long blockedCopyBytes;
+    private long blockedCopyNanos;
+
+    public SpaceGuard(Environment environment, Disk disk) {
+        this.environment = environment;
+        this.disk = disk;
+    }
+
+    public SpaceLevel getLevel() {
+        return level;
+    }
+
+    /** Returns the level of the two reachable members with the most space, since a commit needs two. */
+    public SpaceLevel getGroupLevel() {
+        return groupLevel;
+    }
+
+    /** A follower appends somewhat beyond {@link SpaceLevel#FULL}, so that what its primary has admitted still commits. */
+    public boolean canAppendWrites() {
+        return canAppendWrites;
+    }
+
+    /** Adopts the disk's last measurement. Each limit is higher for leaving a level than for entering it. */
+    public void updateLevel() {
+        VolumeSpace space = disk.getVolumeSpace();
+        long minAvailableBytes = space.getMinAvailableBytes();
+        canAppendWrites = space.getAvailableBytes() >= minAvailableBytes / (canAppendWrites ? 2 : 1);
+        SpaceLevel newLevel = SpaceLevel.NORMAL;
+        if (space.getAvailableBytes() < addHysteresis(minAvailableBytes, SpaceLevel.FULL)) {
+            newLevel = SpaceLevel.FULL;
+        } else if (space.freeBytes() < addHysteresis(space.getMinFreeBytes(), SpaceLevel.LOW)) {
+            newLevel = SpaceLevel.LOW;
+        }
+        if (newLevel != level) {
+            LOGGER.warn("Disk space is now {}: {}, minFreeBytes={}", newLevel, space, space.getMinFreeBytes());
+            level = newLevel;
+            updateGroupLevel();
+        }
+    }
+
+    /** {@code levels} are those of the other members that can commit. */
+    public void setPeerLevels(List<SpaceLevel> levels) {
+        if (!levels.equals(peerLevels)) {
+            peerLevels = levels;
+            updateGroupLevel();
+        }
+    }
+
+    /**
+     * Like {@link Disk#startCopy}, but returns a failed copy if it does not fit beside the running ones. A copy may take the
+     * member to {@link SpaceLevel#LOW}, or else a nearly full group could not rebuild one.
+     */
+    public CheckpointCopy startCopy(CheckpointLocation checkpoint, long bytesPerSecond) {
+        runningCopies.removeIf(running -> running.copy().getState() != CheckpointCopy.State.RUNNING);
+        VolumeSpace space = disk.getVolumeSpace();
+        long requiredBytes = checkpoint.byteCount() + space.getMinFreeBytes() / 4;
+        for (RunningCopy running : runningCopies) {
+            requiredBytes += running.byteCount() - running.copy().getCopiedBytes();
+        }
+        if (requiredBytes > space.freeBytes()) {
+            if (getBlockedCopyBytes() == 0) {
+                LOGGER.warn(
+                        "A copy from {} waits for disk space: requiredBytes={}, freeBytes={}",
+                        checkpoint.nodeId(),
+                        requiredBytes,
+                        space.freeBytes());
+            }
+            blockedCopyBytes = requiredBytes;
+            blockedCopyNanos = environment.getNanoTime();
+            return new RefusedCopy();
+        }
+        CheckpointCopy copy = disk.startCopy(checkpoint, bytesPerSecond);
+        runningCopies.add(new RunningCopy(copy, checkpoint.byteCount()));
+        blockedCopyBytes = 0;
+        return copy;
+    }
+
+    public NodeCapacity describeCapacity() {
+        VolumeSpace space = disk.getVolumeSpace();
+        DescriptorUsage descriptors = disk.getDescriptorUsage();
+        return new NodeCapacity(
+                space.freeBytes(),
+                space.totalBytes(),
+                addHysteresis(space.getMinFreeBytes(), SpaceLevel.LOW),
+                level,
+                getBlockedCopyBytes(),
+                descriptors.openCount(),
+                descriptors.limit());
+    }
+
+    private long getBlockedCopyBytes() {
+        return environment.getNanoTime() - blockedCopyNanos < BLOCKED_COPY_REPORT_NANOS ? blockedCopyBytes : 0;
+    }
+
+    private long addHysteresis(long limitBytes, SpaceLevel limitedLevel) {
+        return limitedLevel.isWorseThan(level) ? limitBytes : limitBytes + limitBytes / 8;
+    }
+
+    private void updateGroupLevel() {
+        SpaceLevel newLevel = Stream.concat(Stream.of(level), peerLevels.stream())
+                .sorted()
+                .skip(1)
+                .findFirst()
+                .orElse(level);
+        if (newLevel != groupLevel) {
+            LOGGER.warn(
+                    "The group's disk space is now {}: this member's is {}, and its reachable peers' {}",
+                    newLevel,
+                    level,
+                    peerLevels);
+            groupLevel = newLevel;
+        }
+    }
+}
