@@ -330,7 +330,8 @@ final class FollowerSession {
                 startSession();
                 return;
             } else if (control instanceof CommitSetChange change) {
-                excludedPosition = change.excludedPosition();
+                // An exclusion ends with its term, although a follower may receive it in a later one.
+                excludedPosition = entry.term() == term ? change.excludedPosition() : Membership.NO_POSITION;
             }
             matchIndex = log.appendEntry(entry);
         }
@@ -358,11 +359,9 @@ final class FollowerSession {
         return Math.min(matchIndex, log.getDurableIndex());
     }
 
-    /** While the tail index or the volume is full the acknowledged index stays, which stops the primary's stream. */
+    /** While the tail index is full the acknowledged index stays, which stops the primary's stream. */
     private void sendAck(long probeId) {
-        if (state == State.STREAMING
-                && !data.replicas().isTailAbove(1)
-                && !data.compactor().isLogFull()) {
+        if (state == State.STREAMING && !data.replicas().isTailAbove(1)) {
             acknowledgedIndex = getDurableMatchIndex();
         }
         acknowledgedNanos = context.getNanoTime();
