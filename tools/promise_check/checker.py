@@ -180,6 +180,8 @@ class PlayerChecker:
 def check_errors(settings: RunSettings, attempts: list[Attempt]) -> Iterator[Violation]:
     for attempt in attempts:
         status = attempt.get_status()
+        if status == "NOSPACE" and settings.has_full_disks and attempt.kind in EXPECTED_STATUSES:
+            status = "TRYAGAIN"
         if status not in (*EXPECTED_STATUSES.get(attempt.kind, ("OK",)), "TRYAGAIN", "DISCONNECTED"):
             yield Violation("unexpected reply", [attempt])
         if status == "REQIDEXPIRED" and (attempt.request_id_age or 0) < settings.retention_seconds - CLOCK_SKEW_SECONDS:

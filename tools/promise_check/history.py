@@ -86,6 +86,7 @@ class RunSettings:
     retention_seconds: float
     # Only moves happen before this time.
     fault_free_seconds: float
+    has_full_disks: bool = False
 
     def get_shard(self, player: str) -> int:
         slot = crc_hqx(player.encode(), 0) % SLOT_COUNT

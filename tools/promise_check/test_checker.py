@@ -116,6 +116,7 @@ SEEDED_VIOLATIONS: list[tuple[str, str, dict[str, Any]]] = [
     ("scan missed an entry", "key_scan", {"entries": {}}),
     ("retry got another reply", "rejected_duplicate", {"outcome": "OK"}),
     ("unexpected reply", "conflict", {"outcome": "OK"}),
+    ("unexpected reply", "refusal", {"outcome": "NOSPACE"}),
     ("unexpected reply", "old_id", {"outcome": "OK"}),
     ("unexpected reply", "duplicate", {"outcome": "REQIDREUSED", "position": None}),
     ("unexpected reply", "own_write_read", {"outcome": "BADTOKEN", "position": None}),

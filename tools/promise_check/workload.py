@@ -37,7 +37,7 @@ HOT_PLAYER_COUNT = 8
 LARGE_PLAYER_RANGE = slice(HOT_PLAYER_COUNT - 2, HOT_PLAYER_COUNT + 2)
 WORKER_COUNT = 48
 COLD_WORKER_COUNT = 4
-RETRYABLE_STATUSES = ("TRYAGAIN", "TIMEOUT", "DISCONNECTED")
+RETRYABLE_STATUSES = ("TRYAGAIN", "TIMEOUT", "DISCONNECTED", "NOSPACE")
 FINAL_READ_TIMEOUT_SECONDS = 180
 
 
@@ -53,6 +53,7 @@ class LoadSettings:
     fault_free_seconds: float
     large_worker_count: int
     cold_player_count: int
+    has_full_disks: bool = False
     # While a server's clock is behind, its shard may accept an old request ID.
     has_wrong_clocks: bool = False
     # Returns False while the cluster runs release 0.1.0, which orders a pipeline only for each key.
@@ -421,7 +422,9 @@ async def record_load(
     shard_count = re.search(r"shard_count:(\d+)", str(info))
     if not shard_count:
         raise RuntimeError(f"the INFO reply of router {routers[0].address} has no shard_count: {info}")
-    run_settings = RunSettings(int(shard_count[1]), settings.retention_seconds, settings.fault_free_seconds)
+    run_settings = RunSettings(
+        int(shard_count[1]), settings.retention_seconds, settings.fault_free_seconds, settings.has_full_disks
+    )
     with history_path.open("w") as history_file:
         history_file.write(json.dumps(asdict(run_settings)) + "\n")
         client = RecordingClient(routers, run_settings, random.Random(settings.seed), history_file)
