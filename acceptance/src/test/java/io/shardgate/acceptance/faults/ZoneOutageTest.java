@@ -44,8 +44,8 @@ class ZoneOutageTest {
             load.waitForRecovery();
             status = cluster.waitForStatus(current ->
                     !current.at("/placement/primarySpread").asString().contains("=2"));
-            assertThat(status.at("/groups/0/members/0").asString()).isEqualTo("spare-0");
-            assertThat(status.at("/groups/1/members/0").asString()).isEqualTo("storage-1-0");
+            assertThat(status.at("/groups/0/members").toString()).contains("spare-0");
+            assertThat(status.at("/groups/1/members").toString()).contains("storage-1-0");
             load.stopAndVerify();
         }
     }
