@@ -19,6 +19,9 @@ A commit also waited for one designated follower, so its stall cost at least the
 
 - The exclusion is in no state file or snapshot. Only a verified member's exclusion counts, and such a member has had a session in its
   current process, whose first reply tells the exclusion. Reporting none is always safe.
+- A follower at first took every exclusion that it received for one of the current term. One that caught up across a change of term then
+  reported an ended exclusion, and was appointed without acknowledged writes. One of 2,000 seeds showed it, and a script then did so with
+  restarts alone. The follower now compares the entry's term.
 - The primary excludes nobody while no coordinator answers. Otherwise the failure of the other follower would stop a group that has two
   running members, since undoing the exclusion then needs a new term.
 - The appointed term costs one more metadata write in each failover and switchover.

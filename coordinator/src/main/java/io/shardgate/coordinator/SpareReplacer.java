@@ -113,6 +113,8 @@ final class SpareReplacer {
     private Optional<String> findSpareProblem(Outage outage, Node spare) {
         long minUptimeMillis = Math.min(replaceAfterMillis, MIN_SPARE_UPTIME_MILLIS);
         return PlacementPolicy.findSpareProblem(outage.group(), outage.member(), spare.toMember())
+                .or(() -> Optional.of(CapacityCheck.findRebuildShortage(state, outage.group(), spare))
+                        .filter(shortage -> !shortage.isEmpty()))
                 .or(() -> context.getMillis() - spare.registeredAtMillis < minUptimeMillis
                         ? Optional.of(spare.getId() + " has sent heartbeats for less than " + minUptimeMillis + " ms")
                         : Optional.empty());

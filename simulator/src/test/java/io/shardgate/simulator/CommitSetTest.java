@@ -200,30 +200,30 @@ class CommitSetTest {
 
     @Test
     void exclusionThatAFollowerReceivesInALaterTermDoesNotAppointIt() {
-Fault exclusionLoss = network.dropMessages(hasType(CommitSetChange.class));
-asyncFollower.killProcess();
-scenario.runUntilSent(hasType(CommitSetChange.class));
-scenario.runForMillis(50);
-primary.killProcess();
-exclusionLoss.endFault();
-primary.startProcess();
-asyncFollower.startProcess();
-scenario.runUntil(() -> primary.isVerified() && asyncFollower.isVerified());
-scenario.cluster.waitUntilHealthy();
-assertThat(scenario.getPrimary(0)).isEqualTo(primary);
+        Fault exclusionLoss = network.dropMessages(hasType(CommitSetChange.class));
+        asyncFollower.killProcess();
+        scenario.runUntilSent(hasType(CommitSetChange.class));
+        scenario.runForMillis(50);
+        primary.killProcess();
+        exclusionLoss.endFault();
+        primary.startProcess();
+        asyncFollower.startProcess();
+        scenario.runUntil(() -> primary.isVerified() && asyncFollower.isVerified());
+        scenario.cluster.waitUntilHealthy();
+        assertThat(scenario.getPrimary(0)).isEqualTo(primary);
 
-Fault loss = network.dropMessages(hasType(Append.class).and(hasReceiver(syncFollower)));
-scenario.submitDeposit();
-primary.killProcess();
-asyncFollower.killProcess();
-asyncFollower.startProcess();
-loss.endFault();
+        Fault loss = network.dropMessages(hasType(Append.class).and(hasReceiver(syncFollower)));
+        scenario.submitDeposit();
+        primary.killProcess();
+        asyncFollower.killProcess();
+        asyncFollower.startProcess();
+        loss.endFault();
 
-assertWaitsForThePrimary();
-}
+        assertWaitsForThePrimary();
+    }
 
-@Test
-void primaryWithoutACoordinatorExcludesNobody() {
+    @Test
+    void primaryWithoutACoordinatorExcludesNobody() {
         scenario.cluster.getCoordinators().forEach(Host::killProcess);
         asyncFollower.setPaused(true);
         scenario.runForMillis(5_000);

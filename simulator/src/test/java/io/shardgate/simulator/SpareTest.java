@@ -205,6 +205,15 @@ class SpareTest extends PlacementScenario {
         assertThat(scenario.fetchGroup(0).region()).isEqualTo("eu");
     }
 
+    @Test
+    void usesNoSpareThatCannotHoldTheShards() {
+        createCluster(1, NO_ZONES);
+        startSpare(0, "").setDescriptorLimit(5);
+        getHost(0, 2).killProcess();
+        scenario.runForMillis(2 * DELAY_MILLIS);
+        assertThat(fetchProblems()).contains("no spare is eligible: storage-0-3 needs");
+    }
+
     private StorageHost startBlockedRebuild() {
         createCluster(1, NO_ZONES);
         StorageHost spare = startSpare(0, "");
