@@ -181,7 +181,7 @@ final class AdminService {
             case SwitchPrimary switchover -> maintenance.switchPrimary(requestId, switchover);
             case RecoverGroup recover -> recovery.recoverGroup(requestId, recover);
             case PreviewRecovery preview -> recovery.previewRecovery(preview);
-            case CheckStop check -> maintenance.checkStop(check);
+            case CheckStop check -> maintenance.checkStop(requestId, check);
             case SetLag lag -> maintenance.setLag(requestId, lag);
             case SetLinkFault fault -> linkFaults.setLinkFault(requestId, fault);
             case DrainGroup drain -> moves.drainGroup(drain);

@@ -24,6 +24,7 @@ final class ClusterState {
     final RecoveryRecords recoveryRecords;
     final PrimaryPins primaryPins;
     final UnfitNodes unfitNodes;
+    final TermChanges termChanges = new TermChanges();
     private final Map<String, Group> groupsByNodeId = new HashMap<>();
     private final CoordinatorContext context;
     private final MapPublisher publisher;

@@ -43,8 +43,8 @@ final class CoordinatorMetrics {
                 new Gauge("groups", "Storage groups", elected -> elected.countGroups(group -> true)),
                 new Gauge(
                         "unhealthy_groups",
-                        "Groups without three running, verified members",
-                        elected -> elected.countGroups(group -> !group.isHealthy())),
+                        "Groups without three running, verified members with low lag",
+                        elected -> elected.countGroups(group -> !ReportedHealth.isHealthy(group))),
                 new Gauge(
                         "unavailable_groups",
                         "Groups without a serving primary",

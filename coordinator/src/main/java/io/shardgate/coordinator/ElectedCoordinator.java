@@ -12,6 +12,8 @@ import io.shardgate.core.message.FaultMessage.LinkFaultReport;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
+import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
+import io.shardgate.core.message.SurveyMessage.SurveyReply;
 import io.shardgate.core.runtime.Peer;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +35,7 @@ final class ElectedCoordinator {
     private final Balancer balancer;
     private final StatusBuilder statusBuilder;
     private final LinkFaultService linkFaults;
+    private final ReachabilityMonitor reachability;
     private final AdminService adminService;
 
     ElectedCoordinator(
@@ -62,12 +65,13 @@ final class ElectedCoordinator {
         statusBuilder = new StatusBuilder(
                 context, routers, coordinators, state, tracker, balancer, publisher, formatLevels, placement);
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
+        reachability = new ReachabilityMonitor(context, state, supervisors);
         linkFaults = new LinkFaultService(context);
         adminService = new AdminService(
                 context,
                 coordinators,
                 topology,
-                new MaintenanceCommands(state, supervisors, coordinatorIds, context.quorumSize),
+                new MaintenanceCommands(state, supervisors, coordinatorIds, context.quorumSize, new StopCheck(context)),
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new MoveCommands(state, tracker, scheduler, balancer),
                 statusBuilder,
@@ -93,8 +97,12 @@ final class ElectedCoordinator {
             case FaultReply reply -> handleFaultReply(sender, reply);
             case LinkFaultReport report -> linkFaults.handleReport(sender, report);
             case MapSubscribe request
-            when formatLevels.admitRouter(sender, request.maxFormatLevel()) ->
+            when formatLevels.admitRouter(sender, request.maxFormatLevel()) -> {
                 publisher.handleSubscribe(sender, request);
+                reachability.addRouter(sender, request.routerId());
+            }
+            case PrimaryAlert alert -> reachability.handleAlert(sender, alert);
+            case SurveyReply reply -> reachability.handleReply(sender, reply);
             case AdminRequest request -> adminService.handleRequest(sender, request);
             // A node may answer a relayed move message on the connection that delivered it.
             default -> {}
@@ -103,6 +111,7 @@ final class ElectedCoordinator {
 
     void handleDisconnect(Peer peer) {
         publisher.handleDisconnect(peer);
+        reachability.handleDisconnect(peer);
         formatLevels.handleDisconnect(peer);
         adminService.handleDisconnect(peer);
         Group group = registry.handleDisconnect(peer);

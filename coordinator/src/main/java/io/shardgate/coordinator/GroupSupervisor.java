@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.FailureDetector.Failure;
 import io.shardgate.coordinator.FenceAttempt.Preference;
+import io.shardgate.core.admin.ClusterStatus.TermChange;
 import io.shardgate.core.message.ControlMessage.FenceRefusal;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
@@ -34,8 +35,8 @@ final class GroupSupervisor {
     private static final long MIN_BACKOFF_MILLIS = 125;
     private static final long MAX_BACKOFF_MILLIS = 4_000;
 
-    /** @param requestId the administrative request, or 0 for a primary that is shutting down or damaged */
-    private record Switchover(long requestId, long term, String nodeId, long deadlineMillis) {}
+    /** @param requestId the administrative request, or 0 for an automatic switchover */
+    private record Switchover(long requestId, long term, String nodeId, long deadlineMillis, String reason) {}
 
     private final CoordinatorContext context;
     private final ClusterState state;
@@ -44,6 +45,7 @@ final class GroupSupervisor {
     private final FailureDetector detector;
     private final MemberListManager memberList;
     private final GroupRebuilder rebuilder;
+    private final CommitHistory commits = new CommitHistory();
     private @Nullable FenceAttempt attempt;
     private @Nullable Switchover switchover;
     private long allocatedAtMillis = CoordinatorContext.NEVER;
@@ -97,6 +99,10 @@ final class GroupSupervisor {
             return;
         }
         memberList.handleHeartbeat(node);
+        if (node.equals(group.findServingPrimary())) {
+            commits.recordCommit(node.heartbeat.commitIndex(), context.getMillis());
+        }
+        node.lag.recordHeartbeat(node.heartbeat, commits, context.getMillis());
         if (group.isServing()) {
             backoffMillis = 0;
             if (group.isRecovering() || (!group.isCreated() && group.isHealthy())) {
@@ -134,7 +140,7 @@ final class GroupSupervisor {
             }
             context.metrics.switchovers.accept(1);
             allocateTerm(
-                    "switchover to " + current.nodeId(),
+                    "switchover to " + current.nodeId() + ", because " + current.reason(),
                     new Preference(current.nodeId(), group.getPrimaryId(), PLANNED_WAIT_MILLIS));
         }
     }
@@ -161,8 +167,17 @@ final class GroupSupervisor {
     }
 
     void startSwitchover(long requestId, String nodeId) {
+        startSwitchover(requestId, nodeId, "an operator requested it");
+    }
+
+    /** {@code reason} follows the word "because" in the log and in the status. */
+    void startAutomaticSwitchover(String nodeId, String reason) {
+        startSwitchover(0, nodeId, reason);
+    }
+
+    private void startSwitchover(long requestId, String nodeId, String reason) {
         long deadlineMillis = context.getMillis() + SWITCHOVER_TIMEOUT_MILLIS;
-        switchover = new Switchover(requestId, group.getAllocatedTerm(), nodeId, deadlineMillis);
+        switchover = new Switchover(requestId, group.getAllocatedTerm(), nodeId, deadlineMillis, reason);
         group.sendToPrimary(new PrepareSwitchover(group.getAllocatedTerm(), nodeId));
     }
 
@@ -188,6 +203,8 @@ final class GroupSupervisor {
         return Stream.of(route.syncFollower().nodeId(), route.asyncFollower().nodeId())
                 .filter(fitIds::contains)
                 .sorted(Comparator.comparing(this::isDamaged)
+                        .thenComparing(nodeId ->
+                                requireNonNull(state.nodes.get(nodeId)).isLagging())
                         .thenComparing(this::getSpaceLevel)
                         .thenComparing(state.unfitNodes::isUnfit))
                 .toList();
@@ -233,13 +250,19 @@ final class GroupSupervisor {
             } else if (primary.heartbeat.needsNewTerm() && canAllocateTerm()) {
                 allocateTerm("the primary needs its excluded follower", createPlannedPreference());
             } else if (primary.heartbeat.isShuttingDown() && !isSwitching()) {
-                listSuccessorIds().stream().findFirst().ifPresent(nodeId -> startSwitchover(0, nodeId));
+                listSuccessorIds().stream()
+                        .findFirst()
+                        .ifPresent(nodeId -> startAutomaticSwitchover(nodeId, primary.getId() + " is shutting down"));
             } else if ((primary.isDamaged() || CapacityCheck.haveFollowersMoreSpace(group, primary))
                     && !isSwitching()) {
                 listSuccessorIds().stream()
                         .filter(nodeId -> !isDamaged(nodeId) && hasCaughtUp(nodeId, primary))
+                        .filter(nodeId -> !state.unfitNodes.isUnfit(nodeId))
                         .findFirst()
-                        .ifPresent(nodeId -> startSwitchover(0, nodeId));
+                        .ifPresent(nodeId -> startAutomaticSwitchover(
+                                nodeId,
+                                primary.getId()
+                                        + (primary.isDamaged() ? " has a damaged shard" : " is short of disk space")));
             }
         }
     }
@@ -272,6 +295,8 @@ final class GroupSupervisor {
     private void allocateTerm(String reason, Preference preference) {
         group.updateRecord(stored -> stored.withAllocatedTerm(stored.allocatedTerm() + 1));
         LOGGER.info("groupId={}: allocated term={}: {}", group.id, group.getAllocatedTerm(), reason);
+        state.termChanges.recordChange(
+                new TermChange(group.id, group.getAllocatedTerm(), context.getWallClockMillis(), reason));
         context.metrics.allocatedTerms.accept(1);
         allocatedAtMillis = context.getMillis();
         backoffMillis = Math.clamp(2 * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);

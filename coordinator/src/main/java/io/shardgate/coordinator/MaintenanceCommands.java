@@ -18,15 +18,21 @@ import java.util.function.Supplier;
 final class MaintenanceCommands {
     private final ClusterState state;
     private final GroupSupervisors supervisors;
+    private final StopCheck stopCheck;
 
     private final Supplier<List<String>> coordinatorIds;
     private final int quorumSize;
 
     MaintenanceCommands(
-            ClusterState state, GroupSupervisors supervisors, Supplier<List<String>> coordinatorIds, int quorumSize) {
+            ClusterState state,
+            GroupSupervisors supervisors,
+            Supplier<List<String>> coordinatorIds,
+            int quorumSize,
+            StopCheck stopCheck) {
 
         this.state = state;
         this.supervisors = supervisors;
+        this.stopCheck = stopCheck;
 
         this.coordinatorIds = coordinatorIds;
         this.quorumSize = quorumSize;
@@ -56,18 +62,12 @@ final class MaintenanceCommands {
         return new Pending("the follower is catching up");
     }
 
-    AdminResult checkStop(CheckStop command) throws CommandException {
+    AdminResult checkStop(long requestId, CheckStop command) throws CommandException {
         String nodeId = command.nodeId();
         Group group = state.findGroupOf(nodeId);
         if (group != null) {
-            boolean isAnotherStopping = !group.listNodes(node -> node.isRunning()
-                            && node.heartbeat.isShuttingDown()
-                            && !node.getId().equals(nodeId))
-                    .isEmpty();
-            if (isAnotherStopping || !group.canSpare(nodeId)) {
-                throw new CommandException("stopping " + nodeId + " would leave groupId=" + group.id
-                        + " without two verified members: "
-                        + (isAnotherStopping ? "another member is shutting down" : group.describeProblem()));
+            if (!stopCheck.confirmStop(requestId, group, nodeId)) {
+                return new Pending("the other members of groupId=" + group.id + " have not synced a new log entry yet");
             }
         } else if (coordinatorIds.get().contains(nodeId)) {
             if (new TreeSet<>(coordinatorIds.get()).size() <= quorumSize) {

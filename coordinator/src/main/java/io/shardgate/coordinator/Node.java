@@ -18,6 +18,7 @@ final class Node {
     static final long SILENCE_TIMEOUT_MILLIS = 800;
 
     private final CoordinatorContext context;
+    final FollowerLag lag;
     Heartbeat heartbeat;
     long heardAtMillis;
     final long registeredAtMillis;
@@ -53,6 +54,7 @@ final class Node {
     Node(CoordinatorContext context, Heartbeat heartbeat) {
         this.context = context;
         this.heartbeat = heartbeat;
+        this.lag = new FollowerLag(heartbeat.isLagging(), context.getMillis());
         this.registeredAtMillis = context.getMillis();
     }
 
@@ -88,6 +90,10 @@ final class Node {
 
     boolean hasStoredShards() {
         return storedShardIds != null && !storedShardIds.isEmpty();
+    }
+
+    boolean isLagging() {
+        return lag.isLagging();
     }
 
     boolean isDamaged() {

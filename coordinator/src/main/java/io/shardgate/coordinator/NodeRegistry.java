@@ -69,9 +69,12 @@ final class NodeRegistry {
     }
 
     void acknowledgeHeartbeat(Node node, boolean needsShardReports) {
-        if (needsShardReports || context.getMillis() - node.acknowledgedAtMillis >= ACKNOWLEDGEMENT_INTERVAL_MILLIS) {
+        boolean hasNewVerdict = node.isLagging() != node.heartbeat.isLagging();
+        if (needsShardReports
+                || hasNewVerdict
+                || context.getMillis() - node.acknowledgedAtMillis >= ACKNOWLEDGEMENT_INTERVAL_MILLIS) {
             node.acknowledgedAtMillis = context.getMillis();
-            node.sendMessage(new HeartbeatAck(needsShardReports));
+            node.sendMessage(new HeartbeatAck(needsShardReports, node.isLagging()));
         }
     }
 

@@ -99,7 +99,7 @@ final class PrimarySpreader {
     private void updateHistory(Group group, long elapsedMillis) {
         GroupHistory history = getHistory(group);
         boolean isStable = history.term == group.getAllocatedTerm()
-                && group.isHealthy()
+                && ReportedHealth.isHealthy(group)
                 && group.listNodes(node ->
                                 node.hasStalledWithin(Node.SILENCE_TIMEOUT_MILLIS) || node.heartbeat.isShuttingDown())
                         .isEmpty();
@@ -186,7 +186,9 @@ final class PrimarySpreader {
         switchedAtMillis = context.getMillis();
         actionLog.accept("group " + group.id + ": began a switchover to "
                 + candidate.target().nodeId() + ", because " + candidate.reason());
-        supervisors.getSupervisor(group).startSwitchover(0, candidate.target().nodeId());
+        supervisors
+                .getSupervisor(group)
+                .startAutomaticSwitchover(candidate.target().nodeId(), candidate.reason());
     }
 
     private static long countMembersInRegion(Group group, Member member) {

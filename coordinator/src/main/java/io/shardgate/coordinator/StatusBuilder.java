@@ -68,7 +68,8 @@ final class StatusBuilder {
                 coordinators.listCoordinators(),
                 listProblems(),
                 formatLevels.getFormatLevel(),
-                placement.getStatus());
+                placement.getStatus(),
+                state.termChanges.listChanges());
     }
 
     private List<String> listProblems() {
@@ -77,8 +78,8 @@ final class StatusBuilder {
             problems.add("the cluster is not initialized");
         }
         for (Group group : state.groups.values()) {
-            if (state.isInitialized() && !group.isHealthy()) {
-                problems.add("group " + group.id + ": " + group.describeProblem());
+            if (state.isInitialized() && !ReportedHealth.isHealthy(group)) {
+                problems.add("group " + group.id + ": " + ReportedHealth.describeProblem(group));
             }
         }
         problems.addAll(new StoreProblems(state).listProblems());
@@ -98,10 +99,10 @@ final class StatusBuilder {
                 route == null ? null : route.syncFollower().nodeId(),
                 route == null ? null : route.asyncFollower().nodeId(),
                 group.isServing(),
-                group.isHealthy(),
+                ReportedHealth.isHealthy(group),
                 group.isDraining(),
                 group.shardIds.size(),
-                state.isInitialized() ? group.describeProblem() : "the cluster is not initialized",
+                state.isInitialized() ? ReportedHealth.describeProblem(group) : "the cluster is not initialized",
                 group.findRegion());
     }
 
@@ -129,7 +130,8 @@ final class StatusBuilder {
                                 "",
                                 0,
                                 member.getLocation(),
-                                null));
+                                null,
+                                0));
             }
         }
         return List.copyOf(statuses.values());
@@ -155,7 +157,8 @@ final class StatusBuilder {
                 node.refusalReason,
                 heartbeat.maxFormatLevel(),
                 node.toMember().getLocation(),
-                node.isRunning() ? node.getStoreHealth().rebuild() : null);
+                node.isRunning() ? node.getStoreHealth().rebuild() : null,
+                node.lag.getLagMillis());
     }
 
     private static Role getRole(Group group, String nodeId) {

@@ -2,6 +2,7 @@ package io.shardgate.coordinator;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.CommitProbe;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceRefusal;
@@ -142,7 +143,10 @@ final class FakeNode extends RecordingPeer {
                 FormatLevels.MIN_SUPPORTED,
                 FormatLevels.MAX_SUPPORTED,
                 location,
-                null));
+                null,
+                lastIndex,
+                lastIndex,
+                false));
     }
 
     @Override
@@ -186,6 +190,7 @@ final class FakeNode extends RecordingPeer {
             when !ignoresAppointments && route == null && appoint.term() == term -> becomePrimary(appoint);
             case PrepareSwitchover prepare -> sendToCoordinator(new SwitchoverReady(groupId, term, prepare.nodeId()));
             case HoldingsRequest request -> sendHoldings(request);
+            case CommitProbe probe -> lastIndex = Math.max(lastIndex, probe.index());
             case InjectLag lag -> sendToCoordinator(new FaultReply(lag.callId(), true));
             default -> {}
         }

@@ -33,6 +33,7 @@ final class CallDispatcher {
     private final RouterSettings settings;
     private final RoutingTable routes;
     private final StallDetector stallDetector;
+    private final ReachabilityReporter reachability;
     private final CallTable calls;
     private final ReadPlacement placement;
     private final RouterMetrics metrics;
@@ -41,8 +42,14 @@ final class CallDispatcher {
     private final CoalescedTask timedReviewTask;
     private final CoalescedTask deferredReviewTask;
 
-    CallDispatcher(Environment environment, RouterSettings settings, RoutingTable routes, StallDetector stallDetector) {
+    CallDispatcher(
+            Environment environment,
+            RouterSettings settings,
+            RoutingTable routes,
+            StallDetector stallDetector,
+            ReachabilityReporter reachability) {
         this.stallDetector = stallDetector;
+        this.reachability = reachability;
         this.environment = environment;
         this.settings = settings;
         this.routes = routes;
@@ -417,6 +424,9 @@ final class CallDispatcher {
             return;
         }
         group.probeRoles(nowNanos);
+        if (call.isWrite) {
+            reachability.recordWaitingWrite(group, call.startNanos, nowNanos);
+        }
         if (call.isWrite && group.getNode(Role.PRIMARY).health != Node.Health.RESPONSIVE) {
             group.requestShardOwner(routes.getClusterId(), call.request, nowNanos);
         }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.MapUpdate;
+import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import java.util.List;
@@ -72,6 +73,13 @@ final class MapSubscription {
 
     boolean isSubscribed() {
         return electedCoordinator != null;
+    }
+
+    /** Drops {@code message} while no elected coordinator is known. */
+    void sendToCoordinator(Message message) {
+        if (electedCoordinator != null && electedCoordinator.isWritable()) {
+            electedCoordinator.sendMessage(message);
+        }
     }
 
     void handleDisconnect(Peer peer) {

@@ -38,6 +38,9 @@ final class Node {
     int utilizationPercent;
     long lastMessageNanos;
 
+    /** When the first write after the last message began to wait. Valid only if it is after {@link #lastMessageNanos}. */
+    long silenceStartNanos;
+
     /** The node gets no read before this time, after an {@code UNAVAILABLE} refusal. */
     long unavailableUntilNanos;
 
@@ -55,6 +58,7 @@ final class Node {
         this.group = group;
         this.role = role;
         lastMessageNanos = nowNanos;
+        silenceStartNanos = nowNanos;
         unavailableUntilNanos = nowNanos;
         overloadedUntilNanos = nowNanos;
     }

@@ -10,6 +10,7 @@ import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StallDetector;
@@ -43,6 +44,7 @@ public final class Router implements StateMachine {
     private final RoutingTable routes;
     private final MapSubscription subscription;
     private final ClusterContact contact;
+    private final ReachabilityReporter reachability;
     private final CallDispatcher dispatcher;
     private final StallDetector stallDetector = new StallDetector();
     private final PipelineWindow pipelineWindow = new PipelineWindow();
@@ -57,7 +59,8 @@ public final class Router implements StateMachine {
         subscription =
                 new MapSubscription(environment, settings.coordinatorAddresses(), routes, this::scheduleContactCheck);
         contact = new ClusterContact(environment, routes, subscription);
-        dispatcher = new CallDispatcher(environment, settings, routes, stallDetector);
+        reachability = new ReachabilityReporter(environment, routes, subscription, stallDetector);
+        dispatcher = new CallDispatcher(environment, settings, routes, stallDetector, reachability);
     }
 
     @Override
@@ -145,6 +148,9 @@ public final class Router implements StateMachine {
         if (message instanceof MapUpdate update) {
             handleMapUpdate(sender, update);
             return;
+        } else if (message instanceof SurveyRequest request) {
+            reachability.handleSurveyRequest(sender, request);
+            return;
         } else if (message instanceof FormatNotice notice) {
             FormatLevels.checkSupported("the cluster", notice.formatLevel(), environment.getMaxFormatLevel());
             return;
@@ -167,7 +173,10 @@ public final class Router implements StateMachine {
                 followHints(node, refusal.hints(), nowNanos);
             }
             case RouteReply reply
-            when reply.clusterId() == routes.getClusterId() -> learnRoutes(null, reply.route(), false);
+            when reply.clusterId() == routes.getClusterId() -> {
+                learnRoutes(null, reply.route(), false);
+                reachability.handleRouteReply(node, nowNanos);
+            }
             default -> {
                 return;
             }

@@ -4,6 +4,7 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.AbortMove;
 import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.CommitProbe;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FormatNotice;
@@ -83,6 +84,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private String loggedJoinRefusal = "";
     private boolean isShuttingDown;
 
+    /** The last verdict of a coordinator, which compares the heartbeats of the members. */
+    private boolean isLagging;
+
     RunningNode(NodeContext context) {
         this.context = context;
         this.ticks = new TickTimer(context.environment(), this);
@@ -115,14 +119,15 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     }
 
     Heartbeat createHeartbeat(boolean includesShardReports) {
-        return reporter.createHeartbeat(includesShardReports, moves, isShuttingDown, repairs.describeHealth());
+        return reporter.createHeartbeat(
+                includesShardReports, moves, isShuttingDown, repairs.describeHealth(), isLagging);
     }
 
     boolean isReady() {
         return roles.isReadable()
                 && !data.member().isBlank()
                 && !repairs.isRebuilding()
-                && (moves != null || roles.getRole() instanceof Follower);
+                && (moves != null || (roles.getRole() instanceof Follower && !isLagging));
     }
 
     long getClusterId() {
@@ -169,6 +174,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case RouteRequest _, MoveOffer _, ImportStatus _, HandoffNotice _ -> sendRoute(sender);
             case RouteReply reply
             when moves != null && reply.clusterId() == data.member().getClusterId() -> moves.updateRoute(reply.route());
+            case InjectLag lag -> injectLag(sender, lag);
             case ControlMessage control -> handleControlMessage(sender, control);
             default -> {}
         }
@@ -189,7 +195,13 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private void handleControlMessage(Peer sender, ControlMessage message) {
         coordinator.recordContact(sender);
         switch (message) {
-            case HeartbeatAck ack when ack.needsShardReports() && moves != null -> coordinator.requestHeartbeat(true);
+            case HeartbeatAck ack -> {
+                isLagging = ack.isLagging();
+                if (ack.needsShardReports() && moves != null) {
+                    coordinator.requestHeartbeat(true);
+                }
+            }
+            case CommitProbe probe -> appendCommitProbe(probe);
             case MembershipUpdate update -> roles.handleMembershipUpdate(update);
             case JoinOffer offer -> {
                 if (data.member().acceptJoinOffer(offer)) {
@@ -214,8 +226,16 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case StartMove start when moves != null -> moves.startMove(start.plan());
             case AbortMove abort when moves != null -> moves.abortMove(abort.plan(), abort.reason());
             case FormatNotice notice -> adoptFormatLevel(notice.formatLevel());
-            case InjectLag lag -> injectLag(sender, lag);
             default -> {}
+        }
+    }
+
+    private void appendCommitProbe(CommitProbe probe) {
+        Primary primary = roles.findServingPrimary();
+        if (primary != null
+                && probe.term() == data.member().getTerm()
+                && data.log().getLastIndex() < probe.index()) {
+            primary.refreshCommitLatency();
         }
     }
 

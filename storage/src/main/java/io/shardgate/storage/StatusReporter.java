@@ -71,7 +71,8 @@ final class StatusReporter {
             boolean includesShards,
             @Nullable MoveManager moves,
             boolean isShuttingDown,
-            @Nullable StoreHealth storeHealth) {
+            @Nullable StoreHealth storeHealth,
+            boolean isLagging) {
         LocalMember member = data.member();
         Role role = roles.getRole();
         return new Heartbeat(
@@ -106,7 +107,10 @@ final class StatusReporter {
                 data.state().getFormatLevel(),
                 context.environment().getMaxFormatLevel(),
                 context.environment().getLocation(),
-                context.space().describeCapacity());
+                context.space().describeCapacity(),
+                data.log().getDurableIndex(),
+                Math.min(data.state().getCommitIndex(), data.replicas().getFirstUnappliedIndex() - 1),
+                isLagging);
     }
 
     void reportReadLoad() {

@@ -53,7 +53,8 @@ final class SyntheticStatus {
                 List.of(new ProcessStatus(userText, true, "10.0.0.1:7410")),
                 List.of("group " + DEGRADED_GROUP_ID + ": " + userText + " is not running"),
                 2,
-                new PlacementStatus(List.of(), List.of(), ""));
+                new PlacementStatus(List.of(), List.of(), ""),
+                List.of());
     }
 
     private String getNodeId(int nodeIndex) {
@@ -99,7 +100,8 @@ final class SyntheticStatus {
                 "",
                 2,
                 Location.UNKNOWN,
-                null);
+                null,
+                0);
     }
 
     private ShardStatus createShard(int shardId) {

@@ -8,9 +8,11 @@ import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.admin.ClusterStatus.NodeStatus;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
+import io.shardgate.core.admin.ClusterStatus.TermChange;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.admin.PlacementStatus;
 import io.shardgate.core.admin.ProcessStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +21,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Renders the cluster's status as JSON and as tables. */
 final class StatusReport {
+    private static final int MAX_TERM_CHANGE_COUNT = 10;
+
     private StatusReport() {}
 
     static ObjectNode toJson(ClusterStatus status) {
@@ -41,6 +45,8 @@ final class StatusReport {
                 .addAll(status.nodes().stream().map(StatusReport::toJson).toList());
         json.putArray("shards")
                 .addAll(status.shards().stream().map(StatusReport::toJson).toList());
+        json.putArray("termChanges")
+                .addAll(status.termChanges().stream().map(StatusReport::toJson).toList());
         json.setAll(MoveReport.toJson(status.moves()));
         status.placement().spareIds().forEach(json.putArray("spares")::add);
         ObjectNode placement = json.putObject("placement")
@@ -90,6 +96,9 @@ final class StatusReport {
                 formatGroups(status.groups()),
                 formatNodes(status.nodes(), status.placement().spareIds()),
                 formatShards(status.shards())));
+        if (!status.termChanges().isEmpty()) {
+            sections.add(formatTermChanges(status.termChanges()));
+        }
         List<MoveStatus> runningMoves =
                 status.moves().stream().filter(move -> !move.hasEnded()).toList();
         sections.add(runningMoves.isEmpty() ? "No move is running." : MoveReport.formatList(runningMoves));
@@ -141,9 +150,18 @@ final class StatusReport {
                 .put("lastIndex", node.lastIndex())
                 .put("commitIndex", node.commitIndex())
                 .put("lagEntries", node.lagEntryCount())
+                .put("lagMillis", node.lagMillis())
                 .put("unappliedEntries", node.unappliedEntryCount())
                 .put("problem", node.problem())
                 .set("rebuild", RebuildReport.toJson(node.rebuild()));
+    }
+
+    private static ObjectNode toJson(TermChange change) {
+        return Output.createObject()
+                .put("group", change.groupId())
+                .put("term", change.term())
+                .put("time", Instant.ofEpochMilli(change.timeMillis()).toString())
+                .put("reason", change.reason());
     }
 
     private static ObjectNode toJson(ShardStatus shard) {
@@ -172,6 +190,15 @@ final class StatusReport {
                     group.shardCount(),
                     (group.isDraining() ? "draining, " : "") + (group.isHealthy() ? "healthy" : group.problem()));
         }
+        return table.toString();
+    }
+
+    private static String formatTermChanges(List<TermChange> changes) {
+        Table table = new Table("TIME", "GROUP", "NEW TERM", "REASON");
+        changes.reversed().stream()
+                .limit(MAX_TERM_CHANGE_COUNT)
+                .forEach(change -> table.addRow(
+                        Instant.ofEpochMilli(change.timeMillis()), change.groupId(), change.term(), change.reason()));
         return table.toString();
     }
 

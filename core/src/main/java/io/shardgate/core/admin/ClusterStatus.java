@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param isReady the cluster is initialized and every shard takes writes
  * @param subscribedRouterCount the subscriptions to the map: one for each event loop of each router
  * @param moves the running moves and the most recent ended ones
+ * @param termChanges the most recent ones of each group since the election of the coordinator, the oldest first
  * @param problems what needs an operator's attention, one text for each
  */
 public record ClusterStatus(
@@ -30,12 +31,13 @@ public record ClusterStatus(
         @Tag(71) List<ProcessStatus> coordinators,
         @Tag(20) List<String> problems,
         @Tag(30) int formatLevel,
-        @Tag(60) PlacementStatus placement) {
+        @Tag(60) PlacementStatus placement,
+        @Tag(80) List<TermChange> termChanges) {
     /**
      * A storage group. The roles are those of {@code term}, and absent before the first appointment.
      *
      * @param isServing the primary is running and commits entries
-     * @param isHealthy the group is serving, and all three members are running, verified and intact
+     * @param isHealthy the group is serving, and all three members are running, verified, intact and not lagging
      * @param problem why the group is not healthy; otherwise empty
      * @param region absent unless all three members share it
      */
@@ -59,6 +61,7 @@ public record ClusterStatus(
      * @param groupId -1 if the node is in no group
      * @param silenceMillis the time since the last heartbeat, or -1 if there was none
      * @param lagEntryCount committed entries of the group that the node has not logged
+     * @param lagMillis the age of the oldest commit that the node had not synced and applied at its last heartbeat
      * @param problem why the node was refused; otherwise empty
      * @param maxFormatLevel the newest level that the node's release supports, or 0 if it has sent no heartbeat
      * @param rebuild absent unless the node is running and lacks a store
@@ -79,7 +82,15 @@ public record ClusterStatus(
             @Tag(13) String problem,
             @Tag(30) int maxFormatLevel,
             @Tag(60) Location location,
-            @Tag(90) @Nullable RebuildProgress rebuild) {}
+            @Tag(90) @Nullable RebuildProgress rebuild,
+            @Tag(80) long lagMillis) {}
+
+    /** Why a term was allocated, such as the reason of a failover or switchover. */
+    public record TermChange(
+            @Tag(1) int groupId,
+            @Tag(2) long term,
+            @Tag(3) long timeMillis,
+            @Tag(4) String reason) {}
 
     public enum Role {
         @Tag(1)

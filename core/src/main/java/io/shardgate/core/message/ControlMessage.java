@@ -40,6 +40,8 @@ public sealed interface ControlMessage extends Message {
      * @param storeHealth absent if no file of the node needs attention
      * @param formatLevel the level in the member's committed state
      * @param maxFormatLevel the newest level that the process supports
+     * @param appliedIndex every entry up to it is committed and applied to its store
+     * @param isLagging the verdict of the last {@link HeartbeatAck}, which a newly elected coordinator starts from
      * @param location the zone and region of the process
      */
     @Tag(70)
@@ -75,7 +77,10 @@ public sealed interface ControlMessage extends Message {
             @Tag(50) int formatLevel,
             @Tag(51) int maxFormatLevel,
             @Tag(60) @Nullable Location location,
-            @Tag(90) @Nullable NodeCapacity capacity)
+            @Tag(90) @Nullable NodeCapacity capacity,
+            @Tag(80) long durableIndex,
+            @Tag(81) long appliedIndex,
+            @Tag(82) boolean isLagging)
             implements ControlMessage {}
 
     /**
@@ -92,7 +97,8 @@ public sealed interface ControlMessage extends Message {
      * coordinator again, so the coordinator acknowledges a heartbeat at least every 700 ms.
      */
     @Tag(72)
-    record HeartbeatAck(@Tag(1) boolean needsShardReports) implements ControlMessage {}
+    record HeartbeatAck(
+            @Tag(1) boolean needsShardReports, @Tag(10) boolean isLagging) implements ControlMessage {}
 
     /** Tells a process that asks to join which version of the member list its heartbeats must name. */
     @Tag(86)
@@ -229,6 +235,10 @@ public sealed interface ControlMessage extends Message {
     /** The cluster's durable format level. A primary logs it, and a storage node or router that does not support it stops. */
     @Tag(119)
     record FormatNotice(@Tag(1) int formatLevel) implements ControlMessage {}
+
+    /** Asks the primary to append an entry without effect, unless its log has reached {@code index}. */
+    @Tag(315)
+    record CommitProbe(@Tag(1) long term, @Tag(2) long index) implements ControlMessage {}
 
     /** Sets injected delays; 0 clears one. The node answers with {@link FaultReply}. */
     @Tag(84)

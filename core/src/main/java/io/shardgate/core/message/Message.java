@@ -11,4 +11,5 @@ public sealed interface Message
                 RecoveryMessage,
                 RepairMessage,
                 ReplicationMessage,
+                SurveyMessage,
                 TransferMessage {}

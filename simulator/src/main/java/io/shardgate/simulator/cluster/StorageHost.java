@@ -71,6 +71,10 @@ public final class StorageHost extends DiskHost {
         return isRunning() && getStatus().isVerified() && !getStatus().isBlank();
     }
 
+    public boolean isReady() {
+        return isRunning() && getNode().isReady();
+    }
+
     public void injectLag(long applyDelayNanos, long receiveDelayNanos, long syncDelayNanos) {
         callNode(target -> target.handleMessage(
                 DISCARDING_PEER, new InjectLag(1, applyDelayNanos, receiveDelayNanos, syncDelayNanos)));

@@ -17,6 +17,8 @@ public enum FaultKind {
     ISOLATE_ONE_WAY,
     /** Cuts the faulty host off from its group and the coordinators, but not from the routers. */
     ISOLATE_FROM_CONTROL,
+    /** Cuts the faulty host off from all or some routers, and from nothing else. */
+    ISOLATE_FROM_ROUTERS,
     /** Cuts each directed link of the faulty host at random. */
     CUT_SOME_LINKS,
     /** Splits all hosts into two random sides. */

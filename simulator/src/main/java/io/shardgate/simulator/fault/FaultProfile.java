@@ -36,6 +36,7 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
                     FaultKind.PAUSE,
                     FaultKind.ISOLATE_WITH_ROUTER,
                     FaultKind.ISOLATE_FROM_CONTROL,
+                    FaultKind.ISOLATE_FROM_ROUTERS,
                     FaultKind.CUT_SOME_LINKS,
                     FaultKind.DELAY_LINKS,
                     FaultKind.HOLD_MESSAGES,

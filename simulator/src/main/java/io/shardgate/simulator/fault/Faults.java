@@ -127,6 +127,11 @@ final class Faults {
                         && (second instanceof StorageHost
                                 || (second instanceof CoordinatorHost && !reachesCoordinators)));
             }
+            case ISOLATE_FROM_ROUTERS -> {
+                Set<Host> connectedHosts = random.nextBoolean() ? Set.of() : chooseHosts();
+                cutBothWays((first, second) ->
+                        first.equals(faultyHost) && second instanceof RouterHost && !connectedHosts.contains(second));
+            }
             case SLOW_DISK -> {
                 faultyHost.setTaskDelayNanos(random.nextLogUniform(5 * MILLISECOND, SECOND));
                 activeFaults.scheduleEnd(() -> faultyHost.setTaskDelayNanos(0));

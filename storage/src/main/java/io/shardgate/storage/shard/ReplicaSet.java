@@ -122,6 +122,17 @@ public final class ReplicaSet {
         return tailWriteCount;
     }
 
+    /** Returns the log index of the oldest write in the tail index, or {@link ShardReplica#NO_INDEX}. */
+    public long getFirstUnappliedIndex() {
+        long index = ShardReplica.NO_INDEX;
+        if (tailWriteCount > 0) {
+            for (ShardReplica replica : replicas.values()) {
+                index = Math.min(index, replica.getFirstUnappliedIndex());
+            }
+        }
+        return index;
+    }
+
     public void setApplyDelayNanos(long delayNanos) {
         applyDelayNanos = delayNanos;
     }

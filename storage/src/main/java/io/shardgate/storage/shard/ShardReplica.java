@@ -118,8 +118,11 @@ public final class ShardReplica {
 
     /** Returns the first log index that a restart would need in order to rebuild this replica. */
     public long getReplayIndex() {
-        long tailIndex = tailWrites.isEmpty() ? NO_INDEX : tailWrites.element().logIndex();
-        return Math.min(tailIndex, Math.min(unflushedIndex, flushingIndex));
+        return Math.min(getFirstUnappliedIndex(), Math.min(unflushedIndex, flushingIndex));
+    }
+
+    long getFirstUnappliedIndex() {
+        return tailWrites.isEmpty() ? NO_INDEX : tailWrites.element().logIndex();
     }
 
     /** Adds a write that may be uncommitted. */

@@ -1,0 +1,31 @@
+package io.shardgate.core.message;
+
+import io.shardgate.core.codec.Tag;
+import java.util.List;
+
+/**
+ * Messages by which the elected coordinator learns how well the routers reach the members of a group. They use the
+ * connection of the map subscription, and none is sent while every primary answers.
+ */
+public sealed interface SurveyMessage extends Message {
+    /** From a router, at most twice a second: the primaries for which its requests wait. */
+    @Tag(310)
+    record PrimaryAlert(@Tag(1) List<SuspectedPrimary> primaries) implements SurveyMessage {}
+
+    /** Asks a router to send a request to each member of the group, and to answer with a {@link SurveyReply}. */
+    @Tag(311)
+    record SurveyRequest(
+            @Tag(1) long surveyId,
+            @Tag(2) int groupId,
+            @Tag(3) long timeoutMillis) implements SurveyMessage {}
+
+    /** Lists the members that answered within the timeout. */
+    @Tag(312)
+    record SurveyReply(@Tag(1) long surveyId, @Tag(2) List<MemberLatency> members) implements SurveyMessage {}
+
+    /** Writes have waited for {@code silenceMillis} without any message from the primary of {@code term} */
+    record SuspectedPrimary(
+            @Tag(1) int groupId, @Tag(2) long term, @Tag(3) long silenceMillis) {}
+
+    record MemberLatency(@Tag(1) String nodeId, @Tag(2) long roundTripMicros) {}
+}
