@@ -17,10 +17,17 @@ import org.jspecify.annotations.Nullable;
  * A store from which a forced recovery can continue a shard at {@code sequence}.
  *
  * @param committedSequence the writes up to this one are known to have committed
+ * @param commitIndex the index up to which the holder's log must take effect before the store has {@code sequence}
  * @param needsFetch the new primary must copy the store before it is appointed
  */
 record ShardCopy(
-        Answer holder, int shardId, long storeMoveId, long sequence, long committedSequence, boolean needsFetch) {
+        Answer holder,
+        int shardId,
+        long storeMoveId,
+        long sequence,
+        long committedSequence,
+        long commitIndex,
+        boolean needsFetch) {
     /** No sequence is ever reused, so the highest one has the most writes of the latest history. */
     private static final Comparator<ShardCopy> PREFERENCE =
             Comparator.comparingLong(ShardCopy::sequence).thenComparing(copy -> !copy.needsFetch());
@@ -35,7 +42,8 @@ record ShardCopy(
 
     private static ShardCopy createCopy(Answer primary, Answer holder, StoreView store) {
         boolean isInPlace = holder.node().equals(primary.node()) && store.isRetained();
-        long sequence = isInPlace || canCommitLog(primary, holder) ? store.sequence() : store.committedSequence();
+        long sequence =
+                isInPlace || canCommitLog(primary, holder, store) ? store.sequence() : store.committedSequence();
         boolean isRepairSource = isRepairSource(primary, holder, store);
         if (isRepairSource) {
             sequence = Math.max(
@@ -47,6 +55,9 @@ record ShardCopy(
                 store.storeMoveId(),
                 sequence,
                 store.committedSequence(),
+                store.lastUseIndex() > 0
+                        ? store.lastUseIndex()
+                        : holder.holdings().keptEnd().index(),
                 !isInPlace && !isRepairSource);
     }
 
@@ -63,20 +74,16 @@ record ShardCopy(
     }
 
     /** Returns whether the kept log of {@code holder} is a prefix of the history that the recovery keeps. */
-    private static boolean canCommitLog(Answer primary, Answer holder) {
+    private static boolean canCommitLog(Answer primary, Answer holder, StoreView store) {
         return holder.group().equals(primary.group())
-                && !holder.node().equals(primary.node())
+                && (!holder.node().equals(primary.node()) || store.lastUseIndex() > 0)
                 && holder.holdings().isKeptLogCertain();
     }
 
     void requestFetch(Answer primary) {
         Holdings holdings = holder.holdings();
         if (sequence > committedSequence) {
-            holder.node()
-                    .sendMessage(new CommitKeptLog(
-                            holdings.incarnation(),
-                            holdings.term(),
-                            holdings.keptEnd().index()));
+            holder.node().sendMessage(new CommitKeptLog(holdings.incarnation(), holdings.term(), commitIndex));
         } else {
             primary.node()
                     .sendMessage(new FetchStore(

@@ -200,7 +200,8 @@ final class FakeNode extends RecordingPeer {
         LogPosition logEnd = new LogPosition(lastTerm, lastIndex);
         List<StoreView> stores = cluster.listReports(groupId).stream()
                 .filter(report -> report.isServed() && lastIndex > 0)
-                .map(report -> new StoreView(report.route().shardId(), 0, report.sequence(), report.sequence(), true))
+                .map(report ->
+                        new StoreView(report.route().shardId(), 0, report.sequence(), report.sequence(), true, 0))
                 .toList();
         sendToCoordinator(new Holdings(
                 request.surveyId(), id, incarnation, term, isServing, 1, logEnd, logEnd, true, List.of(), stores));

@@ -13,6 +13,7 @@ import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.ActivationNotice;
 import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -127,6 +128,32 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
         runRecovery(new RecoverGroup(1));
 
         scenario.checkRecovery();
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    @Test
+    void formerOwnerKeepsTheWritesThatPrecedeTheEndOfTheMoveInItsLog() {
+        StorageHost sourceSurvivor = scenario.getAsyncFollower(0);
+        StorageHost targetSurvivor = scenario.getAsyncFollower(1);
+        DiskImage imageBeforeMove = targetSurvivor.getImage().createCopy();
+        Fault lag = stopReplicationTo(sourceSurvivor);
+        String token = incrementCounter();
+        scenario.completeMove(0, 1);
+        scenario.runForMillis(100);
+        long endIndex = scenario.getPrimary(0).getImage().getLastLogIndex();
+        // The survivor loses power with the write and the end of the move in its log, before either has taken effect.
+        lag.endFault();
+        scenario.runUntilSent(Scenario.hasSender(sourceSurvivor)
+                .and(envelope -> envelope.message() instanceof Ack ack && ack.durableIndex() >= endIndex));
+        sourceSurvivor.cutPower();
+        loseOtherDisks(sourceSurvivor, () -> {});
+        loseOtherDisks(targetSurvivor, () -> targetSurvivor.replaceImage(imageBeforeMove));
+
+        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * SECOND, _ -> {});
+        runRecovery(new RecoverGroup(1));
+
+        scenario.checkRecovery();
+        assertThat(scenario.runCommand("GET", key).getText()).isEqualTo("1");
         assertThat(readValue(token)).isEqualTo("1");
     }
 

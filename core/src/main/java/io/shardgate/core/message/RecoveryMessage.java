@@ -103,11 +103,14 @@ public sealed interface RecoveryMessage extends Message {
      *
      * @param sequence includes the kept entries that are not known to be committed
      * @param isRetained the node will not delete the store, so a recovery of its group can use it without a copy
+     * @param lastUseIndex the index before the kept entry that deletes the store after its move, or 0. The store reaches
+     *     {@code sequence} only if the log takes effect up to exactly this index.
      */
     record StoreView(
             @Tag(1) int shardId,
             @Tag(2) long storeMoveId,
             @Tag(3) long sequence,
             @Tag(4) long committedSequence,
-            @Tag(5) boolean isRetained) {}
+            @Tag(5) boolean isRetained,
+            @Tag(6) long lastUseIndex) {}
 }

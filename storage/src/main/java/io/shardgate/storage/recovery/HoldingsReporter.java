@@ -135,11 +135,13 @@ final class HoldingsReporter {
     private static StoreView describeStore(LogProjection projection, ShardReplica replica) {
         StoreId storeId = replica.getStoreId();
         long loggedSequence = projection.getLoggedSequence(storeId);
+        LogProjection.MovedStore moved = projection.findMovedStore(storeId);
         return new StoreView(
                 storeId.shardId(),
                 storeId.moveId(),
-                Math.max(loggedSequence, replica.getCommittedSequence()),
+                Math.max(moved == null ? loggedSequence : moved.sequence(), replica.getCommittedSequence()),
                 replica.getCommittedSequence(),
-                loggedSequence >= 0 || projection.isAwaitingRecovery(storeId));
+                loggedSequence >= 0 || projection.isAwaitingRecovery(storeId),
+                moved == null ? 0 : moved.lastUseIndex());
     }
 }

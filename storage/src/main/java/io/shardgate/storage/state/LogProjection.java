@@ -5,17 +5,25 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.storage.log.ControlEntry.MoveInAbort;
+import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import io.shardgate.storage.log.ControlEntry.RecoveryBegin;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.Collection;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The shards as they will be once further entries of the log have taken effect. It changes neither the state nor a store. */
 public final class LogProjection {
+    /** A store that has reached {@code sequence} at {@code lastUseIndex}, and that the next entry deletes. */
+    public record MovedStore(StoreId storeId, long sequence, long lastUseIndex) {}
+
     private final int groupId;
     private final TreeMap<Integer, ShardState> shardsById = new TreeMap<>();
     private long index;
     private long recoveryTerm;
+    private @Nullable MovedStore movedStore;
+    private boolean hasDeletedStore;
 
     public LogProjection(MemberData data) {
         groupId = data.member().getGroupId();
@@ -47,6 +55,14 @@ public final class LogProjection {
         return -storeId.moveId() > recoveryTerm;
     }
 
+    /**
+     * Returns null unless the projected entries delete {@code storeId} at the end of its move. Only the first deletion counts,
+     * because reaching a later one would delete a store that a forced recovery may need too.
+     */
+    public @Nullable MovedStore findMovedStore(StoreId storeId) {
+        return movedStore != null && movedStore.storeId().equals(storeId) ? movedStore : null;
+    }
+
     public void applyEntry(LogEntry entry) {
         byte[] payload = entry.payload();
         index++;
@@ -59,6 +75,12 @@ public final class LogProjection {
         if (control instanceof RecoveryBegin) {
             recoveryTerm = entry.term();
         }
+        if (control instanceof MoveOutEnd end && !hasDeletedStore) {
+            ShardState shard = requireNonNull(shardsById.get(end.shardId()));
+            movedStore = new MovedStore(shard.getStoreId(), shard.sequence, index - 1);
+        }
+        hasDeletedStore |=
+                control instanceof MoveOutEnd || control instanceof MoveInAbort || control instanceof RecoveryBegin;
         ShardTransitions.applyControlEntry(
                 control,
                 index,
