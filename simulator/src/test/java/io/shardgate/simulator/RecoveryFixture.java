@@ -1,5 +1,7 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.simulator.runtime.Envelope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,7 +23,11 @@ abstract class RecoveryFixture {
     private int requestCount;
 
     RecoveryFixture(int groupCount, int shardCount) {
-        scenario = new Scenario(groupCount, shardCount);
+        this(new Scenario(groupCount, shardCount));
+}
+
+RecoveryFixture(Scenario scenario) {
+this.scenario = scenario;
         key = scenario.player.getProfileKey() + ":counter";
     }
 
@@ -36,8 +42,10 @@ abstract class RecoveryFixture {
         List<StorageHost> members = scenario.cluster.getGroupHosts(survivor.getGroupId());
         members.stream().filter(host -> !host.equals(survivor)).forEach(host -> host.replaceImage(new DiskImage()));
         fault.endFault();
-        members.forEach(StorageHost::startProcess);
-        scenario.runForMillis(10_000);
+List<Envelope> appointments = scenario.recordMessages(Scenario.hasType(Appoint.class).and(envelope -> members.contains(envelope.receiver())));
+members.forEach(StorageHost::startProcess); scenario.runForMillis(10_000);
+assertThat(appointments).as("the appointments of a group with two blank members").isEmpty();
+assertThat(scenario.cluster.findPrimary(survivor.getGroupId())).as("the primary of a group with two blank members").isNull();
         assertThat(scenario.cluster
                         .fetchStatus()
                         .groups()

@@ -1,5 +1,9 @@
 package io.shardgate.simulator.check;
 
+import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import java.util.HashSet;
+import java.util.Set;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceReply;
@@ -51,7 +55,9 @@ public final class ReplicationChecker implements NetworkObserver {
     private final Map<Integer, GroupHistory> historiesByGroupId = new HashMap<>();
     private final Map<@Nullable SimulatedProcess, Long> fencedTermsByProcess = new HashMap<>();
     private final Map<@Nullable SimulatedProcess, Voter> votersByProcess = new HashMap<>();
-    /** The processes that a coordinator has listed together with their own disks. */
+    /** The groups for which an operator has accepted data loss. */
+private final Set<Integer> recoverableGroupIds = new HashSet<>();
+/** The processes that a coordinator has listed together with their own disks. */
     private final Map<Voter, Integer> listedPositions = new HashMap<>();
 
     /** Forgets the committed log of a group when a forced recovery may replace it. */
@@ -60,18 +66,22 @@ public final class ReplicationChecker implements NetworkObserver {
         if (envelope.message() instanceof Appoint appoint
                 && appoint.recovery() != null
                 && envelope.receiver() instanceof StorageHost host) {
-            GroupHistory history = getHistory(host.getGroupId());
-            if (appoint.term() > history.firstCheckedTerm) {
-                history.committedEntries.clear();
-                history.firstCheckedTerm = appoint.term();
-            }
-        }
-    }
+            if (!recoverableGroupIds.contains(host.getGroupId())) {
+throw new InvariantViolation("RecoveryNeedsCommand", host + " got " + appoint + " without a RecoverGroup command");
+}
+acceptDataLoss(host.getGroupId(), appoint.term());
+}
+}
+
+/** Forgets what {@code groupId} has committed before {@code term}. */
+public void acceptDataLoss(int groupId, long term) {
+GroupHistory history = getHistory(groupId); if (term > history.firstCheckedTerm) { history.committedEntries.clear(); history.firstCheckedTerm = term; } }
 
     @Override
     public void handleSend(Envelope envelope) {
         switch (envelope.message()) {
-            case JoinGrant grant -> recordList(grant.membership());
+            case AdminRequest(_, RecoverGroup command) -> recoverableGroupIds.add(command.groupId());
+case JoinGrant grant -> recordList(grant.membership());
             case MembershipUpdate update -> recordList(update.membership());
             case Fence fence -> recordList(fence.membership());
             case Message message when envelope.sender() instanceof StorageHost host -> checkMessage(host, message);
