@@ -1,0 +1,123 @@
+package io.shardgate.simulator;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shardgate.storage.disk.Quarantine;
+import io.shardgate.storage.disk.StoreId;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.storage.log.ControlEntry.MoveInBegin;
+import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.storage.ScrubSettings;
+import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Fault;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Forced recoveries of a group with a member that needs a snapshot. The members keep the log of about ten writes. */
+class RecoveryWithSnapshotTest extends RecoveryFixture {
+    private final DamageScenario damage = new DamageScenario(scenario);
+    private final StorageHost primary = scenario.getPrimary(0);
+    private final StorageHost syncFollower = scenario.getSyncFollower(0);
+    private final StorageHost asyncFollower = scenario.getAsyncFollower(0);
+
+    RecoveryWithSnapshotTest() {
+        super(DamageScenario.createScenario(2, 4, ScrubSettings.DEFAULT));
+    }
+
+    /** The group can appoint a primary, but no follower can install its snapshot, so it never commits. */
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void onlyIntactCopyIsKeptWithTheWritesInItsHoldersLog(boolean isPrimaryRestarted) {
+        String token = incrementCounter();
+        scenario.runForMillis(100);
+        asyncFollower.cutPower();
+        discardLogNeededBy(asyncFollower);
+        syncFollower.replaceImage(new DiskImage());
+        damage.damageShard(primary, 0);
+if (isPrimaryRestarted) {
+primary.killProcess();
+}
+scenario.cluster.getGroupHosts(0).forEach(Host::startProcess);
+        scenario.runForMillis(10_000);
+        assertThat(List.of(syncFollower, asyncFollower)).noneMatch(StorageHost::isVerified);
+        List<Envelope> commitRequests = scenario.recordMessages(Scenario.hasType(CommitKeptLog.class));
+
+        runRecovery(new RecoverGroup(0));
+
+        assertThat(readValue(token)).isEqualTo("1");
+        assertThat(commitRequests).isNotEmpty().allMatch(Scenario.hasReceiver(asyncFollower));
+        scenario.checkRecovery();
+    }
+
+    /** No follower can append the primary's MoveInBegin, and only the primary is eligible. */
+    @Test
+    void targetWhoseFollowersBothLostTheirCheckpointsIsRecovered() {
+        String token = incrementCounter();
+        StorageHost wipedHost = scenario.getSyncFollower(1);
+        StorageHost damagedHost = scenario.getAsyncFollower(1);
+        Fault loss = scenario.network.dropMessages(Scenario.hasType(MoveInBegin.class));
+        List<Envelope> entries = scenario.recordMessages(Scenario.hasType(MoveInBegin.class));
+        scenario.startMove(0, 1);
+        Host targetPrimary = scenario.awaitFirst(entries).sender();
+        wipedHost.replaceImage(new DiskImage());
+        damage.damageShard(damagedHost, 0);
+        targetPrimary.killProcess();
+        loss.endFault();
+        targetPrimary.startProcess();
+        wipedHost.startProcess();
+        scenario.runForMillis(10_000);
+        assertThat(scenario.fetchGroup(1).isServing()).isFalse();
+
+        runRecovery(new RecoverGroup(1));
+
+        assertThat(readValue(token)).isEqualTo("1");
+        scenario.checkRecovery();
+    }
+
+    /** A repair has put the absent member's store ahead of its log, so the log does not show that it holds a lost write. */
+    @Test
+    void snapshotQuarantinesAStoreWithLostWrites() {
+        String keptToken = incrementCounter();
+        scenario.runForMillis(100);
+        DiskImage oldImage = syncFollower.getImage().createCopy();
+        Fault lag = damage.holdReplication(asyncFollower);
+        String lostToken = incrementCounter();
+        damage.damageShard(asyncFollower, 0);
+        scenario.runUntil(() -> !DamageScenario.isDamaged(asyncFollower, 0));
+        assertThat(asyncFollower.getImage().getStoreSequence(new StoreId(0, 0))).isEqualTo(getSequence(lostToken));
+        asyncFollower.killProcess();
+        lag.endFault();
+        primary.replaceImage(new DiskImage());
+        syncFollower.replaceImage(oldImage);
+        primary.startProcess();
+        syncFollower.startProcess();
+        scenario.runForMillis(5_000);
+        runRecovery(new RecoverGroup(0, List.of(asyncFollower.getNodeId()), List.of()));
+        discardLogNeededBy(asyncFollower);
+
+        scenario.checkRecovery();
+
+        assertThat(asyncFollower.getImage().listQuarantines()).filteredOn(Quarantine::hasDifferentContent).hasSize(1);
+        scenario.cluster.runCommand(new SwitchPrimary(0, asyncFollower.getNodeId()), AdminResult.Done.class);
+        assertThat(readValue(keptToken)).isEqualTo("1");
+        assertThat(readValue(incrementCounter())).isEqualTo("2");
+        assertThat(readCounter(lostToken).getText()).startsWith("BADTOKEN");
+    }
+
+    /** Writes to the group's other shard until the primary's log no longer continues that of {@code stoppedHost}. */
+    private void discardLogNeededBy(StorageHost stoppedHost) {
+        for (int index = 0; index < 100; index++) {
+            scenario.completeWrite(scenario.createDeposit(scenario.players.getShardPlayers(2).getFirst()));
+        }
+        DiskImage primaryImage = scenario.getPrimary(0).getImage();
+        scenario.runUntil(() -> primaryImage.getFirstLogIndex() > stoppedHost.getImage().getLastLogIndex() + 1);
+        scenario.runForMillis(3_000);
+    }
+}
