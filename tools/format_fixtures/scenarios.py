@@ -4,7 +4,7 @@ import asyncio
 import shutil
 import signal
 
-from .cluster import Cluster
+from .cluster import Cluster, wait_until
 from .content import HASH_TAGS, Content
 
 START_MOVE = "move --shard 0 --to-group 1 --no-wait"
@@ -80,10 +80,7 @@ async def kill_before_activation(cluster: Cluster, content: Content) -> None:
     await cluster.stop_nodes("")
 
 
-async def kill_after_forced_recovery(cluster: Cluster, content: Content) -> None:
-    await cluster.stop_nodes("storage-0-2")
-    key = f"{HASH_TAGS[0]}:lost"
-    lost_token, _ = await cluster.execute_command(["SESSION", "NEW", "REQID", "lost", "SET", key, "value"])
+async def recover_from_last_member(cluster: Cluster) -> None:
     await cluster.stop_nodes("storage-0")
     for index in range(2):
         shutil.rmtree(cluster.directory / "data" / f"storage-0-{index}")
@@ -91,6 +88,13 @@ async def kill_after_forced_recovery(cluster: Cluster, content: Content) -> None
         cluster.run_command(f"cluster start-node storage-0-{index}")
     await asyncio.sleep(5)
     cluster.run_command("group recover --group 0 --accept-data-loss")
+
+
+async def kill_after_forced_recovery(cluster: Cluster, content: Content) -> None:
+    await cluster.stop_nodes("storage-0-2")
+    key = f"{HASH_TAGS[0]}:lost"
+    lost_token, _ = await cluster.execute_command(["SESSION", "NEW", "REQID", "lost", "SET", key, "value"])
+    await recover_from_last_member(cluster)
     await cluster.wait_until_healthy()
     # A forced recovery may refuse earlier tokens, but must keep these values.
     for check in content.checks:
@@ -104,6 +108,21 @@ async def kill_after_forced_recovery(cluster: Cluster, content: Content) -> None
     await cluster.stop_nodes("")
 
 
+async def kill_after_lost_handoff(cluster: Cluster, _: Content) -> None:
+    """The source is recovered from a member that missed the move, so the stopped target has the only copies."""
+    await asyncio.sleep(1)
+    delay_commits(cluster, 0, "900ms")
+    await cluster.stop_nodes("storage-0-2")
+    cluster.run_command(f"{START_MOVE} --max-freeze 30s")
+    await cluster.wait_for_phase("switching")
+    await cluster.stop_nodes("storage-1")
+    await cluster.wait_for_phase("switched")
+    await recover_from_last_member(cluster)
+    await wait_until(lambda: cluster.run_command("status")["groups"][0]["healthy"])
+    await asyncio.sleep(2)
+    await cluster.stop_nodes("")
+
+
 SCENARIOS = {
     "stopped": stop_after_move,
     "killed-under-load": kill_under_load,
@@ -112,4 +131,5 @@ SCENARIOS = {
     "move-switching": kill_while_switching,
     "move-switched": kill_before_activation,
     "recovered": kill_after_forced_recovery,
+    "handoff-lost": kill_after_lost_handoff,
 }
