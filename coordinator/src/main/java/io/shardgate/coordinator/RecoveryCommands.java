@@ -74,7 +74,7 @@ final class RecoveryCommands {
     }
 
     /** The command must name exactly what is given up, so that a stale or mistyped one discards nothing else. */
-    private static void checkCommand(Group group, RecoverGroup command, RecoveryPreview preview)
+    private void checkCommand(Group group, RecoverGroup command, RecoveryPreview preview)
             throws CommandException {
         List<Integer> shardIdsWithoutCopy = preview.listShardIdsWithoutCopy();
         int runningCount = group.listNodes(Node::isRunning).size();
@@ -104,15 +104,19 @@ final class RecoveryCommands {
     }
 
     /** Returns whether the group has the shard, or gets it by a repair or a move. */
-    private static boolean isServable(Group group, RecoveryPreview.ShardOutcome shard) {
-        return !shard.holderId().isEmpty()
+    private boolean isServable(Group group, RecoveryPreview.ShardOutcome shard) { return !shard.holderId().isEmpty() && !hasLostHandoff(group, state.shards.get(shard.shardId()))
                 && !group.listNodes(node -> node.isActive()
                                 && (node.heartbeat.storeHealth() == null
                                         || !node.heartbeat.storeHealth().isDamaged(shard.shardId())))
                         .isEmpty();
     }
 
-    private AdminResult describeProgress(Group group, RecoverGroup command) throws CommandException {
+    /** Returns whether {@code group} does not know the shard of its unfinished move, as after a forced recovery of format 1. */
+private static boolean hasLostHandoff(Group group, Shard shard) {
+return shard.route.groupId() != group.id && group.shardReports != null && group.shardReports.stream().noneMatch(report -> report.route().shardId() == shard.id);
+}
+
+private AdminResult describeProgress(Group group, RecoverGroup command) throws CommandException {
         if (group.isServing()) {
             return MaintenanceCommands.describePrimary(group);
         }
