@@ -1,6 +1,5 @@
 package io.shardgate.coordinator;
 
-import java.util.Optional;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.message.Message;
@@ -10,6 +9,7 @@ import io.shardgate.core.topology.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -215,17 +215,33 @@ final class Group {
                 problems.add(nodeId + " has term=" + node.heartbeat.term() + ", expected " + getAllocatedTerm());
             }
         }
-        findAwaitedMemberId().ifPresent(nodeId -> problems.add("start " + nodeId + ", because a restarted member cannot prove that its disk is current; if the disk of " + nodeId + " is lost and neither other disk is a restored copy, start that node ID on any host with an empty data directory"));
-return String.join("; ", problems); }
+        findAwaitedMemberId()
+                .ifPresent(
+                        nodeId -> problems.add(
+                                "start " + nodeId
+                                        + ", because a restarted member cannot prove that its disk is current; if the disk of "
+                                        + nodeId
+                                        + " is lost and neither other disk is a restored copy, start that node ID on any host with an empty data directory"));
+        return String.join("; ", problems);
+    }
 
-/** Returns the stopped member whose fence reply, even a blank one, is all that an appointment lacks. */
-private Optional<String> findAwaitedMemberId() {
-if (isServing() || isRebuilding() || isRecovering() || listNodes(node -> node.isActive() && !node.heartbeat.isBlank()).size() != 2 || AppointmentRule.canAppoint(this)) {
-return Optional.empty();
-}
-List<String> runningIds = listNodes(Node::isRunning).stream().map(Node::getId).toList();
-return listMemberIds().stream().filter(nodeId -> !runningIds.contains(nodeId)).findFirst();
-}
+    /** Returns the stopped member whose fence reply, even a blank one, is all that an appointment lacks. */
+    private Optional<String> findAwaitedMemberId() {
+        if (isServing()
+                || isRebuilding()
+                || isRecovering()
+                || listNodes(node -> node.isActive() && !node.heartbeat.isBlank())
+                                .size()
+                        != 2
+                || AppointmentRule.canAppoint(this)) {
+            return Optional.empty();
+        }
+        List<String> runningIds =
+                listNodes(Node::isRunning).stream().map(Node::getId).toList();
+        return listMemberIds().stream()
+                .filter(nodeId -> !runningIds.contains(nodeId))
+                .findFirst();
+    }
 
     private boolean isIntactMember(Node node) {
         return isCurrentMember(node) && !node.isDamaged();

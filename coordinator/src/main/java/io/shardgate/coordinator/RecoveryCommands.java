@@ -18,11 +18,16 @@ final class RecoveryCommands {
     /** Lets a member restart during a recovery without failing the command. */
     private static final long BLOCKED_TIMEOUT_MILLIS = 30_000;
 
+    private static final long FAILOVER_TIMEOUT_MILLIS = 10_000;
+
+    private record FailoverWait(long requestId, long deadlineMillis) {}
+
     private final CoordinatorContext context;
     private final ClusterState state;
     private final GroupSupervisors supervisors;
     private final GroupRecoveries recoveries;
     private final Map<Integer, Long> blockedSinceMillisByGroupId = new HashMap<>();
+    private final Map<Integer, FailoverWait> failoverWaitsByGroupId = new HashMap<>();
 
     RecoveryCommands(
             CoordinatorContext context, ClusterState state, GroupSupervisors supervisors, GroupRecoveries recoveries) {
@@ -45,7 +50,7 @@ final class RecoveryCommands {
         if (group.getLastRequestId() == requestId) {
             recovery.setConsent(command);
             return describeProgress(group, command);
-        } else if (!group.isServing() && !group.isRecovering() && AppointmentRule.canAppoint(group)) {
+        } else if (isAwaitingFailover(group, requestId)) {
             return new Pending("groupId=" + group.id + " can appoint a primary without data loss, and is doing so");
         }
         RecoveryPreview preview = recovery.findPreview();
@@ -65,6 +70,22 @@ final class RecoveryCommands {
         return new Pending("groupId=" + group.id + " is recovering");
     }
 
+    /**
+     * Returns whether the command still waits for an ordinary failover. That wait is limited, because an appointed primary never
+     * commits if no follower can copy a store that its log needs.
+     */
+    private boolean isAwaitingFailover(Group group, long requestId) {
+        if (group.isServing() || group.isRecovering() || !AppointmentRule.canAppoint(group)) {
+            return false;
+        }
+        FailoverWait wait = failoverWaitsByGroupId.get(group.id);
+        if (wait == null || wait.requestId() != requestId) {
+            wait = new FailoverWait(requestId, context.getMillis() + FAILOVER_TIMEOUT_MILLIS);
+            failoverWaitsByGroupId.put(group.id, wait);
+        }
+        return context.getMillis() < wait.deadlineMillis();
+    }
+
     private Group requireGroup(int groupId) throws CommandException {
         Group group = CommandException.requireGroup(state, groupId);
         if (!state.isInitialized()) {
@@ -74,8 +95,7 @@ final class RecoveryCommands {
     }
 
     /** The command must name exactly what is given up, so that a stale or mistyped one discards nothing else. */
-    private void checkCommand(Group group, RecoverGroup command, RecoveryPreview preview)
-            throws CommandException {
+    private void checkCommand(Group group, RecoverGroup command, RecoveryPreview preview) throws CommandException {
         List<Integer> shardIdsWithoutCopy = preview.listShardIdsWithoutCopy();
         int runningCount = group.listNodes(Node::isRunning).size();
         if (group.isLive()
@@ -104,7 +124,9 @@ final class RecoveryCommands {
     }
 
     /** Returns whether the group has the shard, or gets it by a repair or a move. */
-    private boolean isServable(Group group, RecoveryPreview.ShardOutcome shard) { return !shard.holderId().isEmpty() && !hasLostHandoff(group, state.shards.get(shard.shardId()))
+    private boolean isServable(Group group, RecoveryPreview.ShardOutcome shard) {
+        return !shard.holderId().isEmpty()
+                && !hasLostHandoff(group, state.shards.get(shard.shardId()))
                 && !group.listNodes(node -> node.isActive()
                                 && (node.heartbeat.storeHealth() == null
                                         || !node.heartbeat.storeHealth().isDamaged(shard.shardId())))
@@ -112,11 +134,14 @@ final class RecoveryCommands {
     }
 
     /** Returns whether {@code group} does not know the shard of its unfinished move, as after a forced recovery of format 1. */
-private static boolean hasLostHandoff(Group group, Shard shard) {
-return shard.route.groupId() != group.id && group.shardReports != null && group.shardReports.stream().noneMatch(report -> report.route().shardId() == shard.id);
-}
+    private static boolean hasLostHandoff(Group group, Shard shard) {
+        return shard.route.groupId() != group.id
+                && group.shardReports != null
+                && group.shardReports.stream()
+                        .noneMatch(report -> report.route().shardId() == shard.id);
+    }
 
-private AdminResult describeProgress(Group group, RecoverGroup command) throws CommandException {
+    private AdminResult describeProgress(Group group, RecoverGroup command) throws CommandException {
         if (group.isServing()) {
             return MaintenanceCommands.describePrimary(group);
         }

@@ -1,17 +1,17 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.message.MoveMessage.HandoffNotice;
-import io.shardgate.core.topology.MoveProgress;
-import io.shardgate.core.message.ReplicationMessage.LogEntry;
-import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
-import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.admin.AdminCommand.RecoverGroup;
-import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.simulator.disk.DiskImage;
-import io.shardgate.simulator.runtime.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Fault;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -92,7 +92,9 @@ class Format1RecoveryTest extends RecoveryFixture {
     }
 
     private List<DiskImage> copyImages(int groupId) {
-        return scenario.cluster.getGroupHosts(groupId).stream().map(host -> host.getImage().createCopy()).toList();
+        return scenario.cluster.getGroupHosts(groupId).stream()
+                .map(host -> host.getImage().createCopy())
+                .toList();
     }
 
     /** Restarts the group on {@code images}, whose logs then end with {@code payload} in a term of its own. */

@@ -1,7 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.message.ControlMessage.Appoint;
-import io.shardgate.simulator.runtime.Envelope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,10 +7,12 @@ import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.RecoveryPreview;
+import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import java.util.List;
 
@@ -24,10 +24,10 @@ abstract class RecoveryFixture {
 
     RecoveryFixture(int groupCount, int shardCount) {
         this(new Scenario(groupCount, shardCount));
-}
+    }
 
-RecoveryFixture(Scenario scenario) {
-this.scenario = scenario;
+    RecoveryFixture(Scenario scenario) {
+        this.scenario = scenario;
         key = scenario.player.getProfileKey() + ":counter";
     }
 
@@ -42,10 +42,16 @@ this.scenario = scenario;
         List<StorageHost> members = scenario.cluster.getGroupHosts(survivor.getGroupId());
         members.stream().filter(host -> !host.equals(survivor)).forEach(host -> host.replaceImage(new DiskImage()));
         fault.endFault();
-List<Envelope> appointments = scenario.recordMessages(Scenario.hasType(Appoint.class).and(envelope -> members.contains(envelope.receiver())));
-members.forEach(StorageHost::startProcess); scenario.runForMillis(10_000);
-assertThat(appointments).as("the appointments of a group with two blank members").isEmpty();
-assertThat(scenario.cluster.findPrimary(survivor.getGroupId())).as("the primary of a group with two blank members").isNull();
+        List<Envelope> appointments = scenario.recordMessages(
+                Scenario.hasType(Appoint.class).and(envelope -> members.contains(envelope.receiver())));
+        members.forEach(StorageHost::startProcess);
+        scenario.runForMillis(10_000);
+        assertThat(appointments)
+                .as("the appointments of a group with two blank members")
+                .isEmpty();
+        assertThat(scenario.cluster.findPrimary(survivor.getGroupId()))
+                .as("the primary of a group with two blank members")
+                .isNull();
         assertThat(scenario.cluster
                         .fetchStatus()
                         .groups()

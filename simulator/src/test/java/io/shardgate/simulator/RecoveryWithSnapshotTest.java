@@ -1,24 +1,24 @@
 package io.shardgate.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.shardgate.storage.disk.Quarantine;
-import io.shardgate.storage.disk.StoreId;
-import io.shardgate.simulator.runtime.Host;
-import io.shardgate.storage.log.ControlEntry.MoveInBegin;
-import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
-import io.shardgate.simulator.runtime.Envelope;
-import io.shardgate.storage.ScrubSettings;
-import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
-import io.shardgate.core.admin.AdminResult;
-import io.shardgate.core.admin.AdminCommand.RecoverGroup;
-import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.simulator.disk.DiskImage;
-import io.shardgate.simulator.runtime.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.storage.ScrubSettings;
+import io.shardgate.storage.disk.Quarantine;
+import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forced recoveries of a group with a member that needs a snapshot. The members keep the log of about ten writes. */
 class RecoveryWithSnapshotTest extends RecoveryFixture {
@@ -33,18 +33,18 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
 
     /** The group can appoint a primary, but no follower can install its snapshot, so it never commits. */
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void onlyIntactCopyIsKeptWithTheWritesInItsHoldersLog(boolean isPrimaryRestarted) {
+    @ValueSource(booleans = {false, true})
+    void onlyIntactCopyIsKeptWithTheWritesInItsHoldersLog(boolean isPrimaryRestarted) {
         String token = incrementCounter();
         scenario.runForMillis(100);
         asyncFollower.cutPower();
         discardLogNeededBy(asyncFollower);
         syncFollower.replaceImage(new DiskImage());
         damage.damageShard(primary, 0);
-if (isPrimaryRestarted) {
-primary.killProcess();
-}
-scenario.cluster.getGroupHosts(0).forEach(Host::startProcess);
+        if (isPrimaryRestarted) {
+            primary.killProcess();
+        }
+        scenario.cluster.getGroupHosts(0).forEach(Host::startProcess);
         scenario.runForMillis(10_000);
         assertThat(List.of(syncFollower, asyncFollower)).noneMatch(StorageHost::isVerified);
         List<Envelope> commitRequests = scenario.recordMessages(Scenario.hasType(CommitKeptLog.class));
@@ -104,7 +104,9 @@ scenario.cluster.getGroupHosts(0).forEach(Host::startProcess);
 
         scenario.checkRecovery();
 
-        assertThat(asyncFollower.getImage().listQuarantines()).filteredOn(Quarantine::hasDifferentContent).hasSize(1);
+        assertThat(asyncFollower.getImage().listQuarantines())
+                .filteredOn(Quarantine::hasDifferentContent)
+                .hasSize(1);
         scenario.cluster.runCommand(new SwitchPrimary(0, asyncFollower.getNodeId()), AdminResult.Done.class);
         assertThat(readValue(keptToken)).isEqualTo("1");
         assertThat(readValue(incrementCounter())).isEqualTo("2");
@@ -114,10 +116,12 @@ scenario.cluster.getGroupHosts(0).forEach(Host::startProcess);
     /** Writes to the group's other shard until the primary's log no longer continues that of {@code stoppedHost}. */
     private void discardLogNeededBy(StorageHost stoppedHost) {
         for (int index = 0; index < 100; index++) {
-            scenario.completeWrite(scenario.createDeposit(scenario.players.getShardPlayers(2).getFirst()));
+            scenario.completeWrite(
+                    scenario.createDeposit(scenario.players.getShardPlayers(2).getFirst()));
         }
         DiskImage primaryImage = scenario.getPrimary(0).getImage();
-        scenario.runUntil(() -> primaryImage.getFirstLogIndex() > stoppedHost.getImage().getLastLogIndex() + 1);
+        scenario.runUntil(
+                () -> primaryImage.getFirstLogIndex() > stoppedHost.getImage().getLastLogIndex() + 1);
         scenario.runForMillis(3_000);
     }
 }

@@ -1,14 +1,12 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.admin.AdminCommand.ReplaceNode;
-import io.shardgate.simulator.runtime.Host;
-import io.shardgate.core.admin.AdminResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,14 +43,16 @@ class UnverifiedPairTest extends RecoveryFixture {
 
     @Test
     void statusNamesTheRemedies() {
-        assertThat(scenario.fetchGroup(0).problem())
-                .contains("start " + deadHost.getNodeId(), "empty data directory");
+        assertThat(scenario.fetchGroup(0).problem()).contains("start " + deadHost.getNodeId(), "empty data directory");
         deadHost.startProcess();
     }
 
     @Test
     void statusDoesNotAdviseASecondBlankMember() {
-        StorageHost wipedHost = scenario.cluster.getGroupHosts(0).stream().filter(Host::isRunning).findFirst().orElseThrow();
+        StorageHost wipedHost = scenario.cluster.getGroupHosts(0).stream()
+                .filter(Host::isRunning)
+                .findFirst()
+                .orElseThrow();
         wipedHost.replaceImage(new DiskImage());
         wipedHost.startProcess();
         scenario.runForMillis(5_000);
@@ -69,8 +69,8 @@ class UnverifiedPairTest extends RecoveryFixture {
 
     @Test
     void deadMemberStartsOnAnotherHost() {
-scenario.startDuplicate(deadHost, new DiskImage(), false);
-}
+        scenario.startDuplicate(deadHost, new DiskImage(), false);
+    }
 
     @Test
     void deadMemberIsAbandoned() {

@@ -91,35 +91,44 @@ class Format1MigrationTest {
     }
 
     @Test
-void keepsWritesWithOneMemberBlankAndOneAbsent() throws IOException {
-try (ClusterFixture cluster = openFixture("killed-under-load")) {
-// The primary of group 0 is lost, so its last acknowledged writes remain on one follower only.
-removeDataDirectory(cluster, "storage-0-0");
-for (int index = 0; index < 3; index++) {
-cluster.startNode("coordinator-" + index);
-cluster.startNode("storage-0-" + index);
-}
-List.of("storage-1-1", "storage-1-2").forEach(cluster::startNode);
-cluster.waitForStatus(status -> status.at("/groups/0/healthy").asBoolean() && status.get("problems").toString().contains("start storage-1-0"));
-cluster.startAllNodes();
-checkContent(cluster);
-}
-}
+    void keepsWritesWithOneMemberBlankAndOneAbsent() throws IOException {
+        try (ClusterFixture cluster = openFixture("killed-under-load")) {
+            // The primary of group 0 is lost, so its last acknowledged writes remain on one follower only.
+            removeDataDirectory(cluster, "storage-0-0");
+            for (int index = 0; index < 3; index++) {
+                cluster.startNode("coordinator-" + index);
+                cluster.startNode("storage-0-" + index);
+            }
+            List.of("storage-1-1", "storage-1-2").forEach(cluster::startNode);
+            cluster.waitForStatus(status -> status.at("/groups/0/healthy").asBoolean()
+                    && status.get("problems").toString().contains("start storage-1-0"));
+            cluster.startAllNodes();
+            checkContent(cluster);
+        }
+    }
 
-@Test
-void rebuildsEmptyCoordinatorsDuringAHandoff() throws IOException {
-try (ClusterFixture cluster = openFixture("move-switched")) {
-for (int index = 0; index < 3; index++) {
-removeDataDirectory(cluster, "coordinator-" + index);
-}
-cluster.startAllNodes();
-checkContent(cluster);
-assertThat(cluster.getStatus().at("/shards/0/group").asInt()).isEqualTo(1);
-}
-}
+    @Test
+    void rebuildsEmptyCoordinatorsDuringAHandoff() throws IOException {
+        try (ClusterFixture cluster = openFixture("move-switched")) {
+            for (int index = 0; index < 3; index++) {
+                removeDataDirectory(cluster, "coordinator-" + index);
+            }
+            cluster.startAllNodes();
+            checkContent(cluster);
+            assertThat(cluster.getStatus().at("/shards/0/group").asInt()).isEqualTo(1);
+        }
+    }
 
-@ParameterizedTest
-    @ValueSource(strings = {"move-copying", "move-catching-up", "move-switching", "move-switched", "recovered", "handoff-lost"})
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "move-copying",
+                "move-catching-up",
+                "move-switching",
+                "move-switched",
+                "recovered",
+                "handoff-lost"
+            })
     void endsInterruptedMove(String fixtureName) throws IOException {
         try (ClusterFixture cluster = openFixture(fixtureName)) {
             cluster.startAllNodes();
@@ -142,10 +151,12 @@ assertThat(cluster.getStatus().at("/shards/0/group").asInt()).isEqualTo(1);
     }
 
     private static void removeDataDirectory(ClusterFixture cluster, String nodeId) throws IOException {
-Files.move(cluster.getDirectory().resolve("data/" + nodeId), cluster.getDirectory().resolve("lost-" + nodeId));
-}
+        Files.move(
+                cluster.getDirectory().resolve("data/" + nodeId),
+                cluster.getDirectory().resolve("lost-" + nodeId));
+    }
 
-private static JsonNode waitForMoveEnd(ClusterFixture cluster, int moveId) {
+    private static JsonNode waitForMoveEnd(ClusterFixture cluster, int moveId) {
         return await().atMost(WAIT_TIMEOUT)
                 .until(
                         () -> cluster.runCommand("move", "status", moveId, "--json")

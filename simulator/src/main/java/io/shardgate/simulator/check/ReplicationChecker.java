@@ -1,9 +1,7 @@
 package io.shardgate.simulator.check;
 
-import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
-import java.util.HashSet;
-import java.util.Set;
+import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceReply;
@@ -29,9 +27,11 @@ import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +56,8 @@ public final class ReplicationChecker implements NetworkObserver {
     private final Map<@Nullable SimulatedProcess, Long> fencedTermsByProcess = new HashMap<>();
     private final Map<@Nullable SimulatedProcess, Voter> votersByProcess = new HashMap<>();
     /** The groups for which an operator has accepted data loss. */
-private final Set<Integer> recoverableGroupIds = new HashSet<>();
-/** The processes that a coordinator has listed together with their own disks. */
+    private final Set<Integer> recoverableGroupIds = new HashSet<>();
+    /** The processes that a coordinator has listed together with their own disks. */
     private final Map<Voter, Integer> listedPositions = new HashMap<>();
 
     /** Forgets the committed log of a group when a forced recovery may replace it. */
@@ -67,21 +67,28 @@ private final Set<Integer> recoverableGroupIds = new HashSet<>();
                 && appoint.recovery() != null
                 && envelope.receiver() instanceof StorageHost host) {
             if (!recoverableGroupIds.contains(host.getGroupId())) {
-throw new InvariantViolation("RecoveryNeedsCommand", host + " got " + appoint + " without a RecoverGroup command");
-}
-acceptDataLoss(host.getGroupId(), appoint.term());
-}
-}
+                throw new InvariantViolation(
+                        "RecoveryNeedsCommand", host + " got " + appoint + " without a RecoverGroup command");
+            }
+            acceptDataLoss(host.getGroupId(), appoint.term());
+        }
+    }
 
-/** Forgets what {@code groupId} has committed before {@code term}. */
-public void acceptDataLoss(int groupId, long term) {
-GroupHistory history = getHistory(groupId); if (term > history.firstCheckedTerm) { history.committedEntries.clear(); history.firstCheckedTerm = term; } }
+    /** Forgets what {@code groupId} has committed before {@code term}. */
+    public void acceptDataLoss(int groupId, long term) {
+        GroupHistory history = getHistory(groupId);
+        if (term > history.firstCheckedTerm) {
+            history.committedEntries.clear();
+            history.firstCheckedTerm = term;
+        }
+    }
 
     @Override
     public void handleSend(Envelope envelope) {
         switch (envelope.message()) {
-            case AdminRequest(_, RecoverGroup command) -> recoverableGroupIds.add(command.groupId());
-case JoinGrant grant -> recordList(grant.membership());
+            case AdminRequest request
+            when request.command() instanceof RecoverGroup command -> recoverableGroupIds.add(command.groupId());
+            case JoinGrant grant -> recordList(grant.membership());
             case MembershipUpdate update -> recordList(update.membership());
             case Fence fence -> recordList(fence.membership());
             case Message message when envelope.sender() instanceof StorageHost host -> checkMessage(host, message);

@@ -59,10 +59,10 @@ public final class DiskImage {
     }
 
     public void appendLogEntry(LogEntry entry) {
-logEntries.add(entry);
-}
+        logEntries.add(entry);
+    }
 
-/** Returns one store to its state in {@code oldImage}, as the loss of the end of its manifest does. */
+    /** Returns one store to its state in {@code oldImage}, as the loss of the end of its manifest does. */
     public void restoreStore(DiskImage oldImage, StoreId storeId) {
         stores.put(storeId, new Rows(requireNonNull(oldImage.stores.get(storeId))));
     }

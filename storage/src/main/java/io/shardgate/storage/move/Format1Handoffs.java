@@ -1,13 +1,13 @@
 package io.shardgate.storage.move;
 
-import io.shardgate.core.message.MoveMessage.SequenceRange;
-import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
-import io.shardgate.storage.log.ShardWrite;
-import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.core.message.MoveMessage.ImportStatus;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.MoveIdentity;
-import io.shardgate.storage.state.ShardState;
+import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.state.GroupState;
+import io.shardgate.storage.state.ShardState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +21,13 @@ final class Format1Handoffs {
     /** Returns whether a recovery of format 1 may have lost the committed handoff of {@code move}. */
     static boolean mayHaveLostHandoff(GroupState state, MoveIdentity move) {
         // A later recovery ends the move itself, and records a positive highestMoveId.
-        if (move.sourceTerm() >= state.getRecoveryTerm() || state.listRecoveries().getLast().highestMoveId() > 0) {
+        if (move.sourceTerm() >= state.getRecoveryTerm()
+                || state.listRecoveries().getLast().highestMoveId() > 0) {
             return false;
         }
         ShardState shard = state.findShard(move.shardId());
-        return shard == null || shard.getRoute().equals(new ShardRoute(move.shardId(), move.generation() + 1, move.targetGroupId()));
+        return shard == null
+                || shard.getRoute().equals(new ShardRoute(move.shardId(), move.generation() + 1, move.targetGroupId()));
     }
 
     /**

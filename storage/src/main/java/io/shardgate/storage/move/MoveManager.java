@@ -199,13 +199,15 @@ public final class MoveManager implements ShardAccess {
             when generation <= move.generation()
                     && (shard == null || !shard.getPhase().isOwner()) ->
                 appendFirstEntry(offer.shardId(), offer.moveId(), new MoveInPrepare(offer.plan(), offer.lostRanges()));
-            case ImportStatus status when Format1Handoffs.mayHaveLostHandoff(state, move) -> {
-HandoffNotice notice = Format1Handoffs.createNotice(state, status, context.node().environment().getWallClockMillis());
-if (notice != null) {
-sender.sendMessage(notice);
-}
-}
-// A handoff stays an outgoing move until its activation has committed, so this one cannot be awaiting it.
+            case ImportStatus status
+            when Format1Handoffs.mayHaveLostHandoff(state, move) -> {
+                HandoffNotice notice = Format1Handoffs.createNotice(
+                        state, status, context.node().environment().getWallClockMillis());
+                if (notice != null) {
+                    sender.sendMessage(notice);
+                }
+            }
+            // A handoff stays an outgoing move until its activation has committed, so this one cannot be awaiting it.
             case ImportStatus _ when hasEnded -> sender.sendMessage(new AbortNotice(move));
             case HandoffNotice _ when generation > move.generation() -> sender.sendMessage(new ActivationNotice(move));
             default -> {}
