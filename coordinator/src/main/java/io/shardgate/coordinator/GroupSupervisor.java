@@ -256,7 +256,8 @@ final class GroupSupervisor {
             } else if ((primary.isDamaged() || CapacityCheck.haveFollowersMoreSpace(group, primary))
                     && !isSwitching()) {
                 listSuccessorIds().stream()
-                        .filter(nodeId -> !isDamaged(nodeId) && hasCaughtUp(nodeId, primary))
+                        .filter(nodeId -> !isDamaged(nodeId) || hasLogForLaggingMember(nodeId, primary))
+                        .filter(nodeId -> hasCaughtUp(nodeId, primary))
                         .filter(nodeId -> !state.unfitNodes.isUnfit(nodeId))
                         .findFirst()
                         .ifPresent(nodeId -> startAutomaticSwitchover(
@@ -265,6 +266,22 @@ final class GroupSupervisor {
                                         + (primary.isDamaged() ? " has a damaged shard" : " is short of disk space")));
             }
         }
+    }
+
+    /**
+     * Returns whether the log of the damaged follower {@code nodeId} continues that of a member which the damaged primary's
+     * does not. That member may have the only intact store, and can supply it only after it has caught up.
+     */
+    private boolean hasLogForLaggingMember(String nodeId, Node primary) {
+        long firstIndex =
+                requireNonNull(state.nodes.get(nodeId)).getStoreHealth().firstLogIndex();
+        long primaryFirstIndex = primary.getStoreHealth().firstLogIndex();
+        return firstIndex < primaryFirstIndex
+                && !group.listNodes(node -> node.isActive()
+                                && !node.heartbeat.isBlank()
+                                && node.heartbeat.commitIndex() + 1 < primaryFirstIndex
+                                && node.heartbeat.lastIndex() + 1 >= firstIndex)
+                        .isEmpty();
     }
 
     /** Each attempt to switch over holds the writes of all shards, so none is made to a follower that is far behind. */

@@ -187,6 +187,23 @@ class RebuildTest {
     }
 
     @Test
+    void laggingMemberWithTheOnlyIntactStoreCatchesUpFromTheRebuiltMember() {
+        Fault copyStall = member.stallCopies();
+        startRebuild(false);
+        scenario.runUntil(() -> member.isVerified() && primary.getStatus().excludedPosition() < 0);
+        follower.killProcess();
+        submitDeposits(100);
+        damage.damageShard(primary, 2);
+
+        follower.startProcess();
+        copyStall.endFault();
+
+        assertThat(scenario.readGold(scenario.players.getShardPlayers(2).getFirst()))
+                .isEqualTo(20_100);
+        scenario.checkRecovery();
+    }
+
+    @Test
     void memberStopsAcknowledgingBeforeTheLogFillsItsVolume() {
         Fault copyStall = member.stallCopies();
         member.setVolumeBytes(1_000_000);

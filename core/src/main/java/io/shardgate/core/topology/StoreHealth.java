@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mismatchedShardIds the shards whose last scrub found three different digests
  * @param rebuild absent unless the node lacks a store
+ * @param firstLogIndex the first entry that the node can send to another; 0 unless it has a damaged store
  */
 public record StoreHealth(
         @Tag(1) List<DamagedStore> damagedStores,
         @Tag(2) List<QuarantinedFiles> quarantines,
         @Tag(3) List<Integer> mismatchedShardIds,
-        @Tag(4) @Nullable RebuildProgress rebuild) {
-    public static final StoreHealth INTACT = new StoreHealth(List.of(), List.of(), List.of(), null);
+        @Tag(4) @Nullable RebuildProgress rebuild,
+        @Tag(5) long firstLogIndex) {
+    public static final StoreHealth INTACT = new StoreHealth(List.of(), List.of(), List.of(), null, 0);
 
     /** A shard that the node refuses until it has copied it from a peer. */
     public record DamagedStore(@Tag(1) int shardId, @Tag(2) String reason) {}

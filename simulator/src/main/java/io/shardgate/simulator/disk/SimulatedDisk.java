@@ -92,6 +92,8 @@ public final class SimulatedDisk implements Disk {
             performWrite(DiskOperation.CREATE_STORE, () -> image.stores.put(storeId, new Rows()));
         }
         checkClosed(storeId, "openStore");
+        // RocksDB writes a new manifest.
+        requireSpace("openStore");
         if (image.damagedStoreIds.contains(storeId) && context.random().nextBoolean()) {
             throw new StoreDamageException(storeId, SimulatedShardStore.DAMAGE_REASON);
         }
@@ -207,10 +209,8 @@ public final class SimulatedDisk implements Disk {
     void performWrite(DiskOperation operation, Runnable effect) {
         beginBlockingCall();
         context.coverage().countEvent(operation.coverageName);
-        if (operation.needsSpace() && getVolumeSpace().getAvailableBytes() == 0) {
-            hasInjectedFailure = true;
-            context.recordEvent("disk.full", host);
-            throw new UncheckedIOException(new IOException("no space left for " + operation + " on " + host));
+        if (operation.needsSpace()) {
+            requireSpace(operation.name());
         }
         reachFailurePoint(operation);
         effect.run();
@@ -239,6 +239,14 @@ public final class SimulatedDisk implements Disk {
     private void checkClosed(StoreId storeId, String methodName) {
         if (openStores.containsKey(storeId)) {
             checkUsage(false, methodName + " was called while " + storeId + " is open");
+        }
+    }
+
+    private void requireSpace(String operationName) {
+        if (getVolumeSpace().getAvailableBytes() == 0) {
+            hasInjectedFailure = true;
+            context.recordEvent("disk.full", host);
+            throw new UncheckedIOException(new IOException("no space left for " + operationName + " on " + host));
         }
     }
 }

@@ -139,7 +139,8 @@ public final class RepairService implements ReplicaSet.DamageListener {
                         .filter(shard -> shard.getScrubResult().isMismatched())
                         .map(ShardState::getShardId)
                         .toList(),
-                rebuild == null ? null : rebuild.getProgress());
+                rebuild == null ? null : rebuild.getProgress(),
+                data.state().hasDamagedShard() ? data.log().getFirstIndex() : 0);
         return health.equals(StoreHealth.INTACT) ? null : health;
     }
 
