@@ -29,3 +29,5 @@ and the group needed a forced recovery although an intact copy of everything exi
 
 - A switchover restarts a running snapshot, so damage that a rebuild finds on the primary costs the stores copied so far.
 - A store is quarantined only after its last read has returned, so a read that hangs for good blocks that repair.
+
+[rebuilds.md](rebuilds.md) and [watchdog.md](watchdog.md) took these up.

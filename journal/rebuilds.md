@@ -1,0 +1,43 @@
+# Rebuilds that resume and end
+
+## Problem
+
+A snapshot copied every store at 100 MB/s, and only then took entries. The primary had to pin the log for that long: 188 GB take 31
+minutes, in which 20 MB/s add 38 GB, above the limit of 32 GiB. A new snapshot, after that or after a change of primary, found every
+copied store outdated.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Store the snapshot's index, and pin the log on both peers | It resumes, but still does not end, and takes the space of the two members that matter |
+| A second log beside the old one | Safe in every case, but it needs a second log in every layer, and all 38 GB until the end |
+| Install the state first, and treat the stores as missing (chosen) | The repair of shards already copies beside a running log, in any term and after a restart |
+
+The chosen way gives up the member's old log and stores before it has new ones. That is unsafe if they are, with a damaged peer's log, the
+only second copy. It is therefore used only while both peers report every store at or after the snapshot's index; otherwise the stores come
+first as before, until that holds. With a peer down or blank nothing commits, so that way ends too. With a peer that stays damaged it may not.
+
+The same reports let a member without a store discard log: only what both peers hold intact, and the running copy does not need. Copies run
+one at a time, so that is one shard's worth of log, and a restart loses one partial copy. The former rule was to discard none.
+
+The rate follows the primary's commit latency, because that includes the source's disk and the network. The follower is the preferred
+source, so that a failed primary does not take the copy with it.
+
+## Result
+
+921 MiB in 8 shards under 12.6 MB/s of log, at a load average of 18: the primary was killed after two shards, and the member after four.
+There was one snapshot, each shard was installed once, and the group was healthy 17 s after the member's first start. 188 GB were not tried.
+
+## What went wrong
+
+One seed in 100,000 left a shard unavailable for good. The intact follower was down for so long that the primary discarded its position, and the
+primary's store was then damaged. The rebuilt member's log still continued the intact store, but only a primary sends log. Accepting an
+older copy would not have been enough, because a restarted follower does not know how much of its log has committed. The coordinator now
+switches over to the damaged member whose log the lagging one needs.
+
+Every ordinary rebuild would also have raised the alerts for repaired damage.
+
+## Left open
+
+A partial copy does not survive a restart. Keeping its verified table files would need copies that are named by content.
