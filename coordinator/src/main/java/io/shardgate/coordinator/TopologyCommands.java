@@ -37,7 +37,8 @@ final class TopologyCommands {
         if (shardCount < 1 || shardCount > Slots.SLOT_COUNT) {
             throw new CommandException("shardCount=" + shardCount + " must be between 1 and " + Slots.SLOT_COUNT);
         } else if (!state.isInitialized()) {
-            long clusterId = ClusterRecord.createClusterId(shardCount, context.createRandomId());
+            for (Group group : state.groups.values()) { requireDescriptors(group.listMemberIds(), Math.ceilDiv(shardCount, state.groups.size())); }
+long clusterId = ClusterRecord.createClusterId(shardCount, context.createRandomId());
             state.saveCluster(state.getRecord().withClusterId(clusterId));
             placeShards();
         } else if (state.shards.size() != shardCount) {
@@ -65,7 +66,8 @@ final class TopologyCommands {
             members.add(member);
         }
         PlacementPolicy.requireSeparation(members, command.allowsSharedHost(), command.allowsSharedZone());
-        Membership membership = new Membership(
+        if (state.isInitialized() && !state.getRecord().hasPlacedShards()) { requireDescriptors(nodeIds, state.shards.size()); }
+Membership membership = new Membership(
                 1, PlacementPolicy.sortByPrimaryCount(members, state.groups.values()), context.createRandomId());
         Group group = state.addGroup(GroupRecord.createInitial(state.getNextGroupId(), membership));
         placeShards();
@@ -158,7 +160,15 @@ final class TopologyCommands {
                 | Integer.toUnsignedLong(command.newNodeId().hashCode());
     }
 
-    private void placeShards() {
+    private void requireDescriptors(List<String> nodeIds, int shardCount) throws CommandException {
+for (String nodeId : nodeIds) {
+Node node = state.nodes.get(nodeId);
+String shortage = node == null ? "" : CapacityCheck.findCreationShortage(node, shardCount);
+if (!shortage.isEmpty()) { throw new CommandException("a group cannot hold shardCount=" + shardCount + ": " + shortage); }
+}
+}
+
+private void placeShards() {
         if (state.isInitialized() && !state.getRecord().hasPlacedShards() && !state.groups.isEmpty()) {
             state.saveCluster(state.getRecord().withPlacement(List.copyOf(state.groups.keySet())));
         }

@@ -26,10 +26,11 @@ final class RocksErrors {
                 && !String.valueOf(failure.getMessage()).contains("IO error");
     }
 
-    /** The Java binding has no code for this status. */
-    static boolean isCompactionPostponed(@Nullable String message) {
-        return String.valueOf(message).contains("Compaction too large");
-    }
+    /** Returns whether a manual compaction lacked space. The Java binding has no code for the status CompactionTooLarge. */
+static boolean isCompactionTooLarge(RocksDBException failure) {
+Status status = failure.getStatus();
+return status != null && (status.getCode() == Status.Code.Undefined || status.getSubCode() == Status.SubCode.NoSpace);
+}
 
     static boolean hasCode(RocksDBException failure, Status.Code code) {
         Status status = failure.getStatus();

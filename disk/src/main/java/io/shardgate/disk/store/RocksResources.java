@@ -225,7 +225,7 @@ final class RocksResources implements AutoCloseable {
         protected void log(InfoLogLevel level, String message) {
             // A compaction that setCompactionLimit postpones is logged as an error each second.
             boolean isError = (level == InfoLogLevel.ERROR_LEVEL || level == InfoLogLevel.FATAL_LEVEL)
-                    && !RocksErrors.isCompactionPostponed(message);
+                    && !message.contains("Compaction too large");
             if (isError) {
                 errorListener.run();
             }

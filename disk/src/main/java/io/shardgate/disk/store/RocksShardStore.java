@@ -406,7 +406,7 @@ final class RocksShardStore implements ShardStore {
                 database.compactRange(database.getDefaultColumnFamily(), null, null, options);
             }
         } catch (RocksDBException e) {
-            if (!RocksErrors.isCompactionPostponed(e.getMessage())) {
+            if (!RocksErrors.isCompactionTooLarge(e)) {
                 throw e;
             }
             estimatedSequence = -1;

@@ -13,11 +13,10 @@ public record LogBudget(StorageSettings settings, VolumeSpace space, long logByt
     /** A restart replays this much in a few seconds. */
     private static final long MAX_REPLAY_BYTES = 96 << 20;
 
-    private static final long MAX_RESERVED_BYTES = 16L << 30;
 
     /** Returns the limit of the log that is kept for a lagging or dead follower. It never uses the reserved space. */
     public long getFollowerPinBytes() {
-        return Math.clamp((logBytes + space.freeBytes() - getReservedBytes()) / 2, 0, settings.pinnedLogBytes());
+        return Math.clamp((logBytes + space.freeBytes() - space.getMinFreeBytes()) / 2, 0, settings.pinnedLogBytes());
     }
 
     /** Returns the limit of the log that a move pins. It is never 0, because a move is how a full volume gets space. */
@@ -36,20 +35,16 @@ public record LogBudget(StorageSettings settings, VolumeSpace space, long logByt
     }
 
     public boolean isSpaceLow() {
-        return space.freeBytes() < getReservedBytes();
+        return space.freeBytes() < space.getMinFreeBytes();
     }
 
     /** Returns whether a log that must not be discarded has to stop growing. */
     public boolean isExhausted() {
-        return space.freeBytes() < Math.min(getReservedBytes() / 2, logBytes);
+        return space.freeBytes() < Math.min(space.getMinFreeBytes() / 2, logBytes);
     }
 
     private long getRetainedBytes() {
         return Math.min(settings.retainedLogBytes(), (logBytes + space.freeBytes()) / 8);
     }
 
-    /** Returns the space that is left to flushes, compactions and copies. */
-    private long getReservedBytes() {
-        return Math.min(space.totalBytes() / 10, MAX_RESERVED_BYTES);
-    }
 }

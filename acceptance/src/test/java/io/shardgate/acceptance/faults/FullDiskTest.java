@@ -1,0 +1,157 @@
+package io.shardgate.acceptance.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
+import redis.clients.jedis.exceptions.JedisDataException;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Jedis;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.ArrayList;
+import java.util.List;
+import io.shardgate.acceptance.fixture.ClusterFixture;
+/** The members of group 0 have volumes of 128 MiB. Every key is in one of its shards. */
+class FullDiskTest {
+    private static final int VOLUME_BYTES = 128 << 20;
+    private static final int VALUE_BYTES = 50_000;
+    private static final List<String> MEMBER_IDS = List.of("storage-0-0", "storage-0-1", "storage-0-2");
+
+    private final List<Path> mountPoints = new ArrayList<>();
+    private ClusterFixture cluster;
+    private Jedis jedis;
+
+    /** The keys from this index up to {@link #nextIndex}, exclusive, exist. */
+    private int firstIndex;
+    private int nextIndex;
+
+    @Test
+    void fullGroupReadsDeletesRestartsAndMovesItsShardAway(@TempDir Path directory) throws IOException {
+        try (SmallVolumes volumes = new SmallVolumes(directory)) {
+            for (String _ : MEMBER_IDS) { mountPoints.add(volumes.mountVolume("size=" + VOLUME_BYTES)); }
+            try (ClusterFixture _ = cluster = ClusterFixture.startCluster(2, 1, 2);
+                    Jedis _ = jedis = cluster.connectJedis(0)) {
+                cluster.waitUntilHealthy();
+                for (int index = 0; index < MEMBER_IDS.size(); index++) {
+                    cluster.killNode(MEMBER_IDS.get(index));
+                    SmallVolumes.moveDataDirectory(cluster, MEMBER_IDS.get(index), mountPoints.get(index));
+                }
+                cluster.startAllNodes();
+                assertThat(cluster.locateKey("{b}").get("group").asInt()).isZero();
+
+                checkVolumesFullOfData();
+                checkVolumesFilledByAnotherProgram();
+                checkDrainIntoSmallVolumes();
+            }
+        }
+    }
+
+    private void checkVolumesFullOfData() {
+        writeUntilRefused();
+        assertThat((long) nextIndex * VALUE_BYTES).isGreaterThan(VOLUME_BYTES / 2);
+        restartMembers();
+        assertStoredValues();
+
+        deleteKeys(nextIndex / 3);
+
+        int resumedIndex = nextIndex + nextIndex / 10;
+        await().atMost(ClusterFixture.WAIT_TIMEOUT).ignoreException(JedisDataException.class).untilAsserted(() -> writeKeysUpTo(resumedIndex));
+        assertMembersRun();
+    }
+
+    private void checkVolumesFilledByAnotherProgram() {
+        fillVolumes();
+        writeUntilRefused();
+        cluster.waitForStatus(status -> status.get("problems").toString().contains("group 0 is out of disk space"));
+        assertThat(cluster.readMetric(MEMBER_IDS.getFirst(), "shardgate_disk_space_low")).isOne();
+        deleteKeys(10);
+        fillVolumes();
+        restartMembers();
+
+        try (Pipeline pipeline = jedis.pipelined()) {
+            var writeReply = pipeline.set(getKey(nextIndex), new byte[1]);
+            var deletionReply = pipeline.del(getKey(firstIndex++));
+            pipeline.sync();
+            assertThatThrownBy(writeReply::get).hasMessageStartingWith("NOSPACE");
+            assertThat(deletionReply.get()).isOne();
+        }
+        cluster.moveShard(0, 1);
+
+        assertStoredValues();
+        assertMembersRun();
+    }
+
+    private void checkDrainIntoSmallVolumes() throws IOException {
+        for (Path mountPoint : mountPoints) { Files.delete(mountPoint.resolve("filler")); }
+        writeKeysUpTo(firstIndex + VOLUME_BYTES / VALUE_BYTES);
+        cluster.waitForStatus(status -> status.get("shards").get(0).get("sizeBytes").asLong() > VOLUME_BYTES * 0.9);
+
+        cluster.runCommand("group", "drain", 1).assertFailure("storage-0-0 needs", "of free disk space");
+        cluster.runCommand("move", "--shard", 0, "--to-group", 0).assertFailure("of free disk space");
+        assertMembersRun();
+    }
+
+    private void fillVolumes() {
+        for (Path mountPoint : mountPoints) {
+            runProgram("dd", "if=/dev/zero", "of=" + mountPoint.resolve("filler"), "bs=1M", "oflag=append", "conv=notrunc").assertFailure("No space left");
+        }
+    }
+
+    private void restartMembers() {
+        assertMembersRun();
+        MEMBER_IDS.forEach(cluster::killNode);
+        cluster.startAllNodes();
+    }
+
+    private void writeUntilRefused() {
+        assertThatThrownBy(() -> writeKeysUpTo(Integer.MAX_VALUE)).hasMessageStartingWith("NOSPACE");
+    }
+
+    private void writeKeysUpTo(int endIndex) {
+        for (; nextIndex < endIndex; nextIndex++) {
+            retryWrite(() -> jedis.set(getKey(nextIndex), createValue(nextIndex)));
+        }
+    }
+
+    private void deleteKeys(int keyCount) {
+        for (int endIndex = firstIndex + keyCount; firstIndex < endIndex; firstIndex++) {
+            retryWrite(() -> jedis.del(getKey(firstIndex)));
+        }
+    }
+
+    /** A loaded machine can cause the errors that a client must retry. */
+    private static void retryWrite(Runnable write) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                write.run();
+                return;
+            } catch (JedisDataException error) {
+                if (attempt == 10 || !error.getMessage().matches("(TRYAGAIN|TIMEOUT) .*")) { throw error; }
+            }
+        }
+    }
+
+    private void assertStoredValues() {
+        for (int index = 0; index < nextIndex; index++) {
+            assertThat(jedis.get(getKey(index))).as("value of index=%d", index).isEqualTo(index < firstIndex ? null : createValue(index));
+        }
+    }
+
+    private void assertMembersRun() {
+        assertThat(MEMBER_IDS).allMatch(nodeId -> ClusterFixture.isProcessRunning(cluster.getPid(nodeId)));
+    }
+
+    private static byte[] getKey(int index) { return ("{b}:" + index).getBytes(UTF_8); }
+
+    private static byte[] createValue(int index) {
+        byte[] value = new byte[VALUE_BYTES];
+        new Random(index).nextBytes(value);
+        return value;
+    }
+}

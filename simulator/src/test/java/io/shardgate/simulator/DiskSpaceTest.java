@@ -1,0 +1,147 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.cluster.Reply;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+/** A group whose volumes fill. A write to a simulated volume without any space stops its process. */
+class DiskSpaceTest {
+    private static final int VOLUME_BYTES = 2_000_000;
+    private static final String VALUE = "x".repeat(4_000);
+
+    private final Scenario scenario = new Scenario(2, 2);
+    private final List<StorageHost> members = scenario.cluster.getGroupHosts(0);
+
+    @Test
+    void fullGroupRefusesGrowthUntilDataIsDeleted() {
+        int keyCount = fillGroup();
+
+        assertThat(keyCount * VALUE.length()).isGreaterThan(VOLUME_BYTES / 2);
+        assertThat(scenario.runCommand("GET", getKey(0)).getText()).isEqualTo(VALUE);
+        assertThat(scenario.runCommand("GET", getKey(keyCount)).isNull()).isTrue();
+        for (int index = 0; index < keyCount / 2; index++) {
+            assertThat(scenario.runCommand("DEL", getKey(index)).getText()).isEqualTo("1");
+        }
+        writeUntilSuccess("SET", getKey(0), VALUE);
+        assertThat(members).allMatch(Host::isRunning);
+    }
+
+    @Test
+    void refusalLeavesTheRequestIdUnusedAndARetryGetsItsStoredReply() {
+        assertThat(incrementCounter("before").getElement(1).getText()).isEqualTo("1");
+        members.forEach(this::fillByOtherProgram);
+        scenario.runForMillis(500);
+
+        assertNoSpace(incrementCounter("during"));
+        assertThat(incrementCounter("before").getElement(1).getText()).isEqualTo("1");
+
+        members.forEach(host -> host.setForeignBytes(0));
+        scenario.runForMillis(500);
+        assertThat(incrementCounter("during").getElement(1).getText()).isEqualTo("2");
+    }
+
+    @Test
+    void largeWritesAndMixedTransactionsLogNothing() {
+        members.forEach(this::fillByOtherProgram);
+        scenario.runForMillis(500);
+        long lastIndex = scenario.getPrimary(0).getStatus().lastIndex();
+
+        assertNoSpace(scenario.runCommand("SET", getKey(0), "x".repeat(50_000)));
+        assertNoSpace(scenario.runCommand("SET", getKey(0), "x".repeat(500_000)));
+        assertNoSpace(scenario.runCommand("TXN", "2", "DEL", getKey(0), "3", "SET", getKey(1), "x"));
+
+        assertThat(scenario.getPrimary(0).getStatus().lastIndex()).isEqualTo(lastIndex);
+        assertThat(scenario.runCommand("TXN", "2", "DEL", getKey(0), "2", "GET", getKey(1)).isError()).isFalse();
+    }
+
+    @Test
+    void groupWithAnExhaustedReserveRestartsAndMovesItsShardAway() {
+        writeUntilSuccess("SET", getKey(0), VALUE);
+        members.forEach(this::fillByOtherProgram);
+        members.forEach(host -> host.setReserveBytes(5_000));
+        restartMembers();
+
+        assertNoSpace(scenario.runCommand("DEL", getKey(0)));
+        assertThat(scenario.runCommand("GET", getKey(0)).getText()).isEqualTo(VALUE);
+        scenario.completeMove(0, 1);
+
+        writeUntilSuccess("SET", getKey(1), VALUE);
+        assertThat(members).allMatch(Host::isRunning);
+    }
+
+    @Test
+    void fullPrimaryHandsOverAndStopsFollowing() {
+        StorageHost fullHost = scenario.getPrimary(0);
+        fillByOtherProgram(fullHost);
+
+        for (int index = 0; index < 200; index++) {
+            assertThat(scenario.runCommand("SET", getKey(index), VALUE).getText()).isEqualTo("OK");
+        }
+
+        assertThat(scenario.getPrimary(0)).isNotEqualTo(fullHost);
+        assertThat(members).allMatch(Host::isRunning);
+        fullHost.setForeignBytes(0);
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void fullFollowerRefusesGrowthOnlyWhileTheOtherIsDown() {
+        StorageHost otherFollower = scenario.getSyncFollower(0);
+        fillByOtherProgram(scenario.getAsyncFollower(0));
+        scenario.runForMillis(500);
+        assertThat(scenario.runCommand("SET", getKey(0), VALUE).getText()).isEqualTo("OK");
+
+        otherFollower.killProcess();
+        scenario.runForMillis(4_000);
+
+        assertNoSpace(scenario.runCommand("SET", getKey(1), VALUE));
+        assertThat(scenario.runCommand("DEL", getKey(0)).getText()).isEqualTo("1");
+    }
+
+    /** Returns the number of keys that fitted. */
+    private int fillGroup() {
+        members.forEach(DiskSpaceTest::limitVolume);
+// A node sizes the steps of its log accounting at its start.
+restartMembers();
+        for (int index = 0; ; index++) {
+            Reply reply = scenario.runCommand("SET", getKey(index), VALUE);
+            if (reply.isError()) {
+                assertNoSpace(reply);
+                return index;
+            }
+            scenario.runForMillis(20);
+        }
+    }
+
+    private void restartMembers() { members.forEach(Host::killProcess); members.forEach(Host::startProcess); scenario.getPrimary(0); scenario.runForMillis(1_000); }
+
+private static void limitVolume(StorageHost host) {
+        host.setVolumeBytes(VOLUME_BYTES);
+        host.setReserveBytes(VOLUME_BYTES / 16);
+    }
+
+    private void fillByOtherProgram(StorageHost host) {
+        limitVolume(host);
+        host.setForeignBytes(VOLUME_BYTES - host.getImage().getUsedBytes());
+    }
+
+    private Reply incrementCounter(String requestId) {
+        return scenario.runCommand("SESSION", "NEW", "REQID", requestId, "INCR", getKey(-1));
+    }
+
+    private void writeUntilSuccess(String... command) {
+        scenario.retryUntilSuccess(callback -> callback.accept(scenario.runCommand(command)));
+    }
+
+    private String getKey(int index) {
+        return scenario.player.getProfileKey() + ":" + index;
+    }
+
+    private static void assertNoSpace(Reply reply) {
+        assertThat(reply.hasErrorPrefix("NOSPACE")).as("%s is NOSPACE", reply).isTrue();
+    }
+}
