@@ -83,6 +83,7 @@ final class StatusBuilder {
             }
         }
         problems.addAll(new StoreProblems(state).listProblems());
+        problems.addAll(CapacityCheck.listProblems(state));
         problems.addAll(placement.listProblems());
         problems.addAll(coordinators.listProblems());
         problems.addAll(routers.listProblems());
@@ -131,7 +132,8 @@ final class StatusBuilder {
                                 0,
                                 member.getLocation(),
                                 null,
-                                0));
+                                0,
+                                null));
             }
         }
         return List.copyOf(statuses.values());
@@ -158,7 +160,8 @@ final class StatusBuilder {
                 heartbeat.maxFormatLevel(),
                 node.toMember().getLocation(),
                 node.isRunning() ? node.getStoreHealth().rebuild() : null,
-                node.lag.getLagMillis());
+                node.lag.getLagMillis(),
+                heartbeat.capacity());
     }
 
     private static Role getRole(Group group, String nodeId) {

@@ -37,8 +37,10 @@ final class TopologyCommands {
         if (shardCount < 1 || shardCount > Slots.SLOT_COUNT) {
             throw new CommandException("shardCount=" + shardCount + " must be between 1 and " + Slots.SLOT_COUNT);
         } else if (!state.isInitialized()) {
-            for (Group group : state.groups.values()) { requireDescriptors(group.listMemberIds(), Math.ceilDiv(shardCount, state.groups.size())); }
-long clusterId = ClusterRecord.createClusterId(shardCount, context.createRandomId());
+            for (Group group : state.groups.values()) {
+                requireDescriptors(group.listMemberIds(), Math.ceilDiv(shardCount, state.groups.size()));
+            }
+            long clusterId = ClusterRecord.createClusterId(shardCount, context.createRandomId());
             state.saveCluster(state.getRecord().withClusterId(clusterId));
             placeShards();
         } else if (state.shards.size() != shardCount) {
@@ -66,8 +68,10 @@ long clusterId = ClusterRecord.createClusterId(shardCount, context.createRandomI
             members.add(member);
         }
         PlacementPolicy.requireSeparation(members, command.allowsSharedHost(), command.allowsSharedZone());
-        if (state.isInitialized() && !state.getRecord().hasPlacedShards()) { requireDescriptors(nodeIds, state.shards.size()); }
-Membership membership = new Membership(
+        if (state.isInitialized() && !state.getRecord().hasPlacedShards()) {
+            requireDescriptors(nodeIds, state.shards.size());
+        }
+        Membership membership = new Membership(
                 1, PlacementPolicy.sortByPrimaryCount(members, state.groups.values()), context.createRandomId());
         Group group = state.addGroup(GroupRecord.createInitial(state.getNextGroupId(), membership));
         placeShards();
@@ -161,14 +165,16 @@ Membership membership = new Membership(
     }
 
     private void requireDescriptors(List<String> nodeIds, int shardCount) throws CommandException {
-for (String nodeId : nodeIds) {
-Node node = state.nodes.get(nodeId);
-String shortage = node == null ? "" : CapacityCheck.findCreationShortage(node, shardCount);
-if (!shortage.isEmpty()) { throw new CommandException("a group cannot hold shardCount=" + shardCount + ": " + shortage); }
-}
-}
+        for (String nodeId : nodeIds) {
+            Node node = state.nodes.get(nodeId);
+            String shortage = node == null ? "" : CapacityCheck.findCreationShortage(node, shardCount);
+            if (!shortage.isEmpty()) {
+                throw new CommandException("a group cannot hold shardCount=" + shardCount + ": " + shortage);
+            }
+        }
+    }
 
-private void placeShards() {
+    private void placeShards() {
         if (state.isInitialized() && !state.getRecord().hasPlacedShards() && !state.groups.isEmpty()) {
             state.saveCluster(state.getRecord().withPlacement(List.copyOf(state.groups.keySet())));
         }

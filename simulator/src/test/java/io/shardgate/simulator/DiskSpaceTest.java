@@ -1,13 +1,13 @@
 package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.shardgate.simulator.runtime.Host;
-import io.shardgate.simulator.cluster.StorageHost;
+
 import io.shardgate.simulator.cluster.Reply;
-import java.util.stream.Stream;
-import java.util.ArrayList;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Host;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+
 /** A group whose volumes fill. A write to a simulated volume without any space stops its process. */
 class DiskSpaceTest {
     private static final int VOLUME_BYTES = 2_000_000;
@@ -55,7 +55,9 @@ class DiskSpaceTest {
         assertNoSpace(scenario.runCommand("TXN", "2", "DEL", getKey(0), "3", "SET", getKey(1), "x"));
 
         assertThat(scenario.getPrimary(0).getStatus().lastIndex()).isEqualTo(lastIndex);
-        assertThat(scenario.runCommand("TXN", "2", "DEL", getKey(0), "2", "GET", getKey(1)).isError()).isFalse();
+        assertThat(scenario.runCommand("TXN", "2", "DEL", getKey(0), "2", "GET", getKey(1))
+                        .isError())
+                .isFalse();
     }
 
     @Test
@@ -79,7 +81,8 @@ class DiskSpaceTest {
         fillByOtherProgram(fullHost);
 
         for (int index = 0; index < 200; index++) {
-            assertThat(scenario.runCommand("SET", getKey(index), VALUE).getText()).isEqualTo("OK");
+            assertThat(scenario.runCommand("SET", getKey(index), VALUE).getText())
+                    .isEqualTo("OK");
         }
 
         assertThat(scenario.getPrimary(0)).isNotEqualTo(fullHost);
@@ -105,8 +108,8 @@ class DiskSpaceTest {
     /** Returns the number of keys that fitted. */
     private int fillGroup() {
         members.forEach(DiskSpaceTest::limitVolume);
-// A node sizes the steps of its log accounting at its start.
-restartMembers();
+        // A node sizes the steps of its log accounting at its start.
+        restartMembers();
         for (int index = 0; ; index++) {
             Reply reply = scenario.runCommand("SET", getKey(index), VALUE);
             if (reply.isError()) {
@@ -117,9 +120,14 @@ restartMembers();
         }
     }
 
-    private void restartMembers() { members.forEach(Host::killProcess); members.forEach(Host::startProcess); scenario.getPrimary(0); scenario.runForMillis(1_000); }
+    private void restartMembers() {
+        members.forEach(Host::killProcess);
+        members.forEach(Host::startProcess);
+        scenario.getPrimary(0);
+        scenario.runForMillis(1_000);
+    }
 
-private static void limitVolume(StorageHost host) {
+    private static void limitVolume(StorageHost host) {
         host.setVolumeBytes(VOLUME_BYTES);
         host.setReserveBytes(VOLUME_BYTES / 16);
     }

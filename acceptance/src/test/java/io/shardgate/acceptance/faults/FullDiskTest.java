@@ -1,25 +1,27 @@
 package io.shardgate.acceptance.faults;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.awaitility.Awaitility.await;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
-import redis.clients.jedis.exceptions.JedisDataException;
-import redis.clients.jedis.Pipeline;
-import redis.clients.jedis.Jedis;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Random;
 import java.util.ArrayList;
 import java.util.List;
-import io.shardgate.acceptance.fixture.ClusterFixture;
-/** The members of group 0 have volumes of 128 MiB. Every key is in one of its shards. */
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.exceptions.JedisDataException;
+
+/** The members of group 0 have volumes of 80 MiB. Every key is in one of its shards. */
 class FullDiskTest {
-    private static final int VOLUME_BYTES = 128 << 20;
+    private static final int VOLUME_BYTES = 80 << 20;
     private static final int VALUE_BYTES = 50_000;
     private static final List<String> MEMBER_IDS = List.of("storage-0-0", "storage-0-1", "storage-0-2");
 
@@ -29,14 +31,19 @@ class FullDiskTest {
 
     /** The keys from this index up to {@link #nextIndex}, exclusive, exist. */
     private int firstIndex;
+
     private int nextIndex;
 
     @Test
     void fullGroupReadsDeletesRestartsAndMovesItsShardAway(@TempDir Path directory) throws IOException {
         try (SmallVolumes volumes = new SmallVolumes(directory)) {
-            for (String _ : MEMBER_IDS) { mountPoints.add(volumes.mountVolume("size=" + VOLUME_BYTES)); }
-            try (ClusterFixture _ = cluster = ClusterFixture.startCluster(2, 1, 2);
-                    Jedis _ = jedis = cluster.connectJedis(0)) {
+            for (String _ : MEMBER_IDS) {
+                mountPoints.add(volumes.mountVolume("size=" + VOLUME_BYTES));
+            }
+            try (ClusterFixture startedCluster = ClusterFixture.startCluster(2, 1, 2);
+                    Jedis connection = startedCluster.connectJedis(0)) {
+                cluster = startedCluster;
+                jedis = connection;
                 cluster.waitUntilHealthy();
                 for (int index = 0; index < MEMBER_IDS.size(); index++) {
                     cluster.killNode(MEMBER_IDS.get(index));
@@ -61,7 +68,9 @@ class FullDiskTest {
         deleteKeys(nextIndex / 3);
 
         int resumedIndex = nextIndex + nextIndex / 10;
-        await().atMost(ClusterFixture.WAIT_TIMEOUT).ignoreException(JedisDataException.class).untilAsserted(() -> writeKeysUpTo(resumedIndex));
+        await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                .ignoreException(JedisDataException.class)
+                .untilAsserted(() -> writeKeysUpTo(resumedIndex));
         assertMembersRun();
     }
 
@@ -69,7 +78,8 @@ class FullDiskTest {
         fillVolumes();
         writeUntilRefused();
         cluster.waitForStatus(status -> status.get("problems").toString().contains("group 0 is out of disk space"));
-        assertThat(cluster.readMetric(MEMBER_IDS.getFirst(), "shardgate_disk_space_low")).isOne();
+        assertThat(cluster.readMetric(MEMBER_IDS.getFirst(), "shardgate_disk_space_low"))
+                .isOne();
         deleteKeys(10);
         fillVolumes();
         restartMembers();
@@ -88,18 +98,28 @@ class FullDiskTest {
     }
 
     private void checkDrainIntoSmallVolumes() throws IOException {
-        for (Path mountPoint : mountPoints) { Files.delete(mountPoint.resolve("filler")); }
+        for (Path mountPoint : mountPoints) {
+            Files.delete(mountPoint.resolve("filler"));
+        }
         writeKeysUpTo(firstIndex + VOLUME_BYTES / VALUE_BYTES);
-        cluster.waitForStatus(status -> status.get("shards").get(0).get("sizeBytes").asLong() > VOLUME_BYTES * 0.9);
+        cluster.waitForStatus(
+                status -> status.get("shards").get(0).get("sizeBytes").asLong() > VOLUME_BYTES * 0.9);
 
-        cluster.runCommand("group", "drain", 1).assertFailure("storage-0-0 needs", "of free disk space");
+        cluster.runCommand("group", "drain", "--group", 1).assertFailure("storage-0-0 needs", "of free disk space");
         cluster.runCommand("move", "--shard", 0, "--to-group", 0).assertFailure("of free disk space");
         assertMembersRun();
     }
 
     private void fillVolumes() {
         for (Path mountPoint : mountPoints) {
-            runProgram("dd", "if=/dev/zero", "of=" + mountPoint.resolve("filler"), "bs=1M", "oflag=append", "conv=notrunc").assertFailure("No space left");
+            runProgram(
+                            "dd",
+                            "if=/dev/zero",
+                            "of=" + mountPoint.resolve("filler"),
+                            "bs=1M",
+                            "oflag=append",
+                            "conv=notrunc")
+                    .assertFailure("No space left");
         }
     }
 
@@ -132,14 +152,18 @@ class FullDiskTest {
                 write.run();
                 return;
             } catch (JedisDataException error) {
-                if (attempt == 10 || !error.getMessage().matches("(TRYAGAIN|TIMEOUT) .*")) { throw error; }
+                if (attempt == 10 || !error.getMessage().matches("(TRYAGAIN|TIMEOUT) .*")) {
+                    throw error;
+                }
             }
         }
     }
 
     private void assertStoredValues() {
         for (int index = 0; index < nextIndex; index++) {
-            assertThat(jedis.get(getKey(index))).as("value of index=%d", index).isEqualTo(index < firstIndex ? null : createValue(index));
+            assertThat(jedis.get(getKey(index)))
+                    .as("value of index=%d", index)
+                    .isEqualTo(index < firstIndex ? null : createValue(index));
         }
     }
 
@@ -147,7 +171,9 @@ class FullDiskTest {
         assertThat(MEMBER_IDS).allMatch(nodeId -> ClusterFixture.isProcessRunning(cluster.getPid(nodeId)));
     }
 
-    private static byte[] getKey(int index) { return ("{b}:" + index).getBytes(UTF_8); }
+    private static byte[] getKey(int index) {
+        return ("{b}:" + index).getBytes(UTF_8);
+    }
 
     private static byte[] createValue(int index) {
         byte[] value = new byte[VALUE_BYTES];

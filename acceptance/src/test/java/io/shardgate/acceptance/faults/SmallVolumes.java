@@ -1,24 +1,32 @@
 package io.shardgate.acceptance.faults;
 
 import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
+
+import io.shardgate.acceptance.fixture.ClusterFixture;
+import io.shardgate.acceptance.fixture.Prerequisites;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import io.shardgate.acceptance.fixture.Prerequisites;
-import io.shardgate.acceptance.fixture.ClusterFixture;
+
 /** Mounts tmpfs file systems below one directory, and unmounts them when it is closed. */
 final class SmallVolumes implements AutoCloseable {
     private final Path parentDirectory;
     private final List<Path> mountPoints = new ArrayList<>();
 
-    SmallVolumes(Path parentDirectory) { this.parentDirectory = parentDirectory; }
+    SmallVolumes(Path parentDirectory) {
+        this.parentDirectory = parentDirectory;
+    }
 
     /** Returns the mount point, or skips the test if this user may not mount. */
     Path mountVolume(String options) throws IOException {
         Path mountPoint = Files.createDirectory(parentDirectory.resolve("volume-" + mountPoints.size()));
-        Prerequisites.requirePrerequisite(runProgram("mount", "-t", "tmpfs", "-o", options, "tmpfs", mountPoint).exitCode() == 0, "this user cannot mount a tmpfs");
+        Prerequisites.requirePrerequisite(
+                runProgram("mount", "-t", "tmpfs", "-o", options, "tmpfs", mountPoint)
+                                .exitCode()
+                        == 0,
+                "this user cannot mount a tmpfs");
         mountPoints.add(mountPoint);
         return mountPoint;
     }
@@ -32,6 +40,7 @@ final class SmallVolumes implements AutoCloseable {
 
     @Override
     public void close() {
-        mountPoints.forEach(mountPoint -> runProgram("umount", "--lazy", mountPoint).assertSuccess());
+        mountPoints.forEach(
+                mountPoint -> runProgram("umount", "--lazy", mountPoint).assertSuccess());
     }
 }

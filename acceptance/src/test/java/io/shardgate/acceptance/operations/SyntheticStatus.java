@@ -101,7 +101,8 @@ final class SyntheticStatus {
                 2,
                 Location.UNKNOWN,
                 null,
-                0);
+                0,
+                null);
     }
 
     private ShardStatus createShard(int shardId) {

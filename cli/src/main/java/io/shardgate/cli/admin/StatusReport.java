@@ -12,6 +12,7 @@ import io.shardgate.core.admin.ClusterStatus.TermChange;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.admin.PlacementStatus;
 import io.shardgate.core.admin.ProcessStatus;
+import io.shardgate.core.topology.NodeCapacity;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,6 +136,7 @@ final class StatusReport {
     }
 
     private static ObjectNode toJson(NodeStatus node) {
+        NodeCapacity capacity = node.capacity();
         return Output.createObject()
                 .put("id", node.nodeId())
                 .put("address", node.address())
@@ -152,6 +154,10 @@ final class StatusReport {
                 .put("lagEntries", node.lagEntryCount())
                 .put("lagMillis", node.lagMillis())
                 .put("unappliedEntries", node.unappliedEntryCount())
+                .put("diskFreeBytes", capacity == null ? null : capacity.freeBytes())
+                .put("diskSizeBytes", capacity == null ? null : capacity.totalBytes())
+                .put("openDescriptors", capacity == null ? null : capacity.openDescriptorCount())
+                .put("descriptorLimit", capacity == null ? null : capacity.descriptorLimit())
                 .put("problem", node.problem())
                 .set("rebuild", RebuildReport.toJson(node.rebuild()));
     }
@@ -203,9 +209,11 @@ final class StatusReport {
     }
 
     private static String formatNodes(List<NodeStatus> nodes, List<String> spareIds) {
-        Table table = new Table("NODE", "ADDRESS", "LOCATION", "GROUP", "ROLE", "LAG", "UNAPPLIED", "STATE");
+        Table table =
+                new Table("NODE", "ADDRESS", "LOCATION", "GROUP", "ROLE", "LAG", "UNAPPLIED", "DISK FREE", "STATE");
         for (NodeStatus node : nodes) {
             String state = node.isRunning() ? (node.isVerified() ? "verified" : "unverified") : "down";
+            NodeCapacity capacity = node.capacity();
             table.addRow(
                     node.nodeId(),
                     node.address(),
@@ -214,6 +222,9 @@ final class StatusReport {
                     spareIds.contains(node.nodeId()) ? "spare" : getRoleName(node),
                     node.lagEntryCount(),
                     node.unappliedEntryCount(),
+                    capacity == null
+                            ? null
+                            : Units.formatSize(capacity.freeBytes()) + " of " + Units.formatSize(capacity.totalBytes()),
                     node.problem().isEmpty() ? state : node.problem());
         }
         return table.toString();

@@ -2,6 +2,7 @@ package io.shardgate.core.admin;
 
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.Location;
+import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.RebuildProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,8 @@ public record ClusterStatus(
             @Tag(30) int maxFormatLevel,
             @Tag(60) Location location,
             @Tag(90) @Nullable RebuildProgress rebuild,
-            @Tag(80) long lagMillis) {}
+            @Tag(80) long lagMillis,
+            @Tag(100) @Nullable NodeCapacity capacity) {}
 
     /** Why a term was allocated, such as the reason of a failover or switchover. */
     public record TermChange(

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -27,10 +26,11 @@ final class RocksErrors {
     }
 
     /** Returns whether a manual compaction lacked space. The Java binding has no code for the status CompactionTooLarge. */
-static boolean isCompactionTooLarge(RocksDBException failure) {
-Status status = failure.getStatus();
-return status != null && (status.getCode() == Status.Code.Undefined || status.getSubCode() == Status.SubCode.NoSpace);
-}
+    static boolean isCompactionTooLarge(RocksDBException failure) {
+        Status status = failure.getStatus();
+        return status != null
+                && (status.getCode() == Status.Code.Undefined || status.getSubCode() == Status.SubCode.NoSpace);
+    }
 
     static boolean hasCode(RocksDBException failure, Status.Code code) {
         Status status = failure.getStatus();

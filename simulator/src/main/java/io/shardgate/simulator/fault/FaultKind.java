@@ -40,6 +40,8 @@ public enum FaultKind {
     FILL_DISK,
     /** The volume has only a few kilobytes left, so the log must shrink. It may still fill. */
     SHRINK_VOLUME,
+    /** Other programs leave each member of the faulty host's group little more than its reserve. */
+    FILL_GROUP_VOLUMES,
     FAIL_COPIES,
     EMPTY_DISK,
     OLD_DISK,

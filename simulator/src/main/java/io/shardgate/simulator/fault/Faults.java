@@ -53,6 +53,18 @@ final class Faults {
         }
     }
 
+    private void fillVolume(StorageHost host) {
+        long foreignBytes = 200_000;
+        host.setVolumeBytes(host.getImage().getUsedBytes() + foreignBytes + random.nextLogUniform(1, 50_000));
+        host.setForeignBytes(foreignBytes);
+        host.setReserveBytes(random.nextLogUniform(1_000, 50_000));
+        activeFaults.scheduleEnd(() -> {
+            host.setVolumeBytes(0);
+            host.setForeignBytes(0);
+            host.setReserveBytes(0);
+        });
+    }
+
     private boolean startFault(FaultKind kind, Host faultyHost, Class<?> messageType) {
         switch (kind) {
             case KILL -> faultyHost.killProcess();
@@ -150,6 +162,8 @@ final class Faults {
                 faultyHost.setVolumeBytes(faultyHost.getImage().getUsedBytes() + random.nextLogUniform(1_000, 100_000));
                 activeFaults.scheduleEnd(() -> faultyHost.setVolumeBytes(0));
             }
+            case FILL_GROUP_VOLUMES ->
+                cluster.getGroupHosts(faultyHost.getGroupId()).forEach(this::fillVolume);
             case FAIL_COPIES -> {
                 faultyHost.setCopyFailureProbability(0.5);
                 activeFaults.scheduleEnd(() -> faultyHost.setCopyFailureProbability(0));

@@ -13,7 +13,6 @@ public record LogBudget(StorageSettings settings, VolumeSpace space, long logByt
     /** A restart replays this much in a few seconds. */
     private static final long MAX_REPLAY_BYTES = 96 << 20;
 
-
     /** Returns the limit of the log that is kept for a lagging or dead follower. It never uses the reserved space. */
     public long getFollowerPinBytes() {
         return Math.clamp((logBytes + space.freeBytes() - space.getMinFreeBytes()) / 2, 0, settings.pinnedLogBytes());
@@ -46,5 +45,4 @@ public record LogBudget(StorageSettings settings, VolumeSpace space, long logByt
     private long getRetainedBytes() {
         return Math.min(settings.retainedLogBytes(), (logBytes + space.freeBytes()) / 8);
     }
-
 }
