@@ -2,11 +2,14 @@ package io.shardgate.acceptance.faults;
 
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.CommandResult;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -66,6 +69,40 @@ class InjectedFaultTest {
 
         setLinkFault(COORDINATORS, followerId).assertSuccess();
         cluster.waitUntilHealthy();
+    }
+
+    @Test
+    void writesResumeWhenTheRoutersCannotReachThePrimary() throws IOException {
+        String primaryId = cluster.getMemberId(0, "primary");
+        try (BackgroundLoad load = BackgroundLoad.startWithoutMoves(cluster)) {
+            load.waitForAnswers();
+            setLinkFault(ROUTERS, primaryId, "--drop").assertSuccess();
+            load.waitForAnswers();
+            load.stopAndVerify();
+        }
+        JsonNode status = cluster.getStatus();
+        assertThat(status.at("/groups/0/primary").asString()).isNotEqualTo(primaryId);
+        assertThat(status.get("termChanges").toString()).contains("of 2 routers cannot reach " + primaryId);
+    }
+
+    @Test
+    void laggingFollowerIsNotReadyAndPreventsAStopOfTheOther() {
+        String fastId = cluster.getMemberId(0, "syncFollower");
+        String primaryId = cluster.getMemberId(0, "primary");
+        String slowId = Stream.of(MEMBERS.split(",", -1))
+                .filter(nodeId -> !List.of(primaryId, fastId).contains(nodeId))
+                .findFirst()
+                .orElseThrow();
+        setLag(slowId, "--sync-delay", "60s");
+        try {
+            CommandResult result = cluster.runCommand("node", "check-stop", fastId);
+            assertThat(result.exitCode()).isEqualTo(1);
+            assertThat(result.stderr()).containsPattern(slowId + " is \\d+ s behind in syncing the log");
+            cluster.waitForStatus(status -> getProblem(status).contains("s behind"));
+            assertThatThrownBy(() -> cluster.readPage(slowId, "/ready")).hasMessageContaining("503");
+        } finally {
+            setLag(slowId, "--sync-delay", "0s");
+        }
     }
 
     @Test
