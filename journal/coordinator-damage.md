@@ -37,3 +37,13 @@ before: a member that has been down since before the first metadata entry needs 
 
 A directory that is restored whole from an old copy of the same installation is not detected. With one other outdated member it can
 form a quorum.
+
+## What a second reading found
+
+| Fault | Seen | Fix |
+|---|---|---|
+| A power loss that keeps a record's end but not its middle, or a new log's length but not its header, quarantines an intact member. All three write the same record at the same time | Both reproduced on files | `TornLogTail` cuts the newest log, but only after the recorded progress |
+| A server that wins an election writes a snapshot with uncommitted transactions, and loads it again after a truncation | Reproduced on files | The truncation deletes later snapshots |
+| ZooKeeper shortens a log before it deletes the later ones, so a kill leaves a gap | From reading | Delete first, newest first |
+| ZooKeeper takes `snapshot.N.tmp` for a snapshot, and later overwrites it in place | From reading | A start deletes it |
+| After a kill around the first entry, one member has it, one has only its parent node, and the third is empty. No two agree, so all wait forever | From reading | Compare the parent's creation time also without entries |

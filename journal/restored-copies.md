@@ -23,8 +23,8 @@ The cost is one case of availability. A process that has been cut off from the c
 connect to a storage node that also restarted since then. Each process remembers 16 incarnations for each coordinator address, so a
 restart of the coordinators alone separates nobody.
 
-A process dials only the coordinators of its command line, not the recorded ones. A retired address may belong to a copy's
-coordinator later, and dialing it would join the two clusters.
+At first a process dialed only the coordinators of its command line, because a retired address may later belong to a copy's coordinator.
+[coordinator-replacement.md](coordinator-replacement.md) has the rules under which it now dials learned ones.
 
 ## A router that outlives a restore
 

@@ -39,6 +39,7 @@ static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_cond_t fault_changed = PTHREAD_COND_INITIALIZER;
 static atomic_bool is_active;
 static char root[PATH_MAX];
+static const char *block_marker_path;
 static int trace_descriptor = -1;
 static atomic_long event_count;
 static atomic_long injected_count;
@@ -60,6 +61,12 @@ void interceptor_configure(const char *root_path, const char *trace_path) {
     event_count = 0;
     is_active = *root_path;
     pthread_mutex_unlock(&mutex);
+}
+
+// A test of another process sets both variables. Changes below the root then block while the marker file exists.
+__attribute__((constructor)) static void configure_from_environment(void) {
+    block_marker_path = getenv("INTERCEPTOR_BLOCK_MARKER");
+    if (block_marker_path) interceptor_configure(getenv("INTERCEPTOR_ROOT"), "");
 }
 
 // Returns the number of calls that the previous fault affected.
@@ -103,6 +110,11 @@ static int begin_call(const struct call *call) {
     if (!is_active || strncmp(path, root, strlen(root)) != 0) {
         pthread_mutex_unlock(&mutex);
         return -1;
+    }
+    while (block_marker_path && call->kind >= WRITE && faccessat(AT_FDCWD, block_marker_path, F_OK, 0) == 0) {
+        pthread_mutex_unlock(&mutex);
+        usleep(10000);
+        pthread_mutex_lock(&mutex);
     }
     while ((fault.kind_mask >> call->kind & 1) && strstr(path, fault.path_part)) {
         if (fault.error_number == 0) {

@@ -23,7 +23,9 @@ public final class CoordinatorProcess extends ServerProcess {
     private final CoordinatorProcessSettings settings;
 
     private CoordinatorProcess(CoordinatorProcessSettings settings) {
-        super(settings.process());
+        super(
+                settings.process(),
+                LearnedCoordinators.locateInDataDirectory(settings.dataDirectory(), settings.process()));
         this.settings = settings;
     }
 
@@ -40,6 +42,7 @@ public final class CoordinatorProcess extends ServerProcess {
         NettyEnvironment environment = createEnvironment("coordinator", Service.COORDINATOR);
         ZooKeeperMetadataStore store = addResource(
                 new ZooKeeperMetadataStore(createZooKeeperSettings(), environment, environment::reportFailure));
+        store.setAddressListener(environment::announceCoordinators);
         // Closing the environment is idempotent. It must stop acting as coordinator before the store resigns.
         addResource(environment);
         environment.startStateMachine(() -> new Coordinator(
@@ -47,7 +50,7 @@ public final class CoordinatorProcess extends ServerProcess {
         environment.startListener(
                 process.listenAddress(), Set.of(ConnectionRole.PROCESS, ConnectionRole.ADMINISTRATOR));
         httpServer.setReadinessCheck(() -> environment.callAsync(store::isConnected));
-        StatusSource statusSource = addResource(new StatusSource(process.coordinatorAddresses(), process.security()));
+        StatusSource statusSource = addResource(new StatusSource(store::listCoordinatorAddresses, process.security()));
         StatusPage.addPages(httpServer, statusSource::fetchStatus);
     }
 

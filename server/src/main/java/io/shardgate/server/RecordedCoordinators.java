@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file in which a data directory records every coordinator address that it was started with, one on each line. A
+ * The file in which a data directory records every coordinator address that it was started with or has learned, one on each line. A
  * start with none of them means that the directory is a copy, or is attached to the wrong cluster.
  */
 public final class RecordedCoordinators {
@@ -43,6 +43,7 @@ public final class RecordedCoordinators {
     /** Adds the addresses to the file, or throws if it lists only other ones. */
     public void checkAddresses() {
         updateFile(lines -> {
+            lines.addAll(LearnedCoordinators.readAddresses(dataDirectory));
             if (hasOnlyOtherAddresses(lines)) {
                 throw new IllegalArgumentException("dataDirectory=" + dataDirectory + " was used with the coordinators "
                         + lines + ", but --coordinator is " + addresses + ". Correct --coordinator or --data-dir. If"

@@ -10,6 +10,7 @@ import io.shardgate.router.server.RouterLoop;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.Service;
 import io.shardgate.transport.http.HttpServer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,13 +28,19 @@ public final class RouterProcess extends ServerProcess {
     private @Nullable RespServer respServer;
     private Runnable stopReporter = () -> {};
 
-    private RouterProcess(RouterProcessSettings settings) {
-        super(settings.process());
+    private RouterProcess(RouterProcessSettings settings, LearnedCoordinators learned) {
+        super(settings.process(), learned);
         this.settings = settings;
     }
 
-    public static RouterProcess startProcess(RouterProcessSettings settings) {
-        RouterProcess process = new RouterProcess(settings);
+    /** {@code dataDirectory} holds only the coordinators' addresses. */
+    public static RouterProcess startProcess(RouterProcessSettings settings, @Nullable Path dataDirectory) {
+        ProcessSettings common = settings.process();
+        LearnedCoordinators learned = dataDirectory == null
+                ? LearnedCoordinators.locateInUserCache(
+                        common.nodeId() + " " + common.advertisedAddress(), common.coordinatorAddresses())
+                : LearnedCoordinators.locateInDataDirectory(dataDirectory, common);
+        RouterProcess process = new RouterProcess(settings, learned);
         process.startProcess();
         return process;
     }

@@ -18,6 +18,8 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
@@ -32,15 +34,17 @@ public abstract class ServerProcess implements AutoCloseable {
 
     private final ProcessSettings settings;
     private final ProcessIdentity identity;
+    private final ExecutorService addressWriter = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("address-writer").factory());
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private MetricRegistry registry = new MetricRegistry();
     private @Nullable HttpServer httpServer;
     private boolean isClosed;
 
-    ServerProcess(ProcessSettings settings) {
+    ServerProcess(ProcessSettings settings, LearnedCoordinators learned) {
         this.settings = settings;
-        this.identity = new ProcessIdentity(settings.nodeId());
+        this.identity = new ProcessIdentity(settings.nodeId(), learned.loadDirectory(addressWriter));
     }
 
     /** Opens the files and ports, and starts the state machines. */
@@ -90,7 +94,7 @@ public abstract class ServerProcess implements AutoCloseable {
     private void startLinkFaultAgent() {
         NettyEnvironment environment = addResource(new NettyEnvironment(
                 "link-faults",
-                new ProcessIdentity(settings.nodeId()),
+                new ProcessIdentity(settings.nodeId(), identity.getDirectory()),
                 Service.COORDINATOR,
                 settings.createTransportSettings(),
                 new MetricRegistry(),
@@ -170,6 +174,7 @@ public abstract class ServerProcess implements AutoCloseable {
                 drainComponents();
             }
             closeResources();
+            addressWriter.close();
         }
     }
 

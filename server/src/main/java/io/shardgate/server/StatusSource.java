@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class StatusSource implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-    private final List<String> addresses;
+    private final Supplier<List<String>> addressSource;
     private final SecuritySettings security;
     private @Nullable AdminClient client;
     private @Nullable CompletableFuture<ClusterStatus> currentFetch;
     private int addressIndex;
 
-    StatusSource(List<String> addresses, SecuritySettings security) {
-        this.addresses = addresses;
+    StatusSource(Supplier<List<String>> addressSource, SecuritySettings security) {
+        this.addressSource = addressSource;
         this.security = security;
     }
 
@@ -55,9 +56,10 @@ final class StatusSource implements AutoCloseable {
 
     private ClusterStatus callElectedCoordinator(AdminClient openClient) throws IOException {
         var request = new AdminRequest(ThreadLocalRandom.current().nextLong() | 1, new AdminCommand.GetStatus());
+        List<String> addresses = addressSource.get();
         List<String> failures = new ArrayList<>();
         while (failures.size() < addresses.size()) {
-            String address = addresses.get(addressIndex);
+            String address = addresses.get(addressIndex % addresses.size());
             try {
                 AdminReply reply = (AdminReply) openClient.sendRequest(address, request, CALL_TIMEOUT);
                 if (reply.result() instanceof AdminResult.Status(ClusterStatus status)) {

@@ -50,7 +50,9 @@ public final class StorageProcess extends ServerProcess {
     private int quarantineCount;
 
     private StorageProcess(StorageProcessSettings settings) {
-        super(settings.process());
+        super(
+                settings.process(),
+                LearnedCoordinators.locateInDataDirectory(settings.dataDirectory(), settings.process()));
         this.settings = settings;
         this.diskSettings = new DiskSettings(
                 settings.dataDirectory(),

@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** A blocking client that authenticates as administrator. It allows one call at a time for each address. */
 public final class AdminClient implements AutoCloseable {
@@ -26,9 +27,14 @@ public final class AdminClient implements AutoCloseable {
     private final Map<Peer, CompletableFuture<AdminMessage>> pendingCalls = new HashMap<>();
 
     public AdminClient(SecuritySettings security) {
+        this(security, null);
+    }
+
+    /** {@code directory} checks each coordinator, and learns the current addresses from it. */
+    public AdminClient(SecuritySettings security, @Nullable CoordinatorDirectory directory) {
         environment = new NettyEnvironment(
                 "admin-client",
-                new ProcessIdentity("admin-client"),
+                new ProcessIdentity("admin-client", directory),
                 Service.COORDINATOR,
                 new TransportSettings(security, IoBackend.NIO, TransportSettings.DEFAULT_SEND_BUFFER_LIMIT_BYTES),
                 new MetricRegistry(),

@@ -51,8 +51,12 @@ final class ClientHandshake extends Handshake {
         acceptServer(context, greeting);
     }
 
-    private void acceptServer(ChannelHandlerContext context, Greeting greeting) {
+    private void acceptServer(ChannelHandlerContext context, Greeting greeting) throws HandshakeException {
         if (target.service() == Service.COORDINATOR) {
+            CoordinatorDirectory directory = identity.getDirectory();
+            if (directory != null) {
+                directory.acceptCoordinator(target.address(), greeting.coordinators());
+            }
             identity.recordCoordinator(target.address(), greeting.server());
         }
         completeHandshake(context, role);

@@ -1,6 +1,7 @@
 package io.shardgate.transport;
 
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.CoordinatorAddresses;
 import java.util.List;
 
 /**
@@ -18,6 +19,7 @@ record Greeting(
         @Tag(4) int minFormatLevel,
         @Tag(5) int maxFormatLevel,
         @Tag(6) ServerName server,
+        @Tag(7) CoordinatorAddresses coordinators,
         @Tag(20) String linkFaultNodeId) {
     /**
      * Identifies the accepting side independently of its address.

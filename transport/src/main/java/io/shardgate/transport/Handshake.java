@@ -172,6 +172,7 @@ abstract class Handshake extends ByteToMessageDecoder {
                 FormatLevels.MIN_SUPPORTED,
                 FormatLevels.MAX_SUPPORTED,
                 server,
+                identity.getAnnouncedCoordinators(),
                 identity.getLinkFaultNodeId()));
         var _ = context.writeAndFlush(Unpooled.wrappedBuffer(sentGreeting), context.voidPromise());
     }

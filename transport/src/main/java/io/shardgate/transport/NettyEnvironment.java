@@ -11,6 +11,7 @@ import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.CoordinatorAddresses;
 import io.shardgate.core.topology.Location;
 import io.shardgate.transport.metrics.MetricRegistry;
 import java.net.InetSocketAddress;
@@ -18,6 +19,8 @@ import java.nio.channels.ClosedChannelException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -55,6 +58,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     private final Metrics metrics;
     private final RandomGenerator random = createRandom();
     private final Map<OutboundPeer.Target, OutboundPeer> peers = new HashMap<>();
+    private final Set<Channel> acceptedChannels = new HashSet<>();
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private volatile @Nullable StateMachine stateMachine;
     private volatile Location location = Location.UNKNOWN;
@@ -125,15 +129,27 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
 
     public HostPort startListener(HostPort address, Set<ConnectionRole> acceptedRoles) {
         requireNonNull(stateMachine, "startStateMachine must precede startListener");
-        Channel serverChannel = Listeners.bindAddress(
-                address,
-                eventLoop,
-                settings,
-                channel -> new Connection(this, null)
-                        .attachChannel(
-                                channel,
-                                new ServerHandshake(settings.security(), acceptedRoles, refreshIdentity(), service)));
+        Channel serverChannel = Listeners.bindAddress(address, eventLoop, settings, channel -> {
+            acceptedChannels.add(channel);
+            var _ = channel.closeFuture().addListener(_ -> acceptedChannels.remove(channel));
+            new Connection(this, null)
+                    .attachChannel(
+                            channel,
+                            new ServerHandshake(settings.security(), acceptedRoles, refreshIdentity(), service));
+        });
         return new HostPort(address.host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
+    }
+
+    /** Sets the list in a coordinator's greeting. A change closes the accepted connections, so that each client receives it. */
+    public void announceCoordinators(CoordinatorAddresses addresses) {
+        execute(() -> {
+            if (!addresses.equals(identity.getAnnouncedCoordinators())) {
+                identity.setAnnouncedCoordinators(addresses);
+                for (Channel channel : List.copyOf(acceptedChannels)) {
+                    var _ = channel.close();
+                }
+            }
+        });
     }
 
     /** Runs {@code task} as an event of the state machine, unless that has stopped. Callable from any thread. */
@@ -257,6 +273,12 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     @Override
     public Peer getCoordinatorPeer(String address) {
         return getOutboundPeer(OutboundPeer.Target.createForCoordinator(address), ConnectionRole.PROCESS);
+    }
+
+    @Override
+    public List<String> getCoordinatorAddresses(List<String> configuredAddresses) {
+        CoordinatorDirectory directory = identity.getDirectory();
+        return directory == null ? configuredAddresses : directory.getAddresses();
     }
 
     OutboundPeer getOutboundPeer(OutboundPeer.Target target, ConnectionRole role) {

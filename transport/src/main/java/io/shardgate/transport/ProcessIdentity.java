@@ -1,5 +1,6 @@
 package io.shardgate.transport;
 
+import io.shardgate.core.topology.CoordinatorAddresses;
 import io.shardgate.core.topology.LinkFaults.LinkFault;
 import io.shardgate.transport.Greeting.ServerName;
 import io.shardgate.transport.Handshake.Status;
@@ -17,22 +18,42 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A restored copy of a cluster has the cluster ID, node IDs and secrets of the original, and stores the original's
  * addresses. Only its running processes differ. Each coordinator process therefore announces a random incarnation, and a
- * storage node accepts only a client that has connected to one of the same coordinator processes as itself. Coordinator
- * addresses come from the command line, never from stored data. See journal/restored-copies.md.
+ * storage node accepts only a client that has connected to one of the same coordinator processes as itself. The
+ * {@link CoordinatorDirectory} decides which coordinators count. See journal/restored-copies.md.
  */
 public final class ProcessIdentity {
     /** The former incarnations keep a process connected that has been cut off while the coordinators restarted. */
     private static final int MAX_INCARNATIONS_PER_ADDRESS = 16;
 
     private final String nodeId;
+    private final @Nullable CoordinatorDirectory directory;
     private final long incarnation = new SecureRandom().nextLong();
     private final Map<String, LinkedHashSet<Long>> coordinatorIncarnationsByAddress = new HashMap<>();
     private long clusterId;
+    private volatile CoordinatorAddresses announcedCoordinators = CoordinatorAddresses.NONE;
     private volatile boolean areLinkFaultsEnabled;
     private volatile Map<String, LinkFault> linkFaultsByNodeId = Map.of();
 
     public ProcessIdentity(String nodeId) {
+        this(nodeId, null);
+    }
+
+    /** Without a {@code directory}, the process accepts any coordinator, and learns no addresses. */
+    public ProcessIdentity(String nodeId, @Nullable CoordinatorDirectory directory) {
         this.nodeId = nodeId;
+        this.directory = directory;
+    }
+
+    public @Nullable CoordinatorDirectory getDirectory() {
+        return directory;
+    }
+
+    CoordinatorAddresses getAnnouncedCoordinators() {
+        return announcedCoordinators;
+    }
+
+    void setAnnouncedCoordinators(CoordinatorAddresses addresses) {
+        announcedCoordinators = addresses;
     }
 
     /** Affects only the connections that are opened afterwards. */

@@ -12,6 +12,7 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.CoordinatorAddresses;
 import io.shardgate.transport.security.SecuritySettings;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -47,6 +48,7 @@ class ConnectionTest {
                 FormatLevels.MIN_SUPPORTED,
                 FormatLevels.MAX_SUPPORTED,
                 new Greeting.ServerName(Service.STORAGE, nodeId, 0, List.of()),
+                CoordinatorAddresses.NONE,
                 ""));
     }
 

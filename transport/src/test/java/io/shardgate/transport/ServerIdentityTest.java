@@ -5,6 +5,7 @@ import static io.shardgate.transport.TestNode.createRequest;
 import static io.shardgate.transport.TestNode.takeElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.topology.CoordinatorAddresses;
 import io.shardgate.transport.Greeting.ServerName;
 import io.shardgate.transport.Handshake.Status;
 import io.shardgate.transport.security.Secret;
@@ -93,8 +94,8 @@ class ServerIdentityTest {
 
     @Test
     void refusesAServerWithoutACommonFormatLevel() throws Exception {
-        assertThat(awaitFailure(
-                        Handshake.encodeGreeting(new Greeting(0, false, new byte[32], 90, 91, createName(1), ""))))
+        assertThat(awaitFailure(Handshake.encodeGreeting(
+                        new Greeting(0, false, new byte[32], 90, 91, createName(1), CoordinatorAddresses.NONE, ""))))
                 .hasMessageContaining("format levels 90 to 91");
     }
 

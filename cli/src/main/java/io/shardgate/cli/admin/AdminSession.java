@@ -10,6 +10,7 @@ import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.AdminMessage;
 import io.shardgate.transport.AdminClient;
+import io.shardgate.transport.CoordinatorDirectory;
 import io.shardgate.transport.HandshakeException;
 import io.shardgate.transport.security.SecuritySettings;
 import java.io.IOException;
@@ -30,7 +31,7 @@ public final class AdminSession implements AutoCloseable {
     private static final Duration PENDING_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration NO_TIMEOUT = Duration.ofDays(365);
 
-    private final List<String> addresses;
+    private final CoordinatorDirectory coordinators;
     private final AdminClient client;
     private final @Nullable Duration timeout;
     private final ProgressLine progress;
@@ -39,9 +40,12 @@ public final class AdminSession implements AutoCloseable {
 
     /** {@code timeout} replaces the default limits on waiting for an elected coordinator and for a pending command. */
     public AdminSession(
-            List<String> addresses, SecuritySettings security, @Nullable Duration timeout, ProgressLine progress) {
-        this.addresses = addresses;
-        this.client = new AdminClient(security);
+            CoordinatorDirectory coordinators,
+            SecuritySettings security,
+            @Nullable Duration timeout,
+            ProgressLine progress) {
+        this.coordinators = coordinators;
+        this.client = new AdminClient(security, coordinators);
         this.timeout = timeout;
         this.progress = progress;
     }
@@ -106,6 +110,8 @@ public final class AdminSession implements AutoCloseable {
         Deadline deadline = new Deadline(contactTimeout);
         Map<String, String> failures = new LinkedHashMap<>();
         do {
+            List<String> addresses = coordinators.getAddresses();
+            addressIndex %= addresses.size();
             int refusalCount = 0;
             for (int attempt = 0; attempt < addresses.size(); attempt++) {
                 String address = addresses.get(addressIndex);

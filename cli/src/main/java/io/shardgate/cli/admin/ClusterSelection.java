@@ -3,6 +3,7 @@ package io.shardgate.cli.admin;
 import io.shardgate.cli.CommandException;
 import io.shardgate.cli.local.LocalCluster;
 import io.shardgate.cli.text.ProgressLine;
+import io.shardgate.server.LearnedCoordinators;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.security.SecuritySettings;
 import io.shardgate.transport.security.TlsSettings;
@@ -61,7 +62,10 @@ public final class ClusterSelection {
         }
         TlsSettings tls = caFile == null ? null : new TlsSettings(null, null, caFile);
         return new AdminSession(
-                coordinators.stream().map(HostPort::toString).toList(),
+                LearnedCoordinators.locateInUserCache(
+                                "administrator",
+                                coordinators.stream().map(HostPort::toString).toList())
+                        .loadDirectory(Runnable::run),
                 SecuritySettings.loadSettings(null, adminSecretFile, null, tls, System.getenv()),
                 timeout,
                 progress);

@@ -8,14 +8,17 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "node", description = "Replace a node, or check that it can stop.")
 public final class NodeCommand {
-    @Command(name = "replace", description = "Replace a failed member and wait until the new one is verified.")
+    @Command(
+            name = "replace",
+            description = "Replace a member of a group or a coordinator, and wait until the new one has the data.")
     void replaceNode(
-            @Parameters(paramLabel = "OLD", description = "The failed member.") String oldNodeId,
+            @Parameters(paramLabel = "OLD", description = "The failed member, or the ID or address of a coordinator.")
+                    String oldNodeId,
             @Option(
                             names = "--with",
                             required = true,
                             paramLabel = "NEW",
-                            description = "A running storage node with an empty data directory.")
+                            description = "A running storage node or coordinator with an empty data directory.")
                     String newNodeId,
             @Mixin GroupCommand.PlacementOptions placement,
             @Mixin AdminOptions admin) {
@@ -28,7 +31,7 @@ public final class NodeCommand {
             @Parameters(paramLabel = "NODE_ID", description = "A storage node or coordinator.") String nodeId,
             @Mixin AdminOptions admin) {
         if (admin.isLocalRouter(nodeId)) {
-            // The coordinator knows no router IDs.
+
             admin.printSummary(nodeId + " can stop: a router has no state");
         } else {
             admin.executeAndPrint(new AdminCommand.CheckStop(nodeId));

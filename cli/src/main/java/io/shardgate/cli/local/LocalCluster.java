@@ -6,6 +6,7 @@ import io.shardgate.cli.admin.AdminSession;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.server.RecordedCoordinators;
+import io.shardgate.transport.CoordinatorDirectory;
 import io.shardgate.transport.Ports;
 import java.io.Closeable;
 import java.io.IOException;
@@ -67,7 +68,7 @@ public final class LocalCluster {
                     "the cluster in " + directory.getRoot() + " is not running; start it with 'cluster up'");
         }
         return new AdminSession(
-                configuration.layout().listAddresses(Role.COORDINATOR),
+                CoordinatorDirectory.createInMemory(configuration.layout().listAddresses(Role.COORDINATOR)),
                 ForwardedSettings.loadAdminSecurity(configuration.settings(), adminSecretFile, caFile),
                 timeout,
                 progress);

@@ -4,6 +4,7 @@ import io.shardgate.cli.Logging;
 import io.shardgate.core.topology.Location;
 import io.shardgate.server.CoordinatorProcess;
 import io.shardgate.server.CoordinatorProcessSettings;
+import io.shardgate.server.LearnedCoordinators;
 import io.shardgate.server.ProcessRunner;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.RecordedCoordinators;
@@ -111,6 +112,7 @@ public abstract class ServerCommand implements Runnable {
             } else {
                 recorded.checkAddresses();
             }
+            LearnedCoordinators.locateInDataDirectory(path, settings).recordAdoption(adoptsCoordinators);
         }
     }
 
@@ -174,7 +176,8 @@ public abstract class ServerCommand implements Runnable {
         @Option(
                 names = "--data-dir",
                 paramLabel = "D",
-                description = "Used only for native libraries, if the temporary directory cannot hold them.")
+                description =
+                        "Holds the coordinators' addresses, and native libraries if the temporary directory cannot.")
         private @Nullable Path dataDirectory;
 
         @Mixin
@@ -192,7 +195,8 @@ public abstract class ServerCommand implements Runnable {
 
         @Override
         ServerProcess startProcess(ProcessSettings settings, ProcessResources resources) {
-            return RouterProcess.startProcess(options.createSettings(settings, resources, commonOptions));
+            return RouterProcess.startProcess(
+                    options.createSettings(settings, resources, commonOptions), dataDirectory);
         }
     }
 }

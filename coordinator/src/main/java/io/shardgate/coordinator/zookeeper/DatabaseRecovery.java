@@ -47,9 +47,12 @@ final class DatabaseRecovery {
         // reads it.
         for (Path file : DurableSnapshotLog.listFiles(databaseDirectory)) {
             Files.copy(file, OutputStream.nullOutputStream());
+            if (file.toString().endsWith(".tmp")) {
+                // ZooKeeper would load an unfinished snapshot under this name, and later overwrite it in place.
+                Files.delete(file);
+            }
         }
-        // A killed process may have left transactions in the page cache, which this one would report as durable.
-        DurableSnapshotLog.syncFiles(databaseDirectory);
+
         Files.deleteIfExists(directory.resolve("initialize"));
         Database database;
         try {
@@ -58,6 +61,8 @@ final class DatabaseRecovery {
             LOGGER.error("Moved damaged metadata to {}; starting with an empty disk", quarantineDatabase(), e);
             return Database.EMPTY;
         }
+        // A killed process may have left transactions in the page cache, which this one would report as durable.
+        DurableSnapshotLog.syncFiles(databaseDirectory);
         if (database.tree() != null) {
             writeEpochs(database.progress());
         }
@@ -85,6 +90,8 @@ final class DatabaseRecovery {
         if (recorded == null) {
             recorded = DurableProgress.EMPTY.withEpochs(
                     readEpoch(ACCEPTED_EPOCH_FILENAME), readEpoch(CURRENT_EPOCH_FILENAME));
+        } else {
+            TornLogTail.removeTail(databaseDirectory, recorded.getLastZxid());
         }
         DataTree tree = new DataTree();
         NavigableSet<Long> replayedZxids = new TreeSet<>();

@@ -3,15 +3,9 @@ package io.shardgate.coordinator.zookeeper;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -34,26 +28,17 @@ record DurableProgress(
 
     /** Returns null if {@code databaseDirectory} has no such file, as in format 1. */
     static @Nullable DurableProgress readFile(Path databaseDirectory) throws IOException {
-        Path path = databaseDirectory.resolve(FILE_NAME);
-        byte[] bytes;
-        try {
-            bytes = Files.readAllBytes(path);
-        } catch (NoSuchFileException e) {
-            return null;
-        }
-        byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
-        if (!Arrays.equals(bytes, appendChecksum(content))) {
-            throw new IOException("file=" + path + " has an invalid checksum");
-        }
-        return CODEC.decodeRecord(content);
+        byte[] content = ChecksummedFile.readContent(databaseDirectory.resolve(FILE_NAME));
+        return content == null ? null : CODEC.decodeRecord(content);
     }
 
     /** Replaces the file atomically. The new name is durable after the next sync of the directory. */
     void writeFile(Path databaseDirectory) throws IOException {
-        byte[] bytes = appendChecksum(CODEC.encodeRecord(this));
-        Path temporaryFile = Files.write(databaseDirectory.resolve(FILE_NAME + ".tmp"), bytes);
-        DurableSnapshotLog.syncFile(temporaryFile);
-        Files.move(temporaryFile, databaseDirectory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+        ChecksummedFile.writeContent(databaseDirectory.resolve(FILE_NAME), CODEC.encodeRecord(this));
+    }
+
+    long getLastZxid() {
+        return logEndZxids.isEmpty() ? snapshotZxid : logEndZxids.getLast();
     }
 
     DurableProgress withEpochs(long newAcceptedEpoch, long newCurrentEpoch) {
@@ -88,14 +73,5 @@ record DurableProgress(
 
     private static boolean isSameEpoch(long firstZxid, long secondZxid) {
         return ZxidUtils.getEpochFromZxid(firstZxid) == ZxidUtils.getEpochFromZxid(secondZxid);
-    }
-
-    private static byte[] appendChecksum(byte[] content) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(content);
-        return ByteBuffer.allocate(content.length + Integer.BYTES)
-                .put(content)
-                .putInt((int) checksum.getValue())
-                .array();
     }
 }

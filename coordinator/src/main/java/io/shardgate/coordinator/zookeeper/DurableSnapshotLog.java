@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -81,9 +82,29 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
     @Override
     public synchronized boolean truncateLog(long zxid) {
         try {
+            Path directory = getSnapDir().toPath();
+            List<File> obsoleteFiles = new ArrayList<>();
             progress = progress.withoutTransactionsAfter(zxid);
+            // A server that won an election has a snapshot with uncommitted transactions, which ZooKeeper would load
+            // again.
+            List<File> snapshots = listNewestFirst(directory, "snapshot");
+            List<File> laterSnapshots = selectFilesAfter(snapshots, "snapshot", zxid);
+            if (!laterSnapshots.isEmpty()) {
+                long snapshotZxid = Util.getZxidFromName(
+                        snapshots.get(laterSnapshots.size()).getName(), "snapshot");
+                progress = progress.withSnapshot(snapshotZxid)
+                        .withTransaction(zxid)
+                        .withoutTransactionsAfter(zxid);
+                obsoleteFiles.addAll(laterSnapshots);
+            }
+            // ZooKeeper shortens a log before it deletes the later ones, so a kill between the two would leave a gap.
+            obsoleteFiles.addAll(selectFilesAfter(listNewestFirst(directory, "log"), "log", zxid));
             saveProgress();
-            syncFile(getSnapDir().toPath());
+            syncFile(directory);
+            for (File file : obsoleteFiles) {
+                Files.delete(file.toPath());
+                syncFile(directory);
+            }
             isClosed = !super.truncateLog(zxid);
             syncFiles(getSnapDir().toPath());
             return !isClosed;
@@ -94,6 +115,7 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
 
     @Override
     public synchronized boolean append(Request request) throws IOException {
+        requireOpen();
         boolean isAppended = super.append(request);
         if (isAppended) {
             progress = progress.withTransaction(request.getHdr().getZxid());
@@ -121,9 +143,36 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
 
     /** ZooKeeper creates files without syncing their directory, and the progress must not name what a power loss can remove. */
     private void saveProgress() throws IOException {
+        requireOpen();
         super.commit();
         syncFile(getSnapDir().toPath());
         progress.writeFile(getSnapDir().toPath());
+    }
+
+    /** Returns once no write is in progress. */
+    synchronized void awaitCurrentWrite() {}
+
+    /** The next server of this process may already use the directory. */
+    private void requireOpen() throws IOException {
+        if (isClosed) {
+            throw new IOException("a shutdown has closed " + getSnapDir());
+        }
+    }
+
+    /** Never selects the oldest of {@code newestFirst}, because ZooKeeper needs one file of each kind. */
+    private static List<File> selectFilesAfter(List<File> newestFirst, String prefix, long zxid) {
+        return newestFirst.stream()
+                .limit(Math.max(0, newestFirst.size() - 1))
+                .takeWhile(file -> Util.getZxidFromName(file.getName(), prefix) > zxid)
+                .toList();
+    }
+
+    static List<File> listNewestFirst(Path directory, String prefix) throws IOException {
+        File[] files = listFiles(directory).stream()
+                .map(Path::toFile)
+                .filter(file -> Util.getZxidFromName(file.getName(), prefix) != -1)
+                .toArray(File[]::new);
+        return Util.sortDataDir(files, prefix, false);
     }
 
     static List<Path> listFiles(Path directory) throws IOException {

@@ -3,26 +3,23 @@ package io.shardgate.coordinator.zookeeper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** This coordinator's ZooKeeper server. */
+/** One run of this coordinator's ZooKeeper server, with one member list. */
 final class EmbeddedZooKeeper implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
+
     /** ZooKeeper turns each key that is not a server setting into the system property {@code zookeeper.<key>}. */
     private static final Map<String, String> FIXED_PROPERTIES = Map.ofEntries(
             Map.entry("db.autocreate", "false"),
@@ -45,44 +42,17 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
     private final ZooKeeperSettings settings;
     private final Path directory;
-    private final AtomicLong metadataId = new AtomicLong(MemberHistory.NO_DATABASE);
-    private volatile long initialAcceptedEpoch;
-    private @Nullable HistoryProbe probe;
-    private volatile @Nullable DurablePeer peer;
+    private final DurableSnapshotLog files;
+    private final DurablePeer peer;
 
-    EmbeddedZooKeeper(ZooKeeperSettings settings) {
+    EmbeddedZooKeeper(ZooKeeperSettings settings, Ensemble ensemble, DurableProgress progress) throws IOException {
         this.settings = settings;
-        this.directory = settings.dataDirectory().resolve("zookeeper");
-    }
-
-    /** Blocks until {@link EnsembleAdmission} has decided. */
-    void startServer() throws IOException, InterruptedException {
-        DatabaseRecovery recovery = new DatabaseRecovery(directory);
-        QuorumPeerConfig config = createConfig();
+        this.directory = EnsembleFile.getDirectory(settings.dataDirectory());
+        QuorumPeerConfig config = createConfig(ensemble);
         ZooKeeperSecurity.configureSasl(settings);
-        DatabaseRecovery.Database database = recovery.recoverDatabase();
-        DurableProgress progress = database.progress();
-        metadataId.set(MemberHistory.readMetadataId(database.tree()));
-        initialAcceptedEpoch = progress.acceptedEpoch();
-        probe = new HistoryProbe(settings, this::getHistory);
-        switch (new EnsembleAdmission(settings, probe).awaitDecision(getHistory())) {
-            case CREATE_ENSEMBLE -> recovery.allowEmptyDatabase(progress);
-            case AWAIT_RESTORE -> {
-                if (database.tree() != null) {
-                    LOGGER.warn("Moved a database without metadata to {}", recovery.quarantineDatabase());
-                    progress = DurableProgress.EMPTY;
-                    metadataId.set(MemberHistory.NO_DATABASE);
-                }
-                LOGGER.warn(
-                        "{} is empty: this coordinator does not vote until a quorum of the others has "
-                                + "restored it. If no quorum has its data, restart every coordinator with a "
-                                + "new empty directory; the storage groups restore the metadata.",
-                        directory);
-            }
-            case VOTE -> {}
-        }
+        files = new DurableSnapshotLog(directory, progress);
         try {
-            peer = new Launcher(new DurableSnapshotLog(directory, progress)).launchPeer(config);
+            peer = new Launcher(files).launchPeer(config);
         } catch (CompletionException e) {
             EnsembleMember self = EnsembleMember.getListeningMember(settings);
             throw new IOException(
@@ -92,41 +62,46 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         }
     }
 
+    MemberHistory readHistory() {
+        return MemberHistory.readHistory(peer.hasAcceptedEpoch, peer.getTree());
+    }
+
+    void awaitCurrentWrite() {
+        files.awaitCurrentWrite();
+    }
+
+    /** Disconnects from the clients and the other members at once, and then waits for the disk. */
     @Override
-    public void close() throws IOException {
-        if (probe != null) {
-            probe.close();
+    public void close() {
+        Leader leader = peer.leader;
+        // ZooKeeper's shutdown waits for its log before it leaves the election and releases its followers.
+        Thread shutdown =
+                Thread.ofPlatform().daemon().name("zookeeper-shutdown").start(peer::shutdown);
+        peer.getElectionAlg().shutdown();
+        if (leader != null) {
+            leader.getLearners().forEach(LearnerHandler::shutdown);
         }
-        if (peer != null) {
-            peer.shutdown();
-            try {
-                peer.join(Duration.ofSeconds(5));
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
+        try {
+            shutdown.join();
+            peer.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 
-    private MemberHistory getHistory() {
-        DurablePeer startedPeer = peer;
-        if (startedPeer == null) {
-            return new MemberHistory(initialAcceptedEpoch > 0, metadataId.get());
-        }
-        // The tree is empty while ZooKeeper reloads it, so the highest value that it has had is the answer.
-        long currentId = metadataId.accumulateAndGet(MemberHistory.readMetadataId(startedPeer.getTree()), Math::max);
-        return new MemberHistory(initialAcceptedEpoch > 0 || startedPeer.hasAcceptedEpoch, currentId);
-    }
-
-    private QuorumPeerConfig createConfig() throws IOException {
+    private QuorumPeerConfig createConfig(Ensemble ensemble) throws IOException {
+        List<String> addresses = ensemble.listAddresses();
+        int ownIndex = addresses.indexOf(settings.advertisedAddress());
         EnsembleMember self = EnsembleMember.getListeningMember(settings);
-        Files.writeString(directory.resolve("myid"), String.valueOf(self.serverId()));
+        Files.writeString(directory.resolve("myid"), String.valueOf(ownIndex + 1));
         Properties properties = new Properties();
         properties.putAll(FIXED_PROPERTIES);
         properties.setProperty("dataDir", directory.toString());
-        for (EnsembleMember advertised : EnsembleMember.listMembers(settings)) {
+        for (int index = 0; index < addresses.size(); index++) {
             // ZooKeeper binds to the address in its own entry.
-            EnsembleMember member = advertised.serverId() == self.serverId() && !self.isWildcard() ? self : advertised;
-            properties.setProperty("server." + member.serverId(), member.formatServerEntry());
+            EnsembleMember member =
+                    index == ownIndex && !self.isWildcard() ? self : EnsembleMember.parseAddress(addresses.get(index));
+            properties.setProperty("server." + (index + 1), member.formatServerEntry());
         }
         properties.setProperty("quorumListenOnAllIPs", String.valueOf(self.isWildcard()));
         boolean usesTls = settings.tls() != null;
@@ -137,13 +112,18 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         properties.setProperty(
                 "serverCnxnFactory", (usesTls ? NettyServerCnxnFactory.class : NIOServerCnxnFactory.class).getName());
         for (String name : List.of("enableSasl", "serverRequireSasl", "learnerRequireSasl")) {
-            properties.setProperty("quorum.auth." + name, String.valueOf(settings.clusterSecret() != null));
+            properties.setProperty("quorum.auth." + name, "true");
         }
+        String identity = ensemble.formatIdentity();
+        properties.setProperty(
+                "quorum.auth.server.saslLoginContext", ZooKeeperSecurity.QUORUM_SERVER_PREFIX + identity);
+        properties.setProperty(
+                "quorum.auth.learner.saslLoginContext", ZooKeeperSecurity.QUORUM_LEARNER_PREFIX + identity);
         QuorumPeerConfig config = new QuorumPeerConfig();
         try {
             config.parseProperties(properties);
         } catch (QuorumPeerConfig.ConfigException e) {
-            throw new IOException("invalid coordinator addresses " + settings.coordinatorAddresses(), e);
+            throw new IOException("invalid coordinator addresses " + addresses, e);
         }
         return config;
     }

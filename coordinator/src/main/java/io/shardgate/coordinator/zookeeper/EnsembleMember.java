@@ -1,32 +1,22 @@
 package io.shardgate.coordinator.zookeeper;
 
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
 
 /** A coordinator as a member of the embedded ensemble. Its ports follow the coordinator's own port. */
-record EnsembleMember(long serverId, String host, int basePort) {
-    /** Returns every member at its advertised address. Server IDs follow the sorted addresses. */
-    static List<EnsembleMember> listMembers(ZooKeeperSettings settings) {
-        List<EnsembleMember> members = new ArrayList<>();
-        for (String address : settings.coordinatorAddresses()) {
-            int separatorIndex = address.lastIndexOf(':');
-            members.add(new EnsembleMember(
-                    members.size() + 1L,
-                    address.substring(0, separatorIndex),
-                    Integer.parseInt(address.substring(separatorIndex + 1))));
-        }
-        return members;
+record EnsembleMember(String host, int basePort) {
+    static EnsembleMember parseAddress(String address) {
+        int separatorIndex = address.lastIndexOf(':');
+        return new EnsembleMember(
+                address.substring(0, separatorIndex), Integer.parseInt(address.substring(separatorIndex + 1)));
     }
 
     static EnsembleMember getAdvertisedMember(ZooKeeperSettings settings) {
-        return listMembers(settings).get(settings.coordinatorAddresses().indexOf(settings.advertisedAddress()));
+        return parseAddress(settings.advertisedAddress());
     }
 
     /** Returns this process at its listen address. */
     static EnsembleMember getListeningMember(ZooKeeperSettings settings) {
-        return new EnsembleMember(
-                getAdvertisedMember(settings).serverId(), settings.listenHost(), settings.listenPort());
+        return new EnsembleMember(settings.listenHost(), settings.listenPort());
     }
 
     int getClientPort() {

@@ -12,6 +12,7 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * One elected coordinator's access to the metadata. Every write is a transaction that also checks the coordinator's
@@ -26,6 +27,7 @@ final class FencedSession {
     private final ZooKeeper client;
     private final List<ACL> acl;
     private final List<Op> fenceChecks;
+    private final long metadataId;
     private final Set<String> existingKeys = new HashSet<>();
 
     FencedSession(ZooKeeper client, List<ACL> acl, String electionPath) throws KeeperException, InterruptedException {
@@ -36,8 +38,15 @@ final class FencedSession {
         }
         Op electionCheck = Op.check(electionPath, -1);
         List<OpResult> results = client.multi(List.of(electionCheck, Op.setData(METADATA_PATH, new byte[0], -1)));
-        int version = ((OpResult.SetDataResult) results.getLast()).getStat().getVersion();
+        Stat parent = ((OpResult.SetDataResult) results.getLast()).getStat();
+        int version = parent.getVersion();
+        this.metadataId = parent.getCtime();
         this.fenceChecks = List.of(electionCheck, Op.check(METADATA_PATH, version));
+    }
+
+    /** See {@link MemberHistory}. */
+    long getMetadataId() {
+        return metadataId;
     }
 
     /** The reads follow the fencing write in the same session, so they see every write that preceded it. */

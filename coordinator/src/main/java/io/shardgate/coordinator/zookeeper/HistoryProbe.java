@@ -2,40 +2,47 @@ package io.shardgate.coordinator.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks for and reports a {@link MemberHistory}. A request is a version byte and a nonce.
- * A reply is the answer, and a MAC of the nonce, the ensemble, the member and the answer, under the cluster secret.
+ * Asks for and sends a {@link MemberReport}. A request is a version byte, a nonce and the caller's address, and a reply is
+ * the report. Both have a MAC of the nonce and their content, under the cluster secret.
  */
 final class HistoryProbe implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryProbe.class);
     private static final int FORMAT_VERSION = 2;
     private static final int NONCE_BYTES = 16;
-    private static final int ANSWER_BYTES = 1 + Long.BYTES;
+    private static final int MAX_CONTENT_BYTES = 16 << 10;
     private static final int TIMEOUT_MILLIS = 1_000;
     private static final int MAX_CONNECTION_COUNT = 16;
 
     private final ZooKeeperSettings settings;
-    private final Supplier<MemberHistory> ownHistory;
+    private final Supplier<MemberReport> ownReport;
+    private final Consumer<String> callerListener;
     private final ServerSocket listener = new ServerSocket();
     private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
     private final SecureRandom random = new SecureRandom();
     private final Thread acceptor;
 
-    HistoryProbe(ZooKeeperSettings settings, Supplier<MemberHistory> ownHistory) throws IOException {
+    HistoryProbe(ZooKeeperSettings settings, Supplier<MemberReport> ownReport, Consumer<String> callerListener)
+            throws IOException {
         this.settings = settings;
-        this.ownHistory = ownHistory;
+        this.ownReport = ownReport;
+        this.callerListener = callerListener;
         EnsembleMember self = EnsembleMember.getListeningMember(settings);
         try {
             listener.setReuseAddress(true);
@@ -47,20 +54,23 @@ final class HistoryProbe implements AutoCloseable {
         acceptor = Thread.ofPlatform().daemon().name("history-probe").start(this::acceptConnections);
     }
 
-    MemberHistory queryHistory(EnsembleMember member) throws IOException {
+    MemberReport queryReport(String address) throws IOException {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
         try (Socket socket = new Socket()) {
-            socket.connect(member.getProbeAddress(), TIMEOUT_MILLIS);
+            socket.connect(EnsembleMember.parseAddress(address).getProbeAddress(), TIMEOUT_MILLIS);
             socket.setSoTimeout(TIMEOUT_MILLIS);
-            socket.getOutputStream().write(FORMAT_VERSION);
-            socket.getOutputStream().write(nonce);
-            byte[] answer = socket.getInputStream().readNBytes(ANSWER_BYTES);
-            byte[] expectedMac = signAnswer(nonce, member, answer);
-            if (MessageDigest.isEqual(socket.getInputStream().readNBytes(expectedMac.length), expectedMac)) {
-                return new MemberHistory(answer[0] != 0, ByteBuffer.wrap(answer).getLong(1));
+            DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+            output.write(FORMAT_VERSION);
+            output.write(nonce);
+            writeSigned(output, "request", nonce, settings.advertisedAddress().getBytes(UTF_8));
+            MemberReport report = MemberReport.CODEC.decodeRecord(readSigned(socket, "reply", nonce));
+            if (!report.address().equals(address)) {
+                throw new IOException("the coordinator there advertises address=" + report.address());
             }
-            throw new IOException("its reply does not match this release, cluster secret and coordinator list");
+            return report;
+        } catch (EOFException e) {
+            throw new IOException("it closed the connection; compare the releases and the cluster secrets", e);
         }
     }
 
@@ -93,14 +103,12 @@ final class HistoryProbe implements AutoCloseable {
             socket.setSoTimeout(TIMEOUT_MILLIS);
             if (socket.getInputStream().read() == FORMAT_VERSION) {
                 byte[] nonce = socket.getInputStream().readNBytes(NONCE_BYTES);
-                EnsembleMember self = EnsembleMember.getAdvertisedMember(settings);
-                MemberHistory history = ownHistory.get();
-                byte[] answer = ByteBuffer.allocate(ANSWER_BYTES)
-                        .put((byte) (history.hasJoinedQuorum() ? 1 : 0))
-                        .putLong(history.metadataId())
-                        .array();
-                socket.getOutputStream().write(answer);
-                socket.getOutputStream().write(signAnswer(nonce, self, answer));
+                callerListener.accept(new String(readSigned(socket, "request", nonce), UTF_8));
+                writeSigned(
+                        new DataOutputStream(new BufferedOutputStream(socket.getOutputStream())),
+                        "reply",
+                        nonce,
+                        MemberReport.CODEC.encodeRecord(ownReport.get()));
             }
         } catch (IOException e) {
             LOGGER.debug("probe from {} failed", socket.getRemoteSocketAddress(), e);
@@ -109,9 +117,27 @@ final class HistoryProbe implements AutoCloseable {
         }
     }
 
-    private byte[] signAnswer(byte[] nonce, EnsembleMember member, byte[] answer) {
-        String statement = "history " + HexFormat.of().formatHex(nonce) + " " + settings.coordinatorAddresses() + " "
-                + member.serverId() + " " + HexFormat.of().formatHex(answer);
+    private void writeSigned(DataOutputStream output, String direction, byte[] nonce, byte[] content)
+            throws IOException {
+        output.writeInt(content.length);
+        output.write(content);
+        output.write(computeMac(direction, nonce, content));
+        output.flush();
+    }
+
+    private byte[] readSigned(Socket socket, String direction, byte[] nonce) throws IOException {
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        byte[] content = input.readNBytes(Math.clamp(input.readInt(), 0, MAX_CONTENT_BYTES));
+        byte[] expectedMac = computeMac(direction, nonce, content);
+        if (!MessageDigest.isEqual(input.readNBytes(expectedMac.length), expectedMac)) {
+            throw new IOException("its " + direction + " does not match this release and cluster secret");
+        }
+        return content;
+    }
+
+    private byte[] computeMac(String direction, byte[] nonce, byte[] content) {
+        String statement = "probe " + direction + " " + HexFormat.of().formatHex(nonce) + " "
+                + HexFormat.of().formatHex(content);
         return ZooKeeperSecurity.deriveKey(settings, statement).getBytes(UTF_8);
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.codec.Tag;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.jspecify.annotations.Nullable;
@@ -9,23 +10,40 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasJoinedQuorum the member has accepted an epoch, which precedes logging anything in it
  * @param metadataId the creation time of the metadata's parent node, which is equal on all members of one installation;
- *     or {@link #NO_ENTRIES}, or {@link #NO_DATABASE}
+ *     or {@link #NO_PARENT_NODE}, or {@link #NO_DATABASE}
+ * @param hasEntries the parent node has had an entry, so its creation is known to have committed
  */
-record MemberHistory(boolean hasJoinedQuorum, long metadataId) {
+record MemberHistory(
+        @Tag(1) boolean hasJoinedQuorum,
+        @Tag(2) long metadataId,
+        @Tag(3) boolean hasEntries) {
     static final long NO_DATABASE = -1;
+    static final long NO_PARENT_NODE = 0;
+    static final MemberHistory EMPTY = new MemberHistory(false, NO_DATABASE, false);
 
-    /** The parent node's creation is known to have committed only once it has an entry. */
-    static final long NO_ENTRIES = 0;
-
-    static long readMetadataId(@Nullable DataTree tree) {
+    static MemberHistory readHistory(boolean hasJoinedQuorum, @Nullable DataTree tree) {
         if (tree == null || tree.lastProcessedZxid < 0) {
-            return NO_DATABASE;
+            return new MemberHistory(hasJoinedQuorum, NO_DATABASE, false);
         }
         DataNode parent = tree.getNode(FencedSession.METADATA_PATH);
-        return parent == null || parent.stat.getCversion() == 0 ? NO_ENTRIES : parent.stat.getCtime();
+        return parent == null
+                ? new MemberHistory(hasJoinedQuorum, NO_PARENT_NODE, false)
+                : new MemberHistory(hasJoinedQuorum, parent.stat.getCtime(), parent.stat.getCversion() > 0);
     }
 
-    boolean hasEntries() {
-        return metadataId > NO_ENTRIES;
+    boolean hasDatabase() {
+        return metadataId != NO_DATABASE;
+    }
+
+    boolean isSameInstallation(MemberHistory other) {
+        return hasDatabase()
+                && other.hasDatabase()
+                && (metadataId == other.metadataId || (!hasEntries && !other.hasEntries));
+    }
+
+    /** The tree is empty while ZooKeeper reloads it, so a {@code later} reading never removes data from this one. */
+    MemberHistory mergeHistory(MemberHistory later) {
+        MemberHistory data = hasEntries || !later.hasDatabase() ? this : later;
+        return new MemberHistory(hasJoinedQuorum || later.hasJoinedQuorum, data.metadataId, data.hasEntries);
     }
 }

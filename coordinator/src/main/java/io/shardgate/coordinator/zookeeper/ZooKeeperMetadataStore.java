@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.coordinator.MetadataStore;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.topology.CoordinatorAddresses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -40,6 +43,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     /** The current election's writes, used on the state machine's thread. The caller bounds their number. */
     private @Nullable BlockingQueue<Write> writes;
 
+    private Consumer<CoordinatorAddresses> addressListener = _ -> {};
+
+    // Both are null with an external ensemble.
+    private @Nullable EnsembleSupervisor supervisor;
+    private @Nullable MemberReplacer replacer;
+
     private volatile @Nullable Thread worker;
     private volatile boolean isConnected;
     private volatile boolean isClosed;
@@ -68,8 +77,57 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                 : 1;
     }
 
+    /** {@code listener} receives each list of the embedded ensemble, on any thread. Call it before {@link #joinElection}. */
+    public void setAddressListener(Consumer<CoordinatorAddresses> listener) {
+        addressListener = listener;
+    }
+
+    @Override
+    public String getOwnAddress() {
+        return settings.advertisedAddress();
+    }
+
+    @Override
+    public List<String> listCoordinatorAddresses() {
+        return supervisor == null
+                ? settings.coordinatorAddresses()
+                : supervisor.getEnsemble().listAddresses();
+    }
+
+    @Override
+    public List<String> listProblems() {
+        List<String> problems = new ArrayList<>();
+        for (MemberReport report : supervisor == null ? List.<MemberReport>of() : supervisor.listReports()) {
+            if (report.diskDelayMillis() >= DiskWatchdog.BLOCKED_MILLIS) {
+                problems.add("the disk of coordinator " + report.nodeId() + " is blocked: a sync has taken "
+                        + report.diskDelayMillis() + " ms");
+            } else if (report.isWaitingToJoin()) {
+                problems.add("the empty coordinator " + report.nodeId() + " at " + report.address()
+                        + " waits to replace another");
+            }
+        }
+        return problems;
+    }
+
+    @Override
+    public boolean isWaitingToJoin(String nodeId) {
+        return replacer != null && replacer.isWaitingToJoin(nodeId);
+    }
+
+    @Override
+    public AdminResult requestReplacement(String oldAddress, String newNodeId) {
+        return replacer == null
+                ? MetadataStore.super.requestReplacement(oldAddress, newNodeId)
+                : replacer.requestReplacement(oldAddress, newNodeId);
+    }
+
     @Override
     public void joinElection(Listener listener) {
+        if (settings.externalConnectString() == null) {
+            supervisor = new EnsembleSupervisor(settings, listener.getNodeId(), addressListener, this::reportFailure);
+            replacer = new MemberReplacer(supervisor);
+            addressListener.accept(supervisor.getEnsemble().toAddresses(false));
+        }
         worker = Thread.ofPlatform().daemon().name("metadata-store").start(() -> runWorker(listener));
     }
 
@@ -111,16 +169,19 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
     private void runWorker(Listener listener) {
         try (AutoCloseable _ = prepareFiles();
-                EmbeddedZooKeeper server =
-                        settings.externalConnectString() == null ? new EmbeddedZooKeeper(settings) : null) {
+                EnsembleSupervisor server = supervisor) {
             if (server != null) {
                 server.startServer();
             }
             runClient(listener);
         } catch (Throwable e) {
-            if (!isClosed) {
-                failureHandler.accept(e);
-            }
+            reportFailure(e);
+        }
+    }
+
+    private void reportFailure(Throwable cause) {
+        if (!isClosed) {
+            failureHandler.accept(cause);
         }
     }
 
@@ -191,9 +252,19 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         if (electionPath == null) {
             return;
         }
+        Ensemble ensemble = supervisor == null ? null : supervisor.getEnsemble();
         FencedSession session = new FencedSession(
                 client.getZookeeperClient().getZooKeeper(), ZooKeeperClients.getAcl(settings), electionPath);
         Map<String, byte[]> contents = session.readAll();
+        byte[] replacementEntry = contents.remove(MemberReplacer.ENTRY_KEY);
+        if (replacementEntry != null && replacer != null && ensemble != null) {
+            if (replacer.resumeReplacement(ensemble, replacementEntry)) {
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+                return;
+            }
+            // A backup must not hold the entry, or a restored copy could adopt the addresses of its original.
+            session.writeEntries(Map.of(), List.of(MemberReplacer.ENTRY_KEY));
+        }
         BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
         postTask(() -> {
             writes = queue;
@@ -205,6 +276,9 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                 if (write != null) {
                     session.writeEntries(write.updates(), write.deletedKeys());
                     postTask(write.onDurable());
+                }
+                if (replacer != null && ensemble != null && replacer.commitReplacement(ensemble, session)) {
+                    return;
                 }
             }
         } finally {

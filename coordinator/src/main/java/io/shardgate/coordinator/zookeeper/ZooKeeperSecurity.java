@@ -25,6 +25,11 @@ final class ZooKeeperSecurity {
     /** ZooKeeper's FIPS mode forbids DIGEST-MD5, its only SASL mechanism that uses a shared secret. */
     static final String FIPS_MODE_PROPERTY = "zookeeper.fips-mode";
 
+    /** The rest of a peer's login context names its member list, from which its password derives. */
+    static final String QUORUM_SERVER_PREFIX = "QuorumServer ";
+
+    static final String QUORUM_LEARNER_PREFIX = "QuorumLearner ";
+
     private ZooKeeperSecurity() {}
 
     /** Returns a key for {@code purpose} that does not reveal the cluster secret. */
@@ -39,7 +44,7 @@ final class ZooKeeperSecurity {
         }
     }
 
-    /** Makes the embedded server require SASL of clients and peers, if there is a cluster secret. */
+    /** Makes the embedded server require SASL of peers, and of clients if there is a cluster secret. */
     static void configureSasl(ZooKeeperSettings settings) {
         boolean isEnabled = settings.clusterSecret() != null;
         System.setProperty(FIPS_MODE_PROPERTY, "false");
@@ -49,10 +54,13 @@ final class ZooKeeperSecurity {
         Configuration.setConfiguration(new Configuration() {
             @Override
             public AppConfigurationEntry @Nullable [] getAppConfigurationEntry(String name) {
+                if (name.startsWith(QUORUM_SERVER_PREFIX) || name.startsWith(QUORUM_LEARNER_PREFIX)) {
+                    String quorumPassword = deriveKey(settings, "quorum" + name.substring(name.indexOf(' ')));
+                    return createLoginEntry(name.startsWith(QUORUM_SERVER_PREFIX), quorumPassword);
+                }
                 return switch (isEnabled ? name : "") {
-                    case "Server", "QuorumServer" -> createLoginEntry(Map.of("user_" + USER_NAME, password));
-                    case "Client", "QuorumLearner" ->
-                        createLoginEntry(Map.of("username", USER_NAME, "password", password));
+                    case "Server" -> createLoginEntry(true, password);
+                    case "Client" -> createLoginEntry(false, password);
                     default -> null;
                 };
             }
@@ -81,7 +89,9 @@ final class ZooKeeperSecurity {
         return settings.dataDirectory().resolve("zookeeper-keystore.pem");
     }
 
-    private static AppConfigurationEntry[] createLoginEntry(Map<String, String> options) {
+    private static AppConfigurationEntry[] createLoginEntry(boolean isServer, String password) {
+        Map<String, String> options =
+                isServer ? Map.of("user_" + USER_NAME, password) : Map.of("username", USER_NAME, "password", password);
         return new AppConfigurationEntry[] {
             new AppConfigurationEntry(
                     DigestLoginModule.class.getName(), AppConfigurationEntry.LoginModuleControlFlag.REQUIRED, options)

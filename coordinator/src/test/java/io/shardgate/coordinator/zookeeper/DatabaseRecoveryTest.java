@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.shardgate.coordinator.zookeeper.DatabaseRecovery.Database;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,6 +95,38 @@ class DatabaseRecoveryTest {
             contents.remove(file.getKey());
             assertWholeOrEmpty(recoverCopy(contents));
         }
+    }
+
+    @Test
+    void keepsEverythingAfterPowerLossWithinAnUnsyncedRecord() throws IOException {
+        ByteBuffer log = ByteBuffer.wrap(Arrays.copyOf(contentsByName.get("log.400000001"), 4096));
+        int endOffset = 16 + 3 * (13 + log.getInt(24));
+        // The sectors with the record's header and its end marker reached the disk, and those between them did not.
+        log.putLong(endOffset, 12345).putInt(endOffset + 8, 2000).put(endOffset + 12 + 2000, (byte) 'B');
+        contentsByName.put("log.400000001", log.array());
+
+        assertWhole(recoverCopy(contentsByName));
+    }
+
+    @Test
+    void keepsEverythingAfterPowerLossBeforeTheFirstSyncOfALog() throws IOException {
+        contentsByName.put("log.400000004", new byte[4096]);
+
+        assertWhole(recoverCopy(contentsByName));
+    }
+
+    @Test
+    void truncationAlsoRemovesTransactionsFromASnapshot() throws IOException {
+        Database database = new DatabaseRecovery(directory).recoverDatabase();
+        DurableSnapshotLog files = new DurableSnapshotLog(directory, database.progress());
+        // A server that wins an election writes a snapshot before its last transactions have committed.
+        files.save(database.tree(), new ConcurrentHashMap<>(), true);
+        assertThat(files.truncateLog(ZxidUtils.makeZxid(3, 2))).isTrue();
+        files.close();
+
+        DataTree tree = new DatabaseRecovery(directory).recoverDatabase().tree();
+        assertThat(nodePaths.stream().filter(path -> tree.getNode(path) != null))
+                .isEqualTo(nodePaths.subList(0, 8));
     }
 
     @Test

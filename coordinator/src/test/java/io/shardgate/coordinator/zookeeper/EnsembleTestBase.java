@@ -27,7 +27,7 @@ abstract class EnsembleTestBase {
     Path directory;
 
     final List<TestCandidate> running = new ArrayList<>();
-    final int basePort = Ports.reserveRange(3 * PORTS_PER_MEMBER);
+    final int basePort = Ports.reserveRange(6 * PORTS_PER_MEMBER);
     int directoryCount;
 
     @AfterEach

@@ -23,14 +23,16 @@ class HistoryProbeTest {
                 new ZooKeeperSettings(directory, HOST, port, address, List.of(address), null, null, null);
 
         for (int i = 0; i < 200; i++) {
-            MemberHistory history = new MemberHistory(i % 2 == 0, i);
-            try (HistoryProbe probe = new HistoryProbe(settings, () -> history)) {
+            Ensemble ensemble = Ensemble.createInitial(List.of(address));
+            MemberReport report = new MemberReport(
+                    "a", address, ensemble, new MemberHistory(i % 2 == 0, i, true), 0, 0, ensemble, List.of());
+            try (HistoryProbe probe = new HistoryProbe(settings, () -> report, _ -> {})) {
                 // A query can time out on a loaded machine, and its caller then repeats it.
-                MemberHistory answer = await().pollInSameThread()
+                MemberReport answer = await().pollInSameThread()
                         .pollDelay(Duration.ZERO)
                         .ignoreException(SocketTimeoutException.class)
-                        .until(() -> probe.queryHistory(EnsembleMember.getAdvertisedMember(settings)), _ -> true);
-                assertThat(answer).isEqualTo(history);
+                        .until(() -> probe.queryReport(address), _ -> true);
+                assertThat(answer).isEqualTo(report);
             }
         }
     }

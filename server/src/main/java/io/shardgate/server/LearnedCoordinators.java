@@ -1,0 +1,169 @@
+package io.shardgate.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shardgate.coordinator.zookeeper.EnsembleFile;
+import io.shardgate.disk.file.DurableFiles;
+import io.shardgate.transport.CoordinatorDirectory;
+import io.shardgate.transport.CoordinatorDirectory.Entry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The file that keeps a {@link CoordinatorDirectory} across restarts. It applies only to a start with the same {@code
+ * --coordinator} and the same advertised address, so a restored copy never dials the addresses that its original learned.
+ */
+public final class LearnedCoordinators {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LearnedCoordinators.class);
+    private static final String FILE_NAME = "learned-coordinators";
+    private static final String OWNER_KEY = "owner";
+    private static final String ADOPTED_KEY = "adopted";
+    private static final String DIAL_KEY = "dial";
+    private static final String MEMBERS_KEY = "members";
+
+    private final Path file;
+    private final List<String> configuredAddresses;
+    private final String owner;
+    private final boolean isCache;
+
+    private LearnedCoordinators(Path file, List<String> configuredAddresses, String owner, boolean isCache) {
+        this.file = file;
+        this.configuredAddresses = configuredAddresses;
+        this.owner = owner;
+        this.isCache = isCache;
+    }
+
+    public static LearnedCoordinators locateInDataDirectory(Path dataDirectory, ProcessSettings settings) {
+        return locateInDataDirectory(
+                dataDirectory, settings.advertisedAddress().toString(), settings.coordinatorAddresses());
+    }
+
+    static LearnedCoordinators locateInDataDirectory(
+            Path dataDirectory, String ownAddress, List<String> configuredAddresses) {
+        return new LearnedCoordinators(
+                dataDirectory.resolve(FILE_NAME),
+                configuredAddresses,
+                formatOwner(ownAddress, configuredAddresses),
+                false);
+    }
+
+    /** For the command line, and for a router without a data directory. The file exists only while an address is outdated. */
+    public static LearnedCoordinators locateInUserCache(String clientName, List<String> configuredAddresses) {
+        Map<String, String> variables = System.getenv();
+        String homeDirectory = variables.getOrDefault("HOME", System.getProperty("user.home"));
+        String owner = formatOwner(clientName, configuredAddresses);
+        Path file = Path.of(
+                variables.getOrDefault("XDG_CACHE_HOME", homeDirectory + "/.cache"),
+                "shardgate",
+                FILE_NAME + "-" + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)));
+        return new LearnedCoordinators(file, configuredAddresses, owner, true);
+    }
+
+    /** Returns the addresses in {@code dataDirectory}, whichever command line learned them. */
+    static List<String> readAddresses(Path dataDirectory) {
+        return getList(readProperties(dataDirectory.resolve(FILE_NAME)), MEMBERS_KEY);
+    }
+
+    /** Drops every stored address if {@code isAdopting}, unless the previous start had the same command line. */
+    public void recordAdoption(boolean isAdopting) {
+        Properties properties = readOwnProperties();
+        if (isAdopting == properties.containsKey(ADOPTED_KEY)) {
+            return;
+        }
+        try {
+            if (isAdopting) {
+                EnsembleFile.deleteFile(file.resolveSibling("."));
+                properties.clear();
+                properties.setProperty(ADOPTED_KEY, "true");
+            } else {
+                properties.remove(ADOPTED_KEY);
+            }
+            writeProperties(properties);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write file=" + file + ": " + e, e);
+        }
+    }
+
+    /** {@code writer} stores the changes, and must run its tasks in order. */
+    public CoordinatorDirectory loadDirectory(Executor writer) {
+        Properties properties = readOwnProperties();
+        Entry stored = new Entry(getList(properties, DIAL_KEY), getList(properties, MEMBERS_KEY));
+        List<Entry> alternatives = List.of(stored);
+        if (stored.dialAddresses().isEmpty()) {
+            alternatives = List.of(new Entry(configuredAddresses, List.of()));
+        } else if (isCache) {
+            // A cache outlasts its cluster, so another cluster with all configured addresses takes precedence.
+            alternatives = List.of(new Entry(configuredAddresses, configuredAddresses), stored);
+        }
+        return new CoordinatorDirectory(alternatives, entry -> writer.execute(() -> storeEntry(entry)));
+    }
+
+    private void storeEntry(Entry entry) {
+        try {
+            if (isCache && entry.dialAddresses().containsAll(configuredAddresses)) {
+                if (Files.exists(file)) {
+                    Files.delete(file);
+                }
+                return;
+            }
+            Properties properties = readOwnProperties();
+            properties.setProperty(DIAL_KEY, String.join(",", entry.dialAddresses()));
+            properties.setProperty(MEMBERS_KEY, String.join(",", entry.memberAddresses()));
+            writeProperties(properties);
+        } catch (IOException | UncheckedIOException e) {
+            LOGGER.warn(
+                    "Cannot store the coordinators {} in file={}; the next start may need them in --coordinator",
+                    entry.memberAddresses(),
+                    file,
+                    e);
+        }
+    }
+
+    private Properties readOwnProperties() {
+        Properties properties = readProperties(file);
+        return owner.equals(properties.getProperty(OWNER_KEY)) ? properties : new Properties();
+    }
+
+    private void writeProperties(Properties properties) throws IOException {
+        properties.setProperty(OWNER_KEY, owner);
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        properties.store(content, null);
+        DurableFiles.createDirectories(
+                Objects.requireNonNull(file.toAbsolutePath().getParent()));
+        DurableFiles.replaceFile(file, content.toByteArray());
+    }
+
+    private static Properties readProperties(Path file) {
+        Properties properties = new Properties();
+        if (Files.exists(file)) {
+            try (InputStream input = Files.newInputStream(file)) {
+                properties.load(input);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read file=" + file + ": " + e, e);
+            }
+        }
+        return properties;
+    }
+
+    private static List<String> getList(Properties properties, String key) {
+        String value = properties.getProperty(key, "");
+        return value.isEmpty() ? List.of() : List.of(value.split(","));
+    }
+
+    private static String formatOwner(String name, List<String> configuredAddresses) {
+        return name + " " + new TreeSet<>(configuredAddresses);
+    }
+}

@@ -1,0 +1,57 @@
+package io.shardgate.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LearnedCoordinatorsTest {
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void storeLearnedAddresses() throws IOException {
+        Files.writeString(
+                directory.resolve("learned-coordinators"),
+                "owner=node [a, b, c]\ndial=d,e,f\nmembers=d,e,f\n",
+                StandardOpenOption.CREATE,
+                StandardOpenOption.APPEND);
+    }
+
+    @Test
+    void onlyAnUnchangedCommandLineUsesTheLearnedAddresses() {
+        assertThat(startNode("node", false, "c", "b", "a")).containsExactly("d", "e", "f");
+        assertThat(startNode("node", false, "a", "x", "y")).containsExactly("a", "x", "y");
+        assertThat(startNode("copy", false, "a", "b", "c")).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void adoptionDropsTheAddressesOnlyAtItsFirstStart() throws IOException {
+        assertThat(startNode("node", true, "a", "b", "c")).containsExactly("a", "b", "c");
+        storeLearnedAddresses();
+        assertThat(startNode("node", true, "a", "b", "c")).containsExactly("d", "e", "f");
+        assertThat(startNode("node", false, "a", "b", "c")).containsExactly("d", "e", "f");
+        assertThat(startNode("node", true, "a", "b", "c")).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void commandLineWithTheLearnedAddressesNeedsNoAdoption() throws IOException {
+        Files.writeString(directory.resolve("coordinators"), "a\nb\nc\n");
+        new RecordedCoordinators(directory, List.of("d", "e", "f"), null).checkAddresses();
+
+        assertThat(directory.resolve("coordinators")).hasContent("a\nb\nc\nd\ne\nf\n");
+    }
+
+    private List<String> startNode(String ownAddress, boolean isAdopting, String... configuredAddresses) {
+        LearnedCoordinators learned =
+                LearnedCoordinators.locateInDataDirectory(directory, ownAddress, List.of(configuredAddresses));
+        learned.recordAdoption(isAdopting);
+        return learned.loadDirectory(Runnable::run).getAddresses();
+    }
+}
