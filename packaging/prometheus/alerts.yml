@@ -22,7 +22,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: '{{ $value }} groups lack three running, verified members.'
+          summary: '{{ $value }} groups lack three running, verified members with low lag.'
 
       - alert: ShardgateProcessDown
         expr: up{job="shardgate"} == 0
