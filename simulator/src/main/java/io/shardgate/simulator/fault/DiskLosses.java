@@ -194,10 +194,20 @@ final class DiskLosses implements NetworkObserver {
     /** If another member restarts before the lost one is excluded, only the lost host or a forced recovery restores the group. */
     private void scheduleLostHostCheck(StorageHost spare) {
         cluster.getContext().scheduler().scheduleAction(20 * SECOND, () -> {
-            if (cluster.findPrimary(spare.getGroupId()) == null) {
+            if (!hasCurrentPrimary(spare.getGroupId())) {
                 restartLostHost(spare.getNodeId());
             }
         });
+    }
+
+    /** A deposed primary that has missed its fence still reports that it serves. */
+    private boolean hasCurrentPrimary(int groupId) {
+        StorageHost primary = cluster.findPrimary(groupId);
+        return primary != null
+                && cluster.getGroupHosts(groupId).stream()
+                        .filter(Host::isRunning)
+                        .allMatch(host ->
+                                host.getStatus().term() <= primary.getStatus().term());
     }
 
     private void restartLostHost(String spareId) {
