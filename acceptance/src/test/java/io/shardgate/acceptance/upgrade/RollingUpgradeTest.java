@@ -74,7 +74,7 @@ class RollingUpgradeTest {
         cluster.terminateNode(nodeId);
         cluster.setLauncher(RunningCommand.LAUNCHER);
 
-        // The command succeeds if the process listens before it learns the level.
+        // The command succeeds if the process takes more than 3 s to learn the level.
         cluster.runCommand("cluster", "start-node", nodeId);
 
         await().atMost(WAIT_TIMEOUT).until(() -> !ClusterFixture.isProcessRunning(cluster.getPid(nodeId)));

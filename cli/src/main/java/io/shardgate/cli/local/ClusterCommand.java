@@ -1,4 +1,6 @@
 package io.shardgate.cli.local;
+import io.shardgate.cli.text.Table;
+import java.util.Optional;
 
 import io.shardgate.cli.admin.AdminOptions;
 import io.shardgate.cli.text.Output;
@@ -26,12 +28,13 @@ public final class ClusterCommand {
             @Mixin DirectoryOption directory,
             @Mixin Output output)
             throws IOException {
-        long pid = LocalCluster.openCluster(directory.path).startNode(nodeId);
-        output.printResult(
-                Output.createObject().put("id", nodeId).put("pid", pid), "Started " + nodeId + " with pid " + pid);
-    }
+        LocalCluster cluster = LocalCluster.openCluster(directory.path);
+long pid = cluster.startNode(nodeId);
+Optional<String> refusal = NodeStartCheck.awaitAdmission(cluster, cluster.getNode(nodeId));
+output.printResult(Output.createObject().put("id", nodeId).put("pid", pid).put("problem", refusal.orElse("")), "Started " + nodeId + " with pid " + pid + refusal.map(reason -> ", but it cannot join a group now: " + Table.escapeControlCharacters(reason)).orElse(""));
+}
 
-    @Command(name = "down", description = "Stop all processes of a local cluster, and keep the data.")
+@Command(name = "down", description = "Stop all processes of a local cluster, and keep the data.")
     void stopCluster(@Mixin DirectoryOption directory, @Mixin Output output) throws IOException {
         int stoppedCount = LocalCluster.openCluster(directory.path).stopCluster();
         output.printResult(

@@ -101,7 +101,7 @@ final class ClusterReadiness {
                 .or(() -> Optional.of("not every shard is served"));
     }
 
-    private Optional<String> findHttpProblem(LocalNode node) {
+    Optional<String> findHttpProblem(LocalNode node) {
         URI uri = URI.create((tlsSocketFactory == null ? "http://" : "https://") + node.getHttpAddress() + "/ready");
         try {
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);

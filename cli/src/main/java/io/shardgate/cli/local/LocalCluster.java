@@ -116,12 +116,13 @@ public final class LocalCluster {
         }
     }
 
-    /** Returns once the process listens. */
-    public synchronized long startNode(String nodeId) throws IOException {
-        LocalNode node = listNodes().stream()
+    LocalNode getNode(String nodeId) { return listNodes().stream()
                 .filter(candidate -> candidate.id().equals(nodeId))
                 .findFirst()
-                .orElseThrow(() -> new CommandException("the cluster has no node '" + nodeId + "'; see cluster.json"));
+                .orElseThrow(() -> new CommandException("the cluster has no node '" + nodeId + "'; see cluster.json")); }
+
+/** Returns once the process has opened its data directory and listens for other processes or clients. */
+public synchronized long startNode(String nodeId) throws IOException { LocalNode node = getNode(nodeId);
         try (Closeable _ = directory.acquireLock()) {
             Map<String, ProcessHandle> running = findRunningProcesses();
             ProcessHandle existing = running.get(nodeId);
@@ -132,8 +133,8 @@ public final class LocalCluster {
             requireFreePorts(running.isEmpty() ? listNodes() : List.of(node));
             startProcesses(List.of(node), directory.readConfiguration(), running);
         }
-        waitUntilListening(node);
-        return Objects.requireNonNull(startedProcesses.get(node)).pid();
+        // The HTTP port opens before the data directory does.
+waitUntilListening(node, node.port()); return Objects.requireNonNull(startedProcesses.get(node)).pid();
     }
 
     /**
@@ -192,14 +193,16 @@ public final class LocalCluster {
         });
     }
 
-    void waitUntilListening(LocalNode node) {
+    void waitUntilListening(LocalNode node) { waitUntilListening(node, node.getHttpPort()); }
+
+private void waitUntilListening(LocalNode node, int port) {
         boolean isListening = new Deadline(LISTEN_TIMEOUT).waitUntil(() -> {
             checkStartedProcesses();
-            return Ports.isListening(node.getHttpPort());
+            return Ports.isListening(port);
         });
         if (!isListening) {
             throw new CommandException("%s does not listen on port %d after %d s; see %s"
-                    .formatted(node.id(), node.getHttpPort(), LISTEN_TIMEOUT.toSeconds(), directory.getLogFile(node)));
+                    .formatted(node.id(), port, LISTEN_TIMEOUT.toSeconds(), directory.getLogFile(node)));
         }
     }
 
