@@ -50,7 +50,7 @@ final class AdminService {
 
     private record OpenRequest(Peer sender, AdminRequest request, long deadlineMillis) {}
 
-    private final CoordinatorContext context;
+    private final CoordinatorContext context; private final RequestLog requestLog;
     private final CoordinatorRegistry coordinators;
     private final FormatLevelManager formatLevels;
     private final TopologyCommands topology;
@@ -65,7 +65,7 @@ final class AdminService {
     private final CoalescedTask deferredPollTask;
 
     AdminService(
-            CoordinatorContext context,
+            CoordinatorContext context, RequestLog requestLog,
             CoordinatorRegistry coordinators,
             TopologyCommands topology,
             MaintenanceCommands maintenance,
@@ -74,7 +74,7 @@ final class AdminService {
             StatusBuilder statusBuilder,
             FormatLevelManager formatLevels,
             LinkFaultService linkFaults) {
-        this.context = context;
+        this.context = context; this.requestLog = requestLog;
         this.coordinators = coordinators;
         this.formatLevels = formatLevels;
         this.topology = topology;
@@ -127,13 +127,8 @@ final class AdminService {
 
     private void pollRequest(OpenRequest open) {
         AdminCommand command = open.request().command();
-        AdminResult result;
-        try {
-            result = executeCommand(open.request().requestId(), command);
-        } catch (CommandException e) {
-            result = new Failed(requireNonNull(e.getMessage()));
-        }
-        boolean isUnfinished = result instanceof Pending
+        AdminResult result = executeRequest(open.request().requestId(), command);
+boolean isUnfinished = result instanceof Pending
                 || (command instanceof AwaitMove
                         && result instanceof AdminResult.Move move
                         && !move.move().hasEnded());
@@ -161,7 +156,26 @@ final class AdminService {
         open.sender().sendMessage(new AdminReply(open.request().requestId(), result));
     }
 
-    private AdminResult executeCommand(long requestId, AdminCommand command) throws CommandException {
+    private AdminResult executeRequest(long requestId, AdminCommand command) {
+AdminResult result = requestLog.findResult(requestId);
+if (result != null) { return result; }
+try { result = executeCommand(requestId, command); } catch (CommandException e) { result = new Failed(requireNonNull(e.getMessage())); }
+if (!(result instanceof Pending) && !isQuery(command)) { requestLog.finishRequest(requestId, result); }
+return result;
+}
+
+private static boolean isQuery(AdminCommand command) {
+return switch (command) {
+case GetStatus _, PreviewRecovery _, CheckStop _, GetMove _, AwaitMove _, ListMoves _, GetBalancer _ -> true;
+default -> false;
+};
+}
+
+private AdminResult executeCommand(long requestId, AdminCommand command) throws CommandException {
+if (command instanceof DrainGroup(int groupId) && requestLog.findOperation(requestId) == null) {
+// A cancellation must also end a drain that has yet to begin.
+requestLog.startOperation(requestId, new RequestLog.Drain(groupId));
+}
         if (context.getMillis() < DISCOVERY_MILLIS && dependsOnDiscovery(command)) {
             return new Pending("the coordinator was just elected and is collecting heartbeats");
         }
@@ -177,7 +191,7 @@ final class AdminService {
             case ReplaceNode replace
             when coordinators.isCoordinator(replace.oldNodeId()) ->
                 coordinators.replaceCoordinator(replace.oldNodeId(), replace.newNodeId());
-            case ReplaceNode replace -> topology.replaceNode(replace);
+            case ReplaceNode replace -> topology.replaceNode(requestId, replace);
             case SwitchPrimary switchover -> maintenance.switchPrimary(requestId, switchover);
             case RecoverGroup recover -> recovery.recoverGroup(requestId, recover);
             case PreviewRecovery preview -> recovery.previewRecovery(preview);

@@ -68,7 +68,7 @@ final class ElectedCoordinator {
         reachability = new ReachabilityMonitor(context, state, supervisors);
         linkFaults = new LinkFaultService(context);
         adminService = new AdminService(
-                context,
+                context, state.requestLog,
                 coordinators,
                 topology,
                 new MaintenanceCommands(state, supervisors, coordinatorIds, context.quorumSize, new StopCheck(context)),

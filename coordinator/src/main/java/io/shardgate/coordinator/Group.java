@@ -77,10 +77,6 @@ final class Group {
         return stored.isRecovering();
     }
 
-    long getLastRequestId() {
-        return stored.lastRequestId();
-    }
-
     long getAppointedTerm() {
         return stored.appointedTerm();
     }

@@ -6,13 +6,12 @@ import io.shardgate.core.topology.Membership;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored state of a group.
+ * The stored state of a group. Tag 8 is reserved, because format 1 stored a request ID in it.
  *
  * @param allocatedTerm the highest term that was allocated or that a member has reported
  * @param route the newest roles that a member has reported
  * @param isCreated all three members have been seen verified at once
  * @param isRecovering an operator has accepted data loss, and no primary has served since
- * @param lastRequestId the last switchover, replacement or recovery request that took effect
  * @param appointedTerm the last term for which an appointment may have been sent, or 0 if that is unknown. It is never
  *     taken from a member, because the members that answer may all have missed a later appointment
  * @param isRebuilding the metadata had lost the group, and its members have not confirmed {@code membership} yet
@@ -26,12 +25,11 @@ record GroupRecord(
         @Tag(5) boolean isCreated,
         @Tag(6) boolean isDraining,
         @Tag(7) boolean isRecovering,
-        @Tag(8) long lastRequestId,
         @Tag(9) long appointedTerm,
         @Tag(10) boolean isRebuilding)
         implements StoredMetadata.Entry {
     static GroupRecord createInitial(int groupId, Membership membership) {
-        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false);
+        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, false);
     }
 
     @Override
@@ -48,7 +46,6 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isRecovering,
-                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -62,7 +59,6 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isRecovering,
-                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -76,7 +72,6 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isRecovering,
-                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -90,7 +85,6 @@ record GroupRecord(
                 isNowCreated,
                 isDraining,
                 isRecovering,
-                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -104,7 +98,6 @@ record GroupRecord(
                 isCreated,
                 isNowDraining,
                 isRecovering,
-                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -118,21 +111,6 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isNowRecovering,
-                lastRequestId,
-                appointedTerm,
-                isRebuilding);
-    }
-
-    GroupRecord withLastRequestId(long newLastRequestId) {
-        return new GroupRecord(
-                groupId,
-                membership,
-                allocatedTerm,
-                route,
-                isCreated,
-                isDraining,
-                isRecovering,
-                newLastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -146,7 +124,6 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isRecovering,
-                lastRequestId,
                 newAppointedTerm,
                 isRebuilding);
     }
@@ -160,7 +137,6 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isRecovering,
-                lastRequestId,
                 appointedTerm,
                 isNowRebuilding);
     }

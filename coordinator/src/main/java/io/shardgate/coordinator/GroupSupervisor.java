@@ -135,7 +135,6 @@ final class GroupSupervisor {
                 && ready.nodeId().equals(current.nodeId())
                 && AppointmentRule.canAppoint(group)) {
             if (current.requestId() != 0) {
-                group.updateRecord(stored -> stored.withLastRequestId(current.requestId()));
                 state.primaryPins.pinPrimary(group, current.nodeId());
             }
             context.metrics.switchovers.accept(1);
@@ -158,11 +157,11 @@ final class GroupSupervisor {
     }
 
     /** Supersedes the current term, so that the recovery ends only when a primary that was told of it serves. */
-    void startRecovery(long requestId) {
+    void startRecovery() {
         if (group.isRebuilding()) {
             rebuilder.finishRebuild("forced recovery");
         }
-        group.updateRecord(stored -> stored.withRecovering(true).withLastRequestId(requestId));
+        group.updateRecord(stored -> stored.withRecovering(true));
         allocateTerm("forced recovery", createPlannedPreference());
     }
 
@@ -187,9 +186,7 @@ final class GroupSupervisor {
                 && context.getMillis() < switchover.deadlineMillis();
     }
 
-    boolean hasStartedSwitchover(long requestId) {
-        return switchover != null && switchover.requestId() == requestId;
-    }
+    
 
     /** Returns the followers that could take over: an intact one first, then a fit one, and then the semi-synchronous one. */
     List<String> listSuccessorIds() {

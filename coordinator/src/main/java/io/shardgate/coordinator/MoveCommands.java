@@ -76,7 +76,9 @@ final class MoveCommands {
             throw new CommandException(
                     "moveId=" + command.moveId() + " cannot be aborted: the target already owns the shard");
         }
-        tracker.abortMove(move, "aborted by an operator");
+        Group source = state.groups.get(move.getPlan().source().groupId());
+boolean isRepeated = source != null && source.isDraining();
+tracker.abortMove(move, "aborted by an operator" + (isRepeated ? "; the drain of its group moves the shard again, unless that is canceled" : ""));
         return move.hasEnded() ? describeMove(move) : new Pending("the source group has not committed the abort");
     }
 
@@ -87,7 +89,7 @@ final class MoveCommands {
                 .filter(other -> other.id != group.id && !other.isDraining())
                 .toList();
         if (!isEmpty && targets.isEmpty()) {
-            throw new CommandException("no other group can receive the shards of groupId=" + group.id);
+            throw new CommandException("no other group can receive the shards of groupId=" + group.id + (group.isDraining() ? "; the drain waits" : ""));
         }
         String shortage = group.isDraining()
                 ? CapacityCheck.findDrainBlocker(state, group)
@@ -113,8 +115,10 @@ final class MoveCommands {
 
     AdminResult cancelDrain(CancelDrain command) throws CommandException {
         Group group = CommandException.requireGroup(state, command.groupId());
-        group.updateRecord(stored -> stored.withDraining(false));
-        return new Done("Group " + group.id + " can receive shards");
+        state.requestLog.finishRequests(new RequestLog.Drain(group.id), new AdminResult.Failed("the drain of groupId=" + group.id + " was canceled with " + group.shardIds.size() + " shards left"));
+group.updateRecord(stored -> stored.withDraining(false));
+List<Long> moveIds = group.listOutgoingMoves().stream().map(move -> move.getPlan().moveId()).toList();
+        return new Done("Group " + group.id + " can receive shards" + (moveIds.isEmpty() ? "" : "; its outgoing moves " + moveIds + " continue unless 'move abort' ends them"));
     }
 
     AdminResult setBalancer(SetBalancer command) {

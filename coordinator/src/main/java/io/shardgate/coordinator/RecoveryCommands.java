@@ -1,4 +1,5 @@
 package io.shardgate.coordinator;
+import io.shardgate.coordinator.RequestLog.ForcedRecovery;
 
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
@@ -47,7 +48,7 @@ final class RecoveryCommands {
     AdminResult recoverGroup(long requestId, RecoverGroup command) throws CommandException {
         Group group = requireGroup(command.groupId());
         GroupRecovery recovery = recoveries.getRecovery(group);
-        if (group.getLastRequestId() == requestId) {
+        if (state.requestLog.findOperation(requestId) instanceof ForcedRecovery) {
             recovery.setConsent(command);
             return describeProgress(group, command);
         } else if (isAwaitingFailover(group, requestId)) {
@@ -62,12 +63,12 @@ final class RecoveryCommands {
         recovery.acceptPreview(preview);
         recovery.setConsent(command);
         blockedSinceMillisByGroupId.remove(group.id);
-        if (group.isRecovering()) {
-            group.updateRecord(stored -> stored.withLastRequestId(requestId));
-        } else {
-            supervisors.getSupervisor(group).startRecovery(requestId);
-        }
-        return new Pending("groupId=" + group.id + " is recovering");
+        ForcedRecovery operation = new ForcedRecovery(group.id);
+// Each running request repeats its own consent, so only one may remain.
+state.requestLog.finishRequests(operation, new AdminResult.Failed("a later 'group recover' continues the recovery of groupId=" + group.id + " with its own options"));
+state.requestLog.startOperation(requestId, operation);
+if (!group.isRecovering()) { supervisors.getSupervisor(group).startRecovery(); }
+return new Pending("groupId=" + group.id + " is recovering");
     }
 
     /**

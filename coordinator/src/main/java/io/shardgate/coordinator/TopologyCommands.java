@@ -1,4 +1,5 @@
 package io.shardgate.coordinator;
+import io.shardgate.coordinator.RequestLog.Replacement;
 
 import io.shardgate.core.admin.AdminCommand.AddGroup;
 import io.shardgate.core.admin.AdminCommand.InitCluster;
@@ -92,16 +93,17 @@ final class TopologyCommands {
         } else if (isAwaitedByImport(group)) {
             return new Pending("another group has not yet learned the outcome of a move from groupId=" + group.id);
         }
-        state.removeGroup(group);
+        state.requestLog.finishRequests(new RequestLog.Drain(group.id), new Done("Group " + group.id + " has no shards, and is removed")); state.removeGroup(group);
         return done;
     }
 
-    AdminResult replaceNode(ReplaceNode command) throws CommandException {
+    AdminResult replaceNode(long requestId, ReplaceNode command) throws CommandException {
+if (state.requestLog.findOperation(requestId) instanceof Replacement started) { return awaitReplacement(started); }
         String oldNodeId = command.oldNodeId();
         String newNodeId = command.newNodeId();
         Group group = state.findGroupOf(oldNodeId);
         if (group == null) {
-            return awaitReplacement(command);
+            Replacement earlier = requireEarlierReplacement(command); state.requestLog.startOperation(requestId, earlier); return awaitReplacement(earlier);
         }
         if (group.isRebuilding()) {
             return new Pending("groupId=" + group.id + " cannot change its members yet: " + group.describeProblem());
@@ -123,9 +125,9 @@ final class TopologyCommands {
             return new Pending("groupId=" + group.id + " could not appoint a primary after the return of " + newNodeId
                     + "; start its third member, or let the rebuild of " + oldNodeId + " finish");
         }
-        group.updateRecord(stored -> stored.withLastRequestId(hashReplacement(command)));
+        Replacement replacement = new Replacement(group.id, oldNodeId, newNodeId); state.requestLog.startOperation(requestId, replacement);
         supervisors.getSupervisor(group).replaceMember(oldNodeId, newMember);
-        return awaitReplacement(command);
+        return awaitReplacement(replacement);
     }
 
     /** Such a group serves again when the rebuild ends, but a new term would need a forced recovery. */
@@ -148,21 +150,23 @@ final class TopologyCommands {
                 : new Pending("nodeId=" + nodeId + " has not joined yet");
     }
 
-    private AdminResult awaitReplacement(ReplaceNode command) throws CommandException {
-        Group group = state.findGroupOf(command.newNodeId());
-        if (group == null || group.getLastRequestId() != hashReplacement(command)) {
-            throw new CommandException("nodeId=" + command.oldNodeId() + " is not a member of any group");
-        }
-        return group.isHealthy() || !state.isInitialized()
-                ? new Done(command.newNodeId() + " has replaced " + command.oldNodeId() + " in group " + group.id)
+    private AdminResult awaitReplacement(Replacement replacement) throws CommandException {
+Group group = state.findGroupOf(replacement.newNodeId());
+if (group == null || group.id != replacement.groupId()) {
+throw new CommandException("nodeId=" + replacement.newNodeId() + " is no longer a member of groupId=" + replacement.groupId() + (state.isRemoved(replacement.groupId()) ? ", which was removed" : ": a later replacement has removed it"));
+}
+return group.isHealthy() || !state.isInitialized()
+                ? new Done(replacement.newNodeId() + " has replaced " + replacement.oldNodeId() + " in group " + group.id)
                 : new Pending("groupId=" + group.id + " is catching up: " + group.describeProblem());
     }
 
     /** Identifies a replacement by its nodes, so that an operator can run the command again to continue waiting. */
-    private static long hashReplacement(ReplaceNode command) {
-        return (long) command.oldNodeId().hashCode() << Integer.SIZE
-                | Integer.toUnsignedLong(command.newNodeId().hashCode());
-    }
+private Replacement requireEarlierReplacement(ReplaceNode command) throws CommandException {
+String reason = "nodeId=" + command.oldNodeId() + " is not a member of any group";
+Replacement earlier = state.requestLog.listOperations(Replacement.class).filter(replacement -> replacement.oldNodeId().equals(command.oldNodeId())).findFirst().orElseThrow(() -> new CommandException(reason));
+if (!earlier.newNodeId().equals(command.newNodeId())) { throw new CommandException(reason + "; " + earlier.newNodeId() + " has replaced it"); }
+return earlier;
+}
 
     private void requireDescriptors(List<String> nodeIds, int shardCount) throws CommandException {
         for (String nodeId : nodeIds) {
