@@ -34,11 +34,11 @@ public final class CommandEngine {
         try {
             command = parseCommand(arguments, false);
         } catch (CommandException error) {
-            return new ReadResult(RespWriter.encodeError(error.getMessage()), reader.getSequence());
+            return new ReadResult(RespWriter.encodeError(error.getMessage()), reader.getSequence(), 0);
         }
         CommandExecution execution = new CommandExecution(new RowBuffer(reader, false), List.of());
         byte[] reply = execution.executeCommand(command);
-        return new ReadResult(reply, execution.getObservedSequence());
+        return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount());
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */

@@ -40,7 +40,9 @@ final class CommandExecution {
         }
     }
 
-    long getObservedSequence() {
+    int getScannedKeyCount() { return keyspace.getScannedKeyCount(); }
+
+long getObservedSequence() {
         return keyspace.getObservedSequence();
     }
 

@@ -83,8 +83,6 @@ final class KeyCommands {
                     || typeName.equalsIgnoreCase(KeyHead.decodeRow(row).getTypeName())) {
                 page.addEntry(RowKeys.copyKeyName(headKey), null);
             }
-            return true;
-        });
-        return page;
+            return true; }); keyspace.countScannedKeys(Math.max(1, page.getElementCount())); return page;
     }
 }

@@ -13,7 +13,7 @@ final class Keyspace {
 
     private final RowBuffer rows;
     private final List<StagedValue> stagedValues;
-    private long observedSequence;
+    private long observedSequence; private int scannedKeyCount;
     private int nextObjectIndex;
     private boolean hasExposedWriteSequence;
 
@@ -171,4 +171,8 @@ final class Keyspace {
     private long getWriteSequence() {
         return rows.getSequence() + 1;
     }
+
+void countScannedKeys(int keyCount) { scannedKeyCount += keyCount; }
+
+int getScannedKeyCount() { return scannedKeyCount; }
 }

@@ -53,7 +53,9 @@ final class ScanPage {
         }
     }
 
-    void writeReply(Reply reply) {
+    int getElementCount() { return elements.size(); }
+
+void writeReply(Reply reply) {
         reply.getWriter()
                 .writeArrayHeader(2)
                 .writeBulkString(Long.toUnsignedString(nextCursor))

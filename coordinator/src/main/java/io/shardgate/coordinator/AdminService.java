@@ -1,4 +1,7 @@
 package io.shardgate.coordinator;
+import io.shardgate.core.admin.AdminCommand.PreviewBalancer;
+import io.shardgate.core.admin.AdminCommand.UnpinShard;
+import io.shardgate.core.admin.AdminCommand.PinShard;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -56,7 +59,7 @@ final class AdminService {
     private final TopologyCommands topology;
     private final MaintenanceCommands maintenance;
     private final RecoveryCommands recovery;
-    private final MoveCommands moves;
+    private final MoveCommands moves; private final BalancerCommands balancer;
     private final StatusBuilder statusBuilder;
     private final LinkFaultService linkFaults;
     private final Set<OpenRequest> pollingRequests = new LinkedHashSet<>();
@@ -70,7 +73,7 @@ final class AdminService {
             TopologyCommands topology,
             MaintenanceCommands maintenance,
             RecoveryCommands recovery,
-            MoveCommands moves,
+            MoveCommands moves, BalancerCommands balancer,
             StatusBuilder statusBuilder,
             FormatLevelManager formatLevels,
             LinkFaultService linkFaults) {
@@ -80,7 +83,7 @@ final class AdminService {
         this.topology = topology;
         this.maintenance = maintenance;
         this.recovery = recovery;
-        this.moves = moves;
+        this.moves = moves; this.balancer = balancer;
         this.statusBuilder = statusBuilder;
         this.linkFaults = linkFaults;
         this.timedPollTask = context.createCoalescedTask(this::pollAll);
@@ -166,7 +169,7 @@ return result;
 
 private static boolean isQuery(AdminCommand command) {
 return switch (command) {
-case GetStatus _, PreviewRecovery _, CheckStop _, GetMove _, AwaitMove _, ListMoves _, GetBalancer _ -> true;
+case GetStatus _, PreviewRecovery _, CheckStop _, GetMove _, AwaitMove _, ListMoves _ -> true; case GetBalancer _, PreviewBalancer _ -> true;
 default -> false;
 };
 }
@@ -205,8 +208,8 @@ requestLog.startOperation(requestId, new RequestLog.Drain(groupId));
             case AwaitMove await -> moves.getMove(await.moveId());
             case ListMoves _ -> moves.listMoves();
             case CancelMove cancel -> moves.cancelMove(cancel);
-            case SetBalancer set -> moves.setBalancer(set);
-            case GetBalancer _ -> moves.getBalancer();
+            case SetBalancer set -> balancer.setBalancer(set);
+            case GetBalancer _ -> balancer.getBalancer(); case PreviewBalancer _ -> balancer.previewBalancer(); case PinShard pin -> balancer.pinShard(requestId, pin); case UnpinShard unpin -> balancer.unpinShard(unpin);
         };
     }
 

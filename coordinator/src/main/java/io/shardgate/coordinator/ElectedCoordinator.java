@@ -73,7 +73,7 @@ final class ElectedCoordinator {
                 topology,
                 new MaintenanceCommands(state, supervisors, coordinatorIds, context.quorumSize, new StopCheck(context)),
                 new RecoveryCommands(context, state, supervisors, recoveries),
-                new MoveCommands(state, tracker, scheduler, balancer),
+                new MoveCommands(state, tracker, scheduler), new BalancerCommands(state, tracker, balancer),
                 statusBuilder,
                 formatLevels,
                 linkFaults);

@@ -17,13 +17,13 @@ final class MoveCommands {
     private final ClusterState state;
     private final MoveTracker tracker;
     private final MoveScheduler scheduler;
-    private final Balancer balancer;
+    
 
-    MoveCommands(ClusterState state, MoveTracker tracker, MoveScheduler scheduler, Balancer balancer) {
+    MoveCommands(ClusterState state, MoveTracker tracker, MoveScheduler scheduler) {
         this.state = state;
         this.tracker = tracker;
         this.scheduler = scheduler;
-        this.balancer = balancer;
+        
     }
 
     AdminResult moveShard(long requestId, MoveShard command) throws CommandException {
@@ -31,11 +31,8 @@ final class MoveCommands {
         if (started != null) {
             return describeMove(started);
         }
-        Shard shard = state.findShard(command.shardId());
-        if (shard == null) {
-            throw new CommandException(
-                    "shardId=" + command.shardId() + " does not exist: shardCount=" + state.shards.size());
-        } else if (command.maxFreezeNanos() < 0
+        Shard shard = CommandException.requireShard(state, command.shardId());
+if (command.maxFreezeNanos() < 0
                 || command.copyBytesPerSecond() < MoveShard.DEFAULT_COPY_RATE
                 || command.catchUpBytesPerSecond() < 0) {
             throw new CommandException("the freeze budget and the rate limits must not be negative: " + command);
@@ -46,15 +43,8 @@ final class MoveCommands {
                     + shard.moves.getLast().getPlan().moveId());
         } else if (shard.route.groupId() == target.id) {
             throw new CommandException("shardId=" + shard.id + " is already in groupId=" + target.id);
-        } else if (target.isDraining()) {
-            throw new CommandException("target groupId=" + target.id + " is draining");
-        }
-        String shortage = CapacityCheck.findMoveShortage(state, shard, target);
-        if (!shortage.isEmpty()) {
-            throw new CommandException(
-                    "shardId=" + shard.id + " does not fit into groupId=" + target.id + ": " + shortage);
-        }
-        String waitReason = tracker.findWaitReason(shard, target);
+        } String refusal = MoveTargets.findRefusal(state, shard, target); if (!refusal.isEmpty()) { throw new CommandException(refusal); }
+String waitReason = tracker.findWaitReason(shard, target);
         return waitReason.isEmpty()
                 ? describeMove(tracker.startMove(command, Initiator.OPERATOR, requestId))
                 : new Pending(waitReason);
@@ -84,7 +74,9 @@ tracker.abortMove(move, "aborted by an operator" + (isRepeated ? "; the drain of
 
     AdminResult drainGroup(DrainGroup command) throws CommandException {
         Group group = CommandException.requireGroup(state, command.groupId());
-        boolean isEmpty = group.shardIds.isEmpty() && group.moves.isEmpty();
+        List<Integer> pinnedIds = state.shardPins.listShardIds().stream().filter(shardId -> state.shards.get(shardId).isInOrEntering(group)).toList();
+if (!pinnedIds.isEmpty()) { throw new CommandException("groupId=" + group.id + " has the pinned shards " + pinnedIds + "; first use 'move' or 'balancer unpin' on them"); }
+boolean isEmpty = group.shardIds.isEmpty() && group.moves.isEmpty();
         List<Group> targets = state.groups.values().stream()
                 .filter(other -> other.id != group.id && !other.isDraining())
                 .toList();
@@ -119,15 +111,6 @@ tracker.abortMove(move, "aborted by an operator" + (isRepeated ? "; the drain of
 group.updateRecord(stored -> stored.withDraining(false));
 List<Long> moveIds = group.listOutgoingMoves().stream().map(move -> move.getPlan().moveId()).toList();
         return new Done("Group " + group.id + " can receive shards" + (moveIds.isEmpty() ? "" : "; its outgoing moves " + moveIds + " continue unless 'move abort' ends them"));
-    }
-
-    AdminResult setBalancer(SetBalancer command) {
-        state.saveCluster(state.getRecord().withBalancer(command.isEnabled()));
-        return getBalancer();
-    }
-
-    AdminResult getBalancer() {
-        return new AdminResult.Balancer(balancer.getStatus());
     }
 
     private AdminResult describeMove(Move move) {

@@ -72,14 +72,14 @@ final class MoveScheduler {
             Shard shard = state.shards.get(shardId);
             if (source.moves.size() >= maxMoveCount) {
                 return;
-            } else if (!shard.moves.isEmpty()
+            } else if (!shard.moves.isEmpty() || state.shardPins.isPinned(shardId)
                     || context.getMillis() - shard.lastMoveEndedAtMillis < RETRY_DELAY_MILLIS) {
                 continue;
             }
             Group target = state.groups.values().stream()
-                    .filter(group -> !group.isDraining() && group.moves.size() < maxMoveCount && group.isHealthy())
+                    .filter(group -> group.moves.size() < maxMoveCount && group.isHealthy())
                     .filter(group ->
-                            CapacityCheck.findMoveShortage(state, shard, group).isEmpty())
+                            MoveTargets.findRefusal(state, shard, group).isEmpty())
                     .min(Comparator.comparingLong(MoveScheduler::countExpectedShards))
                     .orElse(null);
             if (target == null) {

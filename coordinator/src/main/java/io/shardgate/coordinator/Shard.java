@@ -26,7 +26,9 @@ final class Shard {
         this.route = new ShardRoute(id, 0, -1);
     }
 
-    boolean isActivated() {
+    boolean isInOrEntering(Group group) { return route.groupId() == group.id || moves.stream().anyMatch(move -> move.getPlan().target().groupId() == group.id); }
+
+boolean isActivated() {
         return activatedGeneration > 0 && activatedGeneration == route.generation();
     }
 }

@@ -1,10 +1,11 @@
 package io.shardgate.coordinator;
+import static org.assertj.core.api.Assertions.tuple;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.coordinator.BalancePlanner.GroupEstimate;
-import io.shardgate.coordinator.BalancePlanner.PlannedMove;
-import io.shardgate.coordinator.BalancePlanner.ShardEstimate;
+import io.shardgate.coordinator.BalanceModel.GroupEstimate;
+import io.shardgate.core.admin.BalancerPlan.PlannedMove;
+import io.shardgate.coordinator.BalanceModel.ShardEstimate;
 import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +29,7 @@ class BalancerTest {
         int moveCount = cluster.getStatus().moves().size();
         cluster.advanceCompletingMoves(60_000);
 
-        assertThat(cluster.getStatus().balancer().imbalance()).isLessThan(BalancePlanner.LIMIT_RATIO);
+        assertThat(cluster.getStatus().balancer().imbalance()).isLessThan(LoadPlanner.LIMIT_RATIO);
         assertThat(cluster.getStatus().moves()).hasSize(moveCount).hasSizeLessThan(12);
     }
 
@@ -58,17 +59,17 @@ class BalancerTest {
 
         balanceUntilStable(loads, owners, 5);
 
-        assertThat(createPlanner(loads, owners, 5).getImbalance()).isLessThan(BalancePlanner.LIMIT_RATIO);
+        assertThat(createModel(loads, owners, 5).getImbalance()).isLessThan(LoadPlanner.LIMIT_RATIO);
     }
 
     @Test
     void smallerOfTwoEquallyBusyShardsMoves() {
-        GroupEstimate source = new GroupEstimate(0, 1, true);
-        source.addShard(new ShardEstimate(0, 1_000, 9_000_000, true));
-        source.addShard(new ShardEstimate(1, 1_000, 1_000_000, true));
-        List<GroupEstimate> groups = List.of(source, new GroupEstimate(1, 1, false), new GroupEstimate(2, 1, true));
+        GroupEstimate source = new GroupEstimate(0, 1);
+        source.addShard(new ShardEstimate(0, 1_000, 1_000, 9_000_000, true));
+        source.addShard(new ShardEstimate(1, 1_000, 1_000, 1_000_000, true));
+        List<GroupEstimate> groups = List.of(source, new GroupEstimate(1, 1), new GroupEstimate(2, 1));
 
-        assertThat(new BalancePlanner(groups).planMoves(true)).containsExactly(new PlannedMove(1, 2));
+        assertThat(planMoves(new BalanceModel(groups, 0, (_, target) -> target.groupId != 1))).extracting(PlannedMove::shardId, PlannedMove::targetGroupId).containsExactly(tuple(1, 2));
     }
 
     @Test
@@ -85,10 +86,10 @@ class BalancerTest {
 
             balanceUntilStable(loads, owners, groupCount);
 
-            if (Arrays.stream(loads).allMatch(load -> load < BalancePlanner.LIMIT_RATIO * meanLoad)) {
-                assertThat(createPlanner(loads, owners, groupCount).getImbalance())
+            if (Arrays.stream(loads).allMatch(load -> load < LoadPlanner.LIMIT_RATIO * meanLoad)) {
+                assertThat(createModel(loads, owners, groupCount).getImbalance())
                         .as("trial=%d", trial)
-                        .isLessThan(BalancePlanner.LIMIT_RATIO);
+                        .isLessThan(LoadPlanner.LIMIT_RATIO);
             }
         }
     }
@@ -97,7 +98,7 @@ class BalancerTest {
     private static int balanceUntilStable(double[] loads, int[] owners, int groupCount) {
         int moveCount = 0;
         while (true) {
-            List<PlannedMove> moves = createPlanner(loads, owners, groupCount).planMoves(true);
+            List<PlannedMove> moves = planMoves(createModel(loads, owners, groupCount));
             if (moves.isEmpty()) {
                 return moveCount;
             }
@@ -107,13 +108,15 @@ class BalancerTest {
         }
     }
 
-    private static BalancePlanner createPlanner(double[] loads, int[] owners, int groupCount) {
+    private static List<PlannedMove> planMoves(BalanceModel model) { new LoadPlanner(model).planMoves(true); return model.plannedMoves; }
+
+private static BalanceModel createModel(double[] loads, int[] owners, int groupCount) {
         List<GroupEstimate> groups = IntStream.range(0, groupCount)
-                .mapToObj(groupId -> new GroupEstimate(groupId, MAX_MOVES_PER_GROUP, true))
+                .mapToObj(groupId -> new GroupEstimate(groupId, MAX_MOVES_PER_GROUP))
                 .toList();
         for (int shardId = 0; shardId < loads.length; shardId++) {
-            groups.get(owners[shardId]).addShard(new ShardEstimate(shardId, loads[shardId], 1_000, true));
+            groups.get(owners[shardId]).addShard(new ShardEstimate(shardId, loads[shardId], loads[shardId], 1_000, true));
         }
-        return new BalancePlanner(groups);
+        return new BalanceModel(groups, 0, (_, _) -> true);
     }
 }

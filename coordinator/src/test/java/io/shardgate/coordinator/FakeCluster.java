@@ -34,7 +34,7 @@ final class FakeCluster {
     final Coordinator coordinator =
             new Coordinator(environment, environment, CoordinatorSettings.createDefault("coordinator-0"));
     /** Operations per second of each shard. */
-    final Map<Integer, Long> loads = new HashMap<>();
+    final Map<Integer, Long> loads = new HashMap<>(); long shardSizeBytes;
 
     private final List<FakeNode> processes = new ArrayList<>();
     private final Map<String, FakeNode> nodesById = new HashMap<>();
@@ -146,7 +146,7 @@ final class FakeCluster {
     }
 
     void setOwner(ShardRoute route, long highestMoveId) {
-        setReport(route.groupId(), new ShardReport(route, true, false, highestMoveId, 0, 0, 0, 0, null));
+        setReport(route.groupId(), new ShardReport(route, true, false, highestMoveId, 0, 0, 0, 0, null, 0));
     }
 
     /** Makes the source report {@code phase}, with the shard at sequence 77. */
@@ -159,7 +159,7 @@ final class FakeCluster {
         MoveProgress progress = new MoveProgress(plan, phase, 0, 0, 0, 0, 0, 0, List.of(3_000_000L), "");
         setReport(
                 plan.source().groupId(),
-                new ShardReport(route, !isSwitched, false, plan.moveId(), 77, 0, 0, 0, progress));
+                new ShardReport(route, !isSwitched, false, plan.moveId(), 77, 0, 0, 0, progress, 0));
     }
 
     void activateMove(MovePlan plan) {
@@ -187,10 +187,10 @@ final class FakeCluster {
                         report.isImporting(),
                         report.highestMoveId(),
                         report.sequence(),
-                        report.sizeBytes(),
+                        Math.max(report.sizeBytes(), shardSizeBytes),
                         readCounts.getOrDefault(report.route().shardId(), 0L),
                         0,
-                        report.move()))
+                        report.move(), 0))
                 .toList();
     }
 

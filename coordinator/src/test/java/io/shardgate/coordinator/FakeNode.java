@@ -1,4 +1,5 @@
 package io.shardgate.coordinator;
+import io.shardgate.core.topology.NodeCapacity;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -46,7 +47,7 @@ final class FakeNode extends RecordingPeer {
 
     boolean isShuttingDown;
     Location location = Location.UNKNOWN;
-    long commitStallMillis;
+    long commitStallMillis; NodeCapacity capacity;
     long lastTerm;
     long lastIndex;
     int excludedPosition = Membership.NO_POSITION;
@@ -142,8 +143,7 @@ final class FakeNode extends RecordingPeer {
                 null,
                 FormatLevels.MIN_SUPPORTED,
                 FormatLevels.MAX_SUPPORTED,
-                location,
-                null,
+                location, capacity,
                 lastIndex,
                 lastIndex,
                 false));

@@ -1,4 +1,5 @@
 package io.shardgate.cli.admin;
+import java.util.Set;
 
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
@@ -44,8 +45,8 @@ final class StatusReport {
                 .addAll(status.groups().stream().map(StatusReport::toJson).toList());
         json.putArray("nodes")
                 .addAll(status.nodes().stream().map(StatusReport::toJson).toList());
-        json.putArray("shards")
-                .addAll(status.shards().stream().map(StatusReport::toJson).toList());
+        Set<Integer> pinnedIds = Set.copyOf(status.balancer().pinnedShardIds()); json.putArray("shards")
+                .addAll(status.shards().stream().map(shard -> toJson(shard).put("pinned", pinnedIds.contains(shard.shardId()))).toList());
         json.putArray("termChanges")
                 .addAll(status.termChanges().stream().map(StatusReport::toJson).toList());
         json.setAll(MoveReport.toJson(status.moves()));
@@ -73,12 +74,11 @@ final class StatusReport {
                                 .count());
     }
 
-    static ObjectNode toJson(BalancerStatus balancer) {
-        return Output.createObject()
+    static ObjectNode toJson(BalancerStatus balancer) { ObjectNode json = Output.createObject()
                 .put("enabled", balancer.isEnabled())
                 .put("imbalance", balancer.imbalance())
                 .put("runningMoveCount", balancer.runningMoveCount())
-                .put("lastDecision", balancer.lastDecision());
+                .put("lastDecision", balancer.lastDecision()); balancer.pinnedShardIds().forEach(json.putArray("pinnedShards")::add); return json;
     }
 
     static String formatStatus(ClusterStatus status) {
@@ -96,7 +96,7 @@ final class StatusReport {
                 formatProcesses(status),
                 formatGroups(status.groups()),
                 formatNodes(status.nodes(), status.placement().spareIds()),
-                formatShards(status.shards())));
+                formatShards(status.shards(), Set.copyOf(status.balancer().pinnedShardIds()))));
         if (!status.termChanges().isEmpty()) {
             sections.add(formatTermChanges(status.termChanges()));
         }
@@ -112,10 +112,10 @@ final class StatusReport {
     static String formatBalancer(BalancerStatus balancer) {
         return String.format(
                 Locale.ROOT,
-                "Balancer %s: the busiest group has %.2f times the mean load%s",
+                "Balancer %s: the busiest group has %.2f times the mean load%s%s",
                 balancer.isEnabled() ? "on" : "off",
                 balancer.imbalance(),
-                balancer.isEnabled() ? "; " + balancer.lastDecision() : "");
+                balancer.isEnabled() ? "; " + balancer.lastDecision() : "", balancer.pinnedShardIds().isEmpty() ? "" : "; pinned shards: " + balancer.pinnedShardIds());
     }
 
     private static ObjectNode toJson(GroupStatus group) {
@@ -230,7 +230,7 @@ final class StatusReport {
         return table.toString();
     }
 
-    private static String formatShards(List<ShardStatus> shards) {
+    private static String formatShards(List<ShardStatus> shards, Set<Integer> pinnedIds) {
         Table table = new Table("SHARD", "SLOTS", "GROUP", "GENERATION", "SIZE", "READS/S", "WRITES/S", "STATE");
         for (ShardStatus shard : shards) {
             table.addRow(
@@ -241,7 +241,7 @@ final class StatusReport {
                     Units.formatSize(shard.sizeBytes()),
                     Math.round(shard.readsPerSecond()),
                     Math.round(shard.writesPerSecond()),
-                    shard.isServed() ? "served" : "unavailable");
+                    (shard.isServed() ? "served" : "unavailable") + (pinnedIds.contains(shard.shardId()) ? ", pinned" : ""));
         }
         return table.toString();
     }

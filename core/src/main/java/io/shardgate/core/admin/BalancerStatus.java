@@ -1,4 +1,5 @@
 package io.shardgate.core.admin;
+import java.util.List;
 
 import io.shardgate.core.codec.Tag;
 
@@ -12,4 +13,4 @@ public record BalancerStatus(
         @Tag(1) boolean isEnabled,
         @Tag(2) double imbalance,
         @Tag(3) int runningMoveCount,
-        @Tag(4) String lastDecision) {}
+        @Tag(4) String lastDecision, @Tag(5) List<Integer> pinnedShardIds) {}

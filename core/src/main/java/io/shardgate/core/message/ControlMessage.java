@@ -261,6 +261,7 @@ public sealed interface ControlMessage extends Message {
      * @param readCount reads answered by the group's members; cumulative, and reset by a restart, new term or move
      * @param writeCount cumulative like {@code readCount}
      * @param move the running move out of this group, or else the last one
+     * @param scannedKeyCount the keys that {@code SCAN} has returned; cumulative like {@code readCount}
      */
     record ShardReport(
             @Tag(1) ShardRoute route,
@@ -271,5 +272,5 @@ public sealed interface ControlMessage extends Message {
             @Tag(6) long sizeBytes,
             @Tag(7) long readCount,
             @Tag(8) long writeCount,
-            @Tag(9) @Nullable MoveProgress move) {}
+            @Tag(9) @Nullable MoveProgress move, @Tag(10) long scannedKeyCount) {}
 }

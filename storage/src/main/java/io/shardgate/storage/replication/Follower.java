@@ -71,8 +71,8 @@ public final class Follower implements Role {
         session.handleStoreReply(reply);
     }
 
-    public void reportReadLoad(List<Integer> shardIds, List<Long> readCounts) {
-        primary.sendMessage(new ReadLoadReport(getRoute().term(), shardIds, readCounts));
+    public void reportReadLoad(List<Integer> shardIds, List<Long> readCounts, List<Long> scannedKeyCounts) {
+        primary.sendMessage(new ReadLoadReport(getRoute().term(), shardIds, readCounts, scannedKeyCounts));
     }
 
     @Override

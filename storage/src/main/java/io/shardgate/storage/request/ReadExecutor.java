@@ -85,7 +85,7 @@ final class ReadExecutor {
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);
         }
-        shard.countReads(1);
+        shard.countReads(1, result.scannedKeyCount());
         long entry = call.isFresh() ? sequence : Math.max(call.request.tokenSequence(), result.observedSequence());
         responder.sendReply(call, result.reply(), entry, false);
     }
