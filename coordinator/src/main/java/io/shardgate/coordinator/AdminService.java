@@ -42,7 +42,8 @@ import java.util.Set;
 
 /**
  * Answers administrative requests. An unfinished command is executed again after each relevant event, until it finishes
- * or its poll ends. Every reply waits for a write to the store, so it never comes from a deposed coordinator's state.
+ * or its poll ends. A finished one is answered from the {@link RequestLog}.
+ * Every reply waits for a write to the store, so it never comes from a deposed coordinator's state.
  */
 final class AdminService {
     private static final long POLL_TIMEOUT_MILLIS = 500;
@@ -161,9 +162,16 @@ boolean isUnfinished = result instanceof Pending
 
     private AdminResult executeRequest(long requestId, AdminCommand command) {
 AdminResult result = requestLog.findResult(requestId);
-if (result != null) { return result; }
+if (command instanceof DrainGroup(int groupId) && requestLog.findOperation(requestId) == null) {
+// A cancellation must also end a drain that has yet to begin.
+requestLog.startOperation(requestId, new RequestLog.Drain(groupId));
+}
+if (context.getMillis() < DISCOVERY_MILLIS && dependsOnDiscovery(command)) {
+return new Pending("the coordinator was just elected and is collecting heartbeats");
+} else if (result != null) { return result; }
 try { result = executeCommand(requestId, command); } catch (CommandException e) { result = new Failed(requireNonNull(e.getMessage())); }
-if (!(result instanceof Pending) && !isQuery(command)) { requestLog.finishRequest(requestId, result); }
+// A move has its own record, from which a repeated request gets the current progress.
+if (!(result instanceof Pending) && !(result instanceof AdminResult.Move) && !isQuery(command)) { requestLog.finishRequest(requestId, result); }
 return result;
 }
 
@@ -175,14 +183,7 @@ default -> false;
 }
 
 private AdminResult executeCommand(long requestId, AdminCommand command) throws CommandException {
-if (command instanceof DrainGroup(int groupId) && requestLog.findOperation(requestId) == null) {
-// A cancellation must also end a drain that has yet to begin.
-requestLog.startOperation(requestId, new RequestLog.Drain(groupId));
-}
-        if (context.getMillis() < DISCOVERY_MILLIS && dependsOnDiscovery(command)) {
-            return new Pending("the coordinator was just elected and is collecting heartbeats");
-        }
-        return switch (command) {
+return switch (command) {
             case GetStatus _ -> new AdminResult.Status(statusBuilder.buildStatus());
             case InitCluster init -> {
                 formatLevels.chooseInitialLevel();

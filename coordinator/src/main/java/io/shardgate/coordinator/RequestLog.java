@@ -42,7 +42,7 @@ final class RequestLog {
     /**
      * One request.
      *
-     * @param sequence orders the records by their creation
+     * @param sequence orders the records by their last change
      * @param result absent while the request is running
      */
     @Tag(100)
@@ -101,17 +101,15 @@ final class RequestLog {
 
     /** Call it before the change, so that the change is never durable without its record. */
     void startOperation(long requestId, Operation operation) {
-        recordsByRequestId.remove(requestId);
         saveRecord(new RequestRecord(requestId, ++lastSequence, operation, null));
     }
 
     void finishRequest(long requestId, AdminResult result) {
-        RequestRecord started = recordsByRequestId.get(requestId);
         AdminResult storedResult = result instanceof Failed(String reason) && reason.length() > MAX_REASON_LENGTH
                 ? new Failed(reason.substring(0, MAX_REASON_LENGTH) + "...")
                 : result;
         saveRecord(new RequestRecord(
-                requestId, started == null ? ++lastSequence : started.sequence(), findOperation(requestId), storedResult));
+                requestId, ++lastSequence, findOperation(requestId), storedResult));
     }
 
     /** Ends every request that awaits {@code operation}. */
@@ -124,7 +122,7 @@ final class RequestLog {
     }
 
     private void saveRecord(RequestRecord saved) {
-        recordsByRequestId.put(saved.requestId(), saved);
+        recordsByRequestId.putLast(saved.requestId(), saved);
         writer.putEntry(saved);
         List<RequestRecord> others = recordsByRequestId.values().stream()
                 .filter(stored -> stored.isRunning() == saved.isRunning() && stored.requestId() != saved.requestId())

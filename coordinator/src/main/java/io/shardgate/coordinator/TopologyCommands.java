@@ -162,10 +162,8 @@ return group.isHealthy() || !state.isInitialized()
 
     /** Identifies a replacement by its nodes, so that an operator can run the command again to continue waiting. */
 private Replacement requireEarlierReplacement(ReplaceNode command) throws CommandException {
-String reason = "nodeId=" + command.oldNodeId() + " is not a member of any group";
-Replacement earlier = state.requestLog.listOperations(Replacement.class).filter(replacement -> replacement.oldNodeId().equals(command.oldNodeId())).findFirst().orElseThrow(() -> new CommandException(reason));
-if (!earlier.newNodeId().equals(command.newNodeId())) { throw new CommandException(reason + "; " + earlier.newNodeId() + " has replaced it"); }
-return earlier;
+List<Replacement> replacements = state.requestLog.listOperations(Replacement.class).filter(earlier -> earlier.oldNodeId().equals(command.oldNodeId())).toList();
+return replacements.stream().filter(earlier -> earlier.newNodeId().equals(command.newNodeId())).findFirst().orElseThrow(() -> new CommandException("nodeId=" + command.oldNodeId() + " is not a member of any group" + (replacements.isEmpty() ? "" : "; " + replacements.getFirst().newNodeId() + " has replaced it")));
 }
 
     private void requireDescriptors(List<String> nodeIds, int shardCount) throws CommandException {

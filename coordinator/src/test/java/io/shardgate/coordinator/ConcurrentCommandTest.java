@@ -145,7 +145,7 @@ class ConcurrentCommandTest {
     @ValueSource(booleans = {false, true})
     void recoverySucceedsAfterSwitchover(boolean hasFailover) {
         wipeTwoMembers();
-        AdminRequest recovery = startRequest(new RecoverGroup(0));
+        AdminRequest recovery = startRecovery();
         cluster.advanceTime(5_000);
         assertDone(cluster.executeCommand(new SwitchPrimary(0, "a0")), "a0 is the primary");
 
@@ -157,8 +157,8 @@ class ConcurrentCommandTest {
     void laterRecoverySupersedesWaitingOne(boolean hasFailover) {
         wipeTwoMembers();
         cluster.getNode("c0").ignoresFences = true;
-        AdminRequest first = startRequest(new RecoverGroup(0));
-        AdminRequest second = startRequest(new RecoverGroup(0));
+        AdminRequest first = startRecovery();
+        AdminRequest second = startRecovery();
         assertThat(cluster.executeCommand(second)).isInstanceOf(Pending.class);
 
         assertFailed(repeatRequest(first, hasFailover), "a later 'group recover'");
@@ -171,7 +171,7 @@ class ConcurrentCommandTest {
     void repeatedSettingKeepsLaterSetting(boolean hasFailover) {
         AdminRequest enabling = startRequest(new SetBalancer(true));
         AdminRequest lag = startRequest(new SetLag("b0", 5, 0, 0));
-        cluster.executeCommand(new SetBalancer(false));
+        assertDone(cluster.executeCommand(lag), "b0 has an apply delay"); cluster.executeCommand(new SetBalancer(false));
         cluster.executeCommand(new SetLag("b0", 0, 0, 0));
 
         repeatRequest(enabling, hasFailover);
@@ -193,7 +193,10 @@ class ConcurrentCommandTest {
         assertThat(cluster.environment.contents.values()).hasSizeLessThan(300).allMatch(value -> value.length < 1_000);
     }
 
-    private void wipeTwoMembers() {
+    /** The first attempt only starts the survey. */
+private AdminRequest startRecovery() { return sendAttempt(startRequest(new RecoverGroup(0))); }
+
+private void wipeTwoMembers() {
         cluster.wipeNode("a0");
         cluster.wipeNode("b0");
         cluster.advanceTime(2_000);
@@ -209,13 +212,13 @@ class ConcurrentCommandTest {
         return request;
     }
 
-    /** Sends one attempt, and disconnects after 300 ms. */
-    private AdminRequest startRequest(AdminCommand command) {
-        AdminRequest request = new AdminRequest(++lastRequestId, command);
+    private AdminRequest startRequest(AdminCommand command) { return sendAttempt(new AdminRequest(++lastRequestId, command)); }
+
+/** Sends one attempt, and disconnects, so that the coordinator executes the command only once. */
+    private AdminRequest sendAttempt(AdminRequest request) {
         RecordingPeer client = new RecordingPeer();
         cluster.coordinator.handleMessage(client, request);
-        cluster.advanceTime(300);
-        cluster.coordinator.handleDisconnect(client);
+        cluster.coordinator.handleDisconnect(client); cluster.advanceTime(300);
         return request;
     }
 
