@@ -1,4 +1,5 @@
 package io.shardgate.simulator;
+import io.shardgate.simulator.fault.RandomBalancing;
 
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
@@ -89,7 +90,7 @@ public final class Simulation {
         RandomMoves moves = new RandomMoves(cluster, workload::startBurst);
 
         cluster.createCluster();
-        if (random.nextBoolean(0.9)) {
+        if (Math.floorMod(seed, 10) == 7 && settings.groupCount() > 1 && settings.shardCount() >= settings.groupCount()) { RandomBalancing.startBalancing(cluster); } else if (random.nextBoolean(0.9)) {
             cluster.waitUntilHealthy();
         }
 

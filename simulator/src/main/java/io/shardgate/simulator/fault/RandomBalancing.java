@@ -1,0 +1,35 @@
+package io.shardgate.simulator.fault;
+
+import static io.shardgate.simulator.runtime.Durations.SECOND;
+import io.shardgate.simulator.runtime.SeededRandom;
+import io.shardgate.simulator.runtime.SimulationContext;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.simulator.cluster.AdminHost;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import java.util.List;
+
+/** Makes the balancer move shards during the faults, which last for less time than it measures before a move. */
+public final class RandomBalancing {
+    private static final int COMMAND_COUNT = 6;
+
+    private RandomBalancing() {}
+
+    /** Empties a group, runs until the balancer is about to refill it, and schedules pins and dry runs. */
+    public static void startBalancing(SimulatedCluster cluster) {
+        SimulationContext context = cluster.getContext();
+        SeededRandom random = context.random();
+        AdminHost admin = cluster.getAdmin();
+        cluster.waitUntilHealthy();
+        cluster.runCommand(new AdminCommand.DrainGroup(0), AdminResult.Done.class);
+        cluster.runCommand(new AdminCommand.CancelDrain(0), AdminResult.Done.class);
+        context.scheduler().runFor(20 * SECOND);
+        cluster.runCommand(new AdminCommand.SetBalancer(true), AdminResult.Balancer.class);
+        for (int index = 0; index < COMMAND_COUNT; index++) {
+            int shardId = random.nextInt(cluster.getSettings().shardCount());
+            AdminCommand command = random.chooseElement(List.of(new AdminCommand.PinShard(shardId), new AdminCommand.UnpinShard(shardId), new AdminCommand.PreviewBalancer()));
+            context.scheduler().scheduleAction(random.nextLong(4 * SECOND), () -> admin.sendCommand(command, 2 * SECOND, result -> admin.recordResult(command, result)));
+        }
+    }
+}
