@@ -19,7 +19,7 @@ record LoadPlanner(BalanceModel model) implements BalancePlanner {
 
     private static final double MIN_GAIN_BESIDE_HOT_SHARD = 0.05;
     private static final double MIN_GAIN_PER_MOVED_LOAD = 0.25;
-    private static final double MAX_SIZE_RATIO = 2;
+    private static final double MAX_LATEST_DEVIATION = 0.2; private static final double MAX_SIZE_RATIO = 2;
     private static final long NEGLIGIBLE_SIZE_BYTES = 1L << 30;
     
 @Override
@@ -38,9 +38,12 @@ while (hasMoved && source.freeMoveCount > 0 && isOverloaded(source, STOP_RATIO))
 if (isIdle && model.plannedMoves.size() == formerCount) { sources.forEach(this::planSeparatingMove); }
 }
 
-/** The sustained load stays high for a while after an overload has ended, so the latest load must confirm it. */
+/** The sustained load lags behind each change, so it is used only while the latest load confirms it. */
 private boolean isOverloaded(GroupEstimate group, double ratio) {
-return group.load > Math.max(model.minLoad, ratio * model.meanLoad) && group.latestLoad > STOP_RATIO * model.meanLatestLoad;
+return group.load > Math.max(model.minLoad, ratio * model.meanLoad) && isConfirmed(group); }
+
+private boolean isConfirmed(GroupEstimate group) {
+return group.latestLoad > STOP_RATIO * model.meanLatestLoad && Math.abs(group.latestLoad - group.load) <= MAX_LATEST_DEVIATION * group.load;
 }
 
 /** Plans the move with the best gain for its size, where the gain is the drop of the higher of the two loads. */
