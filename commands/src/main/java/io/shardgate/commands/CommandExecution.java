@@ -40,9 +40,11 @@ final class CommandExecution {
         }
     }
 
-    int getScannedKeyCount() { return keyspace.getScannedKeyCount(); }
+    int getScannedKeyCount() {
+        return keyspace.getScannedKeyCount();
+    }
 
-long getObservedSequence() {
+    long getObservedSequence() {
         return keyspace.getObservedSequence();
     }
 

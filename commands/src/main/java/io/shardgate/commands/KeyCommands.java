@@ -83,6 +83,9 @@ final class KeyCommands {
                     || typeName.equalsIgnoreCase(KeyHead.decodeRow(row).getTypeName())) {
                 page.addEntry(RowKeys.copyKeyName(headKey), null);
             }
-            return true; }); keyspace.countScannedKeys(Math.max(1, page.getElementCount())); return page;
+            return true;
+        });
+        keyspace.countScannedKeys(Math.max(1, page.getElementCount()));
+        return page;
     }
 }

@@ -13,7 +13,8 @@ final class Keyspace {
 
     private final RowBuffer rows;
     private final List<StagedValue> stagedValues;
-    private long observedSequence; private int scannedKeyCount;
+    private long observedSequence;
+    private int scannedKeyCount;
     private int nextObjectIndex;
     private boolean hasExposedWriteSequence;
 
@@ -172,7 +173,11 @@ final class Keyspace {
         return rows.getSequence() + 1;
     }
 
-void countScannedKeys(int keyCount) { scannedKeyCount += keyCount; }
+    void countScannedKeys(int keyCount) {
+        scannedKeyCount += keyCount;
+    }
 
-int getScannedKeyCount() { return scannedKeyCount; }
+    int getScannedKeyCount() {
+        return scannedKeyCount;
+    }
 }

@@ -53,9 +53,11 @@ final class ScanPage {
         }
     }
 
-    int getElementCount() { return elements.size(); }
+    int getElementCount() {
+        return elements.size();
+    }
 
-void writeReply(Reply reply) {
+    void writeReply(Reply reply) {
         reply.getWriter()
                 .writeArrayHeader(2)
                 .writeBulkString(Long.toUnsignedString(nextCursor))

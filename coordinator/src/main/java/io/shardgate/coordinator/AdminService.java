@@ -1,7 +1,4 @@
 package io.shardgate.coordinator;
-import io.shardgate.core.admin.AdminCommand.PreviewBalancer;
-import io.shardgate.core.admin.AdminCommand.UnpinShard;
-import io.shardgate.core.admin.AdminCommand.PinShard;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -19,6 +16,8 @@ import io.shardgate.core.admin.AdminCommand.GetStatus;
 import io.shardgate.core.admin.AdminCommand.InitCluster;
 import io.shardgate.core.admin.AdminCommand.ListMoves;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
+import io.shardgate.core.admin.AdminCommand.PinShard;
+import io.shardgate.core.admin.AdminCommand.PreviewBalancer;
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.RemoveGroup;
@@ -27,6 +26,7 @@ import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import io.shardgate.core.admin.AdminCommand.SetLag;
 import io.shardgate.core.admin.AdminCommand.SetLinkFault;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.admin.AdminCommand.UnpinShard;
 import io.shardgate.core.admin.AdminCommand.UpgradeCluster;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Failed;
@@ -54,13 +54,15 @@ final class AdminService {
 
     private record OpenRequest(Peer sender, AdminRequest request, long deadlineMillis) {}
 
-    private final CoordinatorContext context; private final RequestLog requestLog;
+    private final CoordinatorContext context;
+    private final RequestLog requestLog;
     private final CoordinatorRegistry coordinators;
     private final FormatLevelManager formatLevels;
     private final TopologyCommands topology;
     private final MaintenanceCommands maintenance;
     private final RecoveryCommands recovery;
-    private final MoveCommands moves; private final BalancerCommands balancer;
+    private final MoveCommands moves;
+    private final BalancerCommands balancer;
     private final StatusBuilder statusBuilder;
     private final LinkFaultService linkFaults;
     private final Set<OpenRequest> pollingRequests = new LinkedHashSet<>();
@@ -69,22 +71,26 @@ final class AdminService {
     private final CoalescedTask deferredPollTask;
 
     AdminService(
-            CoordinatorContext context, RequestLog requestLog,
+            CoordinatorContext context,
+            RequestLog requestLog,
             CoordinatorRegistry coordinators,
             TopologyCommands topology,
             MaintenanceCommands maintenance,
             RecoveryCommands recovery,
-            MoveCommands moves, BalancerCommands balancer,
+            MoveCommands moves,
+            BalancerCommands balancer,
             StatusBuilder statusBuilder,
             FormatLevelManager formatLevels,
             LinkFaultService linkFaults) {
-        this.context = context; this.requestLog = requestLog;
+        this.context = context;
+        this.requestLog = requestLog;
         this.coordinators = coordinators;
         this.formatLevels = formatLevels;
         this.topology = topology;
         this.maintenance = maintenance;
         this.recovery = recovery;
-        this.moves = moves; this.balancer = balancer;
+        this.moves = moves;
+        this.balancer = balancer;
         this.statusBuilder = statusBuilder;
         this.linkFaults = linkFaults;
         this.timedPollTask = context.createCoalescedTask(this::pollAll);
@@ -132,7 +138,7 @@ final class AdminService {
     private void pollRequest(OpenRequest open) {
         AdminCommand command = open.request().command();
         AdminResult result = executeRequest(open.request().requestId(), command);
-boolean isUnfinished = result instanceof Pending
+        boolean isUnfinished = result instanceof Pending
                 || (command instanceof AwaitMove
                         && result instanceof AdminResult.Move move
                         && !move.move().hasEnded());
@@ -161,29 +167,38 @@ boolean isUnfinished = result instanceof Pending
     }
 
     private AdminResult executeRequest(long requestId, AdminCommand command) {
-AdminResult result = requestLog.findResult(requestId);
-if (command instanceof DrainGroup(int groupId) && requestLog.findOperation(requestId) == null) {
-// A cancellation must also end a drain that has yet to begin.
-requestLog.startOperation(requestId, new RequestLog.Drain(groupId));
-}
-if (context.getMillis() < DISCOVERY_MILLIS && dependsOnDiscovery(command)) {
-return new Pending("the coordinator was just elected and is collecting heartbeats");
-} else if (result != null) { return result; }
-try { result = executeCommand(requestId, command); } catch (CommandException e) { result = new Failed(requireNonNull(e.getMessage())); }
-// A move has its own record, from which a repeated request gets the current progress.
-if (!(result instanceof Pending) && !(result instanceof AdminResult.Move) && !isQuery(command)) { requestLog.finishRequest(requestId, result); }
-return result;
-}
+        AdminResult result = requestLog.findResult(requestId);
+        if (command instanceof DrainGroup(int groupId) && requestLog.findOperation(requestId) == null) {
+            // A cancellation must also end a drain that has yet to begin.
+            requestLog.startOperation(requestId, new RequestLog.Drain(groupId));
+        }
+        if (context.getMillis() < DISCOVERY_MILLIS && dependsOnDiscovery(command)) {
+            return new Pending("the coordinator was just elected and is collecting heartbeats");
+        } else if (result != null) {
+            return result;
+        }
+        try {
+            result = executeCommand(requestId, command);
+        } catch (CommandException e) {
+            result = new Failed(requireNonNull(e.getMessage()));
+        }
+        // A move has its own record, from which a repeated request gets the current progress.
+        if (!(result instanceof Pending) && !(result instanceof AdminResult.Move) && !isQuery(command)) {
+            requestLog.finishRequest(requestId, result);
+        }
+        return result;
+    }
 
-private static boolean isQuery(AdminCommand command) {
-return switch (command) {
-case GetStatus _, PreviewRecovery _, CheckStop _, GetMove _, AwaitMove _, ListMoves _ -> true; case GetBalancer _, PreviewBalancer _ -> true;
-default -> false;
-};
-}
+    private static boolean isQuery(AdminCommand command) {
+        return switch (command) {
+            case GetStatus _, PreviewRecovery _, CheckStop _, GetMove _, AwaitMove _, ListMoves _ -> true;
+            case GetBalancer _, PreviewBalancer _ -> true;
+            default -> false;
+        };
+    }
 
-private AdminResult executeCommand(long requestId, AdminCommand command) throws CommandException {
-return switch (command) {
+    private AdminResult executeCommand(long requestId, AdminCommand command) throws CommandException {
+        return switch (command) {
             case GetStatus _ -> new AdminResult.Status(statusBuilder.buildStatus());
             case InitCluster init -> {
                 formatLevels.chooseInitialLevel();
@@ -210,7 +225,10 @@ return switch (command) {
             case ListMoves _ -> moves.listMoves();
             case CancelMove cancel -> moves.cancelMove(cancel);
             case SetBalancer set -> balancer.setBalancer(set);
-            case GetBalancer _ -> balancer.getBalancer(); case PreviewBalancer _ -> balancer.previewBalancer(); case PinShard pin -> balancer.pinShard(requestId, pin); case UnpinShard unpin -> balancer.unpinShard(unpin);
+            case GetBalancer _ -> balancer.getBalancer();
+            case PreviewBalancer _ -> balancer.previewBalancer();
+            case PinShard pin -> balancer.pinShard(requestId, pin);
+            case UnpinShard unpin -> balancer.unpinShard(unpin);
         };
     }
 

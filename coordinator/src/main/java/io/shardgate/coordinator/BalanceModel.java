@@ -16,15 +16,20 @@ final class BalanceModel {
      * @param latestLoad operations per second in the last interval
      */
     record ShardEstimate(int shardId, double load, double latestLoad, long sizeBytes, boolean isMovable) {
-/** Every shard needs memory and file descriptors, so all small ones have the same weight. */
-double getWeightBytes() { return (double) Math.max(sizeBytes, MIN_WEIGHT_BYTES); } }
+        /** Every shard needs memory and file descriptors, so all small ones have the same weight. */
+        double getWeightBytes() {
+            return (double) Math.max(sizeBytes, MIN_WEIGHT_BYTES);
+        }
+    }
 
     static final class GroupEstimate {
         final int groupId;
         final List<ShardEstimate> shards = new ArrayList<>();
         double load;
         double latestLoad;
-        long sizeBytes; double weightBytes; int freeMoveCount;
+        long sizeBytes;
+        double weightBytes;
+        int freeMoveCount;
 
         /** The disk space of the fullest member, which is unlimited until one has reported it. */
         long freeBytes = Long.MAX_VALUE / 2;
@@ -41,23 +46,28 @@ double getWeightBytes() { return (double) Math.max(sizeBytes, MIN_WEIGHT_BYTES);
             shards.add(shard);
             load += shard.load();
             latestLoad += shard.latestLoad();
-            sizeBytes += shard.sizeBytes(); weightBytes += shard.getWeightBytes();
+            sizeBytes += shard.sizeBytes();
+            weightBytes += shard.getWeightBytes();
         }
 
-        boolean isNearlyFull() { return freeBytes < NEARLY_FULL_FACTOR * minFreeBytes; }
+        boolean isNearlyFull() {
+            return freeBytes < NEARLY_FULL_FACTOR * minFreeBytes;
+        }
 
         private void removeShard(ShardEstimate shard) {
             shards.remove(shard);
             load -= shard.load();
             latestLoad -= shard.latestLoad();
-            sizeBytes -= shard.sizeBytes(); weightBytes -= shard.getWeightBytes();
+            sizeBytes -= shard.sizeBytes();
+            weightBytes -= shard.getWeightBytes();
         }
     }
 
     /** Both are multiples of {@code minFreeBytes}. Their difference keeps a target from passing a shard on at once. */
     private static final int NEARLY_FULL_FACTOR = 2;
 
-    private static final int TARGET_FREE_FACTOR = 3; private static final long MIN_WEIGHT_BYTES = 64 << 20;
+    private static final int TARGET_FREE_FACTOR = 3;
+    private static final long MIN_WEIGHT_BYTES = 64 << 20;
 
     final double meanLoad;
     final double meanLatestLoad;
@@ -70,7 +80,8 @@ double getWeightBytes() { return (double) Math.max(sizeBytes, MIN_WEIGHT_BYTES);
     private final List<GroupEstimate> groups;
     private final BiPredicate<ShardEstimate, GroupEstimate> isEligibleTarget;
 
-    BalanceModel(List<GroupEstimate> groups, double minLoad, BiPredicate<ShardEstimate, GroupEstimate> isEligibleTarget) {
+    BalanceModel(
+            List<GroupEstimate> groups, double minLoad, BiPredicate<ShardEstimate, GroupEstimate> isEligibleTarget) {
         this.groups = groups;
         this.minLoad = minLoad;
         this.isEligibleTarget = isEligibleTarget;
@@ -79,9 +90,13 @@ double getWeightBytes() { return (double) Math.max(sizeBytes, MIN_WEIGHT_BYTES);
         meanSizeBytes = computeMean(group -> (double) group.sizeBytes);
     }
 
-    double computeMean(ToDoubleFunction<GroupEstimate> metric) { return groups.stream().mapToDouble(metric).average().orElse(0); }
+    double computeMean(ToDoubleFunction<GroupEstimate> metric) {
+        return groups.stream().mapToDouble(metric).average().orElse(0);
+    }
 
-    List<GroupEstimate> sortGroups(ToDoubleFunction<GroupEstimate> metric) { return groups.stream().sorted(Comparator.comparingDouble(metric)).toList(); }
+    List<GroupEstimate> sortGroups(ToDoubleFunction<GroupEstimate> metric) {
+        return groups.stream().sorted(Comparator.comparingDouble(metric)).toList();
+    }
 
     double getImbalance() {
         return meanLoad > 0 ? sortGroups(group -> group.load).getLast().load / meanLoad : 1;
@@ -106,5 +121,7 @@ double getWeightBytes() { return (double) Math.max(sizeBytes, MIN_WEIGHT_BYTES);
     }
 
     /** Lets a dry run continue as if all moves had ended. */
-    void completeMoves(int maxMovesPerGroup) { groups.forEach(group -> group.freeMoveCount = maxMovesPerGroup); }
+    void completeMoves(int maxMovesPerGroup) {
+        groups.forEach(group -> group.freeMoveCount = maxMovesPerGroup);
+    }
 }

@@ -67,7 +67,9 @@ final class Balancer {
             String goalWaitReason = pursueGoal(goal, model, wasMoving);
             waitReason = waitReason.isEmpty() ? goalWaitReason : waitReason;
         }
-        if (!wasMoving) { lastDecision = waitReason.isEmpty() ? describeMeasurement("no move is needed") : waitReason; }
+        if (!wasMoving) {
+            lastDecision = waitReason.isEmpty() ? describeMeasurement("no move is needed") : waitReason;
+        }
         model.plannedMoves.forEach(this::startMove);
     }
 
@@ -89,21 +91,30 @@ final class Balancer {
         }
         int moveCount = model.plannedMoves.size();
         if (moveCount > 0) {
-            summary = "the balancer would " + (moveCount < MAX_PREVIEW_MOVE_COUNT ? "make " : "begin with ") + moveCount + " moves if the present state lasts";
+            summary = "the balancer would " + (moveCount < MAX_PREVIEW_MOVE_COUNT ? "make " : "begin with ") + moveCount
+                    + " moves if the present state lasts";
         }
         return new BalancerPlan(List.copyOf(model.plannedMoves), describeMeasurement(summary));
     }
 
     /** Uses the current load, as the status shows it, and not the sustained one. */
     double getImbalance() {
-        DoubleSummaryStatistics loads = listGroups().mapToDouble(group -> group.shardIds.stream()
-                .mapToDouble(shardId -> state.shards.get(shardId).load.getOperationsPerSecond()).sum()).summaryStatistics();
+        DoubleSummaryStatistics loads = listGroups()
+                .mapToDouble(group -> group.shardIds.stream()
+                        .mapToDouble(shardId -> state.shards.get(shardId).load.getOperationsPerSecond())
+                        .sum())
+                .summaryStatistics();
         return loads.getMax() < 1 ? 1 : loads.getMax() / loads.getAverage();
     }
 
     BalancerStatus getStatus() {
         boolean isEnabled = state.getRecord().isBalancerEnabled();
-        return new BalancerStatus(isEnabled, getImbalance(), countOwnMoves(), isEnabled ? lastDecision : "the balancer is off", state.shardPins.listShardIds());
+        return new BalancerStatus(
+                isEnabled,
+                getImbalance(),
+                countOwnMoves(),
+                isEnabled ? lastDecision : "the balancer is off",
+                state.shardPins.listShardIds());
     }
 
     /** Returns the goals by priority. A full disk cannot wait until the load is known. */
@@ -139,11 +150,15 @@ final class Balancer {
 
     /** The sustained loads have lasted already, but those of different shards follow one shift an interval apart. */
     private long getStartDelayMillis(Goal goal) {
-        if (goal.equals(loadGoal)) { return sampler.getIntervalMillis() * 3 / 2; }
+        if (goal.equals(loadGoal)) {
+            return sampler.getIntervalMillis() * 3 / 2;
+        }
         return goal.equals(spaceGoal) ? MIN_DELAY_MILLIS : getCooldownMillis();
     }
 
-    private long getCooldownMillis() { return Math.max(MIN_DELAY_MILLIS, sampler.getPersistenceMillis()); }
+    private long getCooldownMillis() {
+        return Math.max(MIN_DELAY_MILLIS, sampler.getPersistenceMillis());
+    }
 
     private static String describeImpasse(Goal goal) {
         return goal.problem + ", but no permitted move would help enough";
@@ -151,14 +166,16 @@ final class Balancer {
 
     private String describeMeasurement(String decision) {
         long remainingMillis = sampler.getRemainingWarmUpMillis();
-        return remainingMillis > 0 ? "measuring the load for another " + Math.ceilDiv(remainingMillis, 1000) + " s"
+        return remainingMillis > 0
+                ? "measuring the load for another " + Math.ceilDiv(remainingMillis, 1000) + " s"
                 : decision + "; a change of load counts after " + sampler.getPersistenceMillis() / 1000 + " s";
     }
 
     private void startMove(PlannedMove planned) {
         // An earlier move of this round may have used the target's last file descriptors.
         if (isEligibleTarget(planned.shardId(), planned.targetGroupId())) {
-            lastDecision = "moving shardId=" + planned.shardId() + " to groupId=" + planned.targetGroupId() + ": " + planned.reason();
+            lastDecision = "moving shardId=" + planned.shardId() + " to groupId=" + planned.targetGroupId() + ": "
+                    + planned.reason();
             LOGGER.info("{}", lastDecision);
             tracker.startMove(new MoveShard(planned.shardId(), planned.targetGroupId()), Initiator.BALANCER, 0);
         }
@@ -166,23 +183,30 @@ final class Balancer {
 
     private boolean isEligibleTarget(int shardId, int groupId) {
         Group target = requireNonNull(state.groups.get(groupId));
-        return target.isHealthy() && MoveTargets.findRefusal(state, state.shards.get(shardId), target).isEmpty();
+        return target.isHealthy()
+                && MoveTargets.findRefusal(state, state.shards.get(shardId), target)
+                        .isEmpty();
     }
 
     private int countOwnMoves() {
-        return (int) tracker.listMoves().stream().filter(move -> move.initiator == Initiator.BALANCER && !move.hasEnded()).count();
+        return (int) tracker.listMoves().stream()
+                .filter(move -> move.initiator == Initiator.BALANCER && !move.hasEnded())
+                .count();
     }
 
     /** Leaves out the groups whose load is unknown, and those that are draining. */
     private Stream<Group> listGroups() {
-        return state.groups.values().stream().filter(group -> !group.isDraining() && group.shardReports != null && group.isServing());
+        return state.groups.values().stream()
+                .filter(group -> !group.isDraining() && group.shardReports != null && group.isServing());
     }
 
     private BalanceModel createModel() {
         Map<Integer, GroupEstimate> estimates = new TreeMap<>();
         listGroups().forEach(group -> estimates.put(group.id, estimateGroup(group)));
         for (Shard shard : state.shards) {
-            int groupId = shard.moves.isEmpty() ? shard.route.groupId() : shard.moves.getLast().getPlan().target().groupId();
+            int groupId = shard.moves.isEmpty()
+                    ? shard.route.groupId()
+                    : shard.moves.getLast().getPlan().target().groupId();
             boolean isMovable = shard.moves.isEmpty()
                     && shard.isActivated()
                     && !state.shardPins.isPinned(shard.id)
@@ -190,10 +214,14 @@ final class Balancer {
             GroupEstimate estimate = estimates.get(groupId);
             if (estimate != null) {
                 SustainedLoad load = shard.load.sustained;
-                estimate.addShard(new ShardEstimate(shard.id, load.getSustainedRate(), load.getLatestRate(), shard.sizeBytes, isMovable));
+                estimate.addShard(new ShardEstimate(
+                        shard.id, load.getSustainedRate(), load.getLatestRate(), shard.sizeBytes, isMovable));
             }
         }
-        return new BalanceModel(List.copyOf(estimates.values()), sampler.getMinLoad(), (shard, target) -> isEligibleTarget(shard.shardId(), target.groupId));
+        return new BalanceModel(
+                List.copyOf(estimates.values()),
+                sampler.getMinLoad(),
+                (shard, target) -> isEligibleTarget(shard.shardId(), target.groupId));
     }
 
     private GroupEstimate estimateGroup(Group group) {

@@ -27,16 +27,21 @@ final class BalancerCommands {
         return getBalancer();
     }
 
-    AdminResult getBalancer() { return new AdminResult.Balancer(balancer.getStatus()); }
+    AdminResult getBalancer() {
+        return new AdminResult.Balancer(balancer.getStatus());
+    }
 
-    AdminResult previewBalancer() { return new AdminResult.Plan(balancer.previewMoves()); }
+    AdminResult previewBalancer() {
+        return new AdminResult.Plan(balancer.previewMoves());
+    }
 
     AdminResult pinShard(long requestId, PinShard command) throws CommandException {
         Shard shard = CommandException.requireShard(state, command.shardId());
         if (state.requestLog.findOperation(requestId) == null) {
             for (Group group : state.groups.values()) {
                 if (group.isDraining() && shard.isInOrEntering(group)) {
-                    throw new CommandException("shardId=" + shard.id + " must leave groupId=" + group.id + ", which is draining; wait for that, or cancel the drain");
+                    throw new CommandException("shardId=" + shard.id + " must leave groupId=" + group.id
+                            + ", which is draining; wait for that, or cancel the drain");
                 }
             }
             state.requestLog.startOperation(requestId, new Pinning(shard.id));
@@ -49,12 +54,15 @@ final class BalancerCommands {
             }
         }
         return new Done("Shard " + shard.id + " is pinned in group " + shard.route.groupId()
-                + (shard.moves.isEmpty() ? "" : "; move " + shard.moves.getLast().getPlan().moveId() + " continues, and the pin follows it"));
+                + (shard.moves.isEmpty()
+                        ? ""
+                        : "; move " + shard.moves.getLast().getPlan().moveId() + " continues, and the pin follows it"));
     }
 
     AdminResult unpinShard(UnpinShard command) throws CommandException {
         Shard shard = CommandException.requireShard(state, command.shardId());
-        state.requestLog.finishRequests(new Pinning(shard.id), new Failed("a later command has unpinned shardId=" + shard.id));
+        state.requestLog.finishRequests(
+                new Pinning(shard.id), new Failed("a later command has unpinned shardId=" + shard.id));
         state.shardPins.unpinShard(shard.id);
         return new Done("Shard " + shard.id + " is not pinned");
     }

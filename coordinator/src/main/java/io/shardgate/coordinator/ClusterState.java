@@ -22,7 +22,9 @@ final class ClusterState {
     final NavigableMap<Integer, Group> groups = new TreeMap<>();
     final List<Shard> shards = new ArrayList<>();
     final RecoveryRecords recoveryRecords;
-    final PrimaryPins primaryPins; final ShardPins shardPins; final RequestLog requestLog;
+    final PrimaryPins primaryPins;
+    final ShardPins shardPins;
+    final RequestLog requestLog;
     final UnfitNodes unfitNodes;
     final TermChanges termChanges = new TermChanges();
     private final Map<String, Group> groupsByNodeId = new HashMap<>();
@@ -36,7 +38,9 @@ final class ClusterState {
         this.cluster = stored.cluster();
         this.recoveryRecords = new RecoveryRecords(context.writer, stored);
         this.primaryPins = new PrimaryPins(context.writer, stored.primaryPins());
-        this.requestLog = new RequestLog(context.writer, stored.requests()); this.shardPins = new ShardPins(context.writer, stored.shardPins()); this.unfitNodes = new UnfitNodes(context);
+        this.requestLog = new RequestLog(context.writer, stored.requests());
+        this.shardPins = new ShardPins(context.writer, stored.shardPins());
+        this.unfitNodes = new UnfitNodes(context);
         for (GroupRecord group : stored.groups()) {
             if (!isRemoved(group.groupId())) {
                 indexGroup(new Group(group, nodes, context.writer));

@@ -9,11 +9,14 @@ final class CommandException extends Exception {
     }
 
     static Shard requireShard(ClusterState state, int shardId) throws CommandException {
-Shard shard = state.findShard(shardId);
-if (shard == null) { throw new CommandException("shardId=" + shardId + " does not exist: shardCount=" + state.shards.size()); }
-return shard; }
+        Shard shard = state.findShard(shardId);
+        if (shard == null) {
+            throw new CommandException("shardId=" + shardId + " does not exist: shardCount=" + state.shards.size());
+        }
+        return shard;
+    }
 
-static Group requireGroup(ClusterState state, int groupId) throws CommandException {
+    static Group requireGroup(ClusterState state, int groupId) throws CommandException {
         Group group = state.groups.get(groupId);
         if (group == null) {
             throw new CommandException("groupId=" + groupId + " does not exist");

@@ -68,12 +68,14 @@ final class ElectedCoordinator {
         reachability = new ReachabilityMonitor(context, state, supervisors);
         linkFaults = new LinkFaultService(context);
         adminService = new AdminService(
-                context, state.requestLog,
+                context,
+                state.requestLog,
                 coordinators,
                 topology,
                 new MaintenanceCommands(state, supervisors, coordinatorIds, context.quorumSize, new StopCheck(context)),
                 new RecoveryCommands(context, state, supervisors, recoveries),
-                new MoveCommands(state, tracker, scheduler), new BalancerCommands(state, tracker, balancer),
+                new MoveCommands(state, tracker, scheduler),
+                new BalancerCommands(state, tracker, balancer),
                 statusBuilder,
                 formatLevels,
                 linkFaults);

@@ -186,8 +186,6 @@ final class GroupSupervisor {
                 && context.getMillis() < switchover.deadlineMillis();
     }
 
-    
-
     /** Returns the followers that could take over: an intact one first, then a fit one, and then the semi-synchronous one. */
     List<String> listSuccessorIds() {
         GroupRoute route = group.getRoute();

@@ -1,16 +1,14 @@
 package io.shardgate.coordinator;
-import java.util.Locale;
-import io.shardgate.coordinator.BalanceModel.ShardEstimate;
-import io.shardgate.coordinator.BalanceModel.GroupEstimate;
 
-import java.util.ArrayList;
+import io.shardgate.coordinator.BalanceModel.GroupEstimate;
+import io.shardgate.coordinator.BalanceModel.ShardEstimate;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Locale;
 
 /** Evens out the groups' sustained load. */
 record LoadPlanner(BalanceModel model) implements BalancePlanner {
-/** The balancer brings every group below this multiple of the mean load, where the shards allow it. */
+    /** The balancer brings every group below this multiple of the mean load, where the shards allow it. */
     static final double LIMIT_RATIO = 1.25;
     /** It starts below the limit, so that measurement noise cannot leave a group above it. */
     static final double START_RATIO = 1.2;
@@ -19,36 +17,45 @@ record LoadPlanner(BalanceModel model) implements BalancePlanner {
 
     private static final double MIN_GAIN_BESIDE_HOT_SHARD = 0.05;
     private static final double MIN_GAIN_PER_MOVED_LOAD = 0.25;
-    private static final double MAX_LATEST_DEVIATION = 0.2; private static final double MAX_SIZE_RATIO = 2;
+    private static final double MAX_LATEST_DEVIATION = 0.2;
+    private static final double MAX_SIZE_RATIO = 2;
     private static final long NEGLIGIBLE_SIZE_BYTES = 1L << 30;
-    
-@Override
-public boolean needsMoves(boolean isActive) {
-return model.sortGroups(group -> group.load).stream().anyMatch(group -> isOverloaded(group, isActive ? STOP_RATIO : START_RATIO));
-}
 
-@Override
-public void planMoves(boolean isIdle) {
-int formerCount = model.plannedMoves.size();
-List<GroupEstimate> sources = model.sortGroups(group -> group.load).reversed();
-for (GroupEstimate source : sources) {
-boolean hasMoved = true;
-while (hasMoved && source.freeMoveCount > 0 && isOverloaded(source, STOP_RATIO)) { hasMoved = planImprovingMove(source); }
-}
-if (isIdle && model.plannedMoves.size() == formerCount) { sources.forEach(this::planSeparatingMove); }
-}
+    @Override
+    public boolean needsMoves(boolean isActive) {
+        return model.sortGroups(group -> group.load).stream()
+                .anyMatch(group -> isOverloaded(group, isActive ? STOP_RATIO : START_RATIO));
+    }
 
-/** The sustained load lags behind each change, so it is used only while the latest load confirms it. */
-private boolean isOverloaded(GroupEstimate group, double ratio) {
-return group.load > Math.max(model.minLoad, ratio * model.meanLoad) && isConfirmed(group); }
+    @Override
+    public void planMoves(boolean isIdle) {
+        int formerCount = model.plannedMoves.size();
+        List<GroupEstimate> sources = model.sortGroups(group -> group.load).reversed();
+        for (GroupEstimate source : sources) {
+            boolean hasMoved = true;
+            while (hasMoved && source.freeMoveCount > 0 && isOverloaded(source, STOP_RATIO)) {
+                hasMoved = planImprovingMove(source);
+            }
+        }
+        if (isIdle && model.plannedMoves.size() == formerCount) {
+            sources.forEach(this::planSeparatingMove);
+        }
+    }
 
-private boolean isConfirmed(GroupEstimate group) {
-return group.latestLoad > STOP_RATIO * model.meanLatestLoad && Math.abs(group.latestLoad - group.load) <= MAX_LATEST_DEVIATION * group.load;
-}
+    /** The sustained load lags behind each change, so it is used only while the latest load confirms it. */
+    private boolean isOverloaded(GroupEstimate group, double ratio) {
+        return group.load > Math.max(model.minLoad, ratio * model.meanLoad) && isConfirmed(group);
+    }
 
-/** Plans the move with the best gain for its size, where the gain is the drop of the higher of the two loads. */
+    private boolean isConfirmed(GroupEstimate group) {
+        return group.latestLoad > STOP_RATIO * model.meanLatestLoad
+                && Math.abs(group.latestLoad - group.load) <= MAX_LATEST_DEVIATION * group.load;
+    }
+
+    /** Plans the move with the best gain for its size, where the gain is the drop of the higher of the two loads. */
     private boolean planImprovingMove(GroupEstimate source) {
-        double hottestLoad = source.shards.stream().mapToDouble(ShardEstimate::load).max().orElse(0);
+        double hottestLoad =
+                source.shards.stream().mapToDouble(ShardEstimate::load).max().orElse(0);
         double minimumGain = hottestLoad > LIMIT_RATIO * model.meanLoad
                 ? MIN_GAIN_BESIDE_HOT_SHARD * source.load
                 : (source.load - hottestLoad) / (2.0 * source.shards.size());
@@ -63,7 +70,8 @@ return group.latestLoad > STOP_RATIO * model.meanLatestLoad && Math.abs(group.la
                 double score = gain / (1 + shard.sizeBytes() / typicalSizeBytes);
                 boolean isWorthwhile = gain >= Math.max(minimumGain, MIN_GAIN_PER_MOVED_LOAD * shard.load());
                 boolean fits = !isBusy(shard) || shard.load() < maxBusyLoad;
-                if (isWorthwhile && fits && score > bestScore && canMove(source, target, shard)) { best = shard;
+                if (isWorthwhile && fits && score > bestScore && canMove(source, target, shard)) {
+                    best = shard;
                     bestScore = score;
                 }
             }
@@ -83,13 +91,17 @@ return group.latestLoad > STOP_RATIO * model.meanLatestLoad && Math.abs(group.la
         if (!isOverloaded(source, START_RATIO) || sumBusyShards(source) <= START_RATIO * model.meanLoad) {
             return;
         }
-        source.shards.stream().filter(shard -> isBusy(shard) && shard.isMovable()).min(Comparator.comparingDouble(ShardEstimate::load))
-.ifPresent(shard -> model.sortGroups(group -> group.load).stream()
-.filter(target -> sumBusyShards(target) + shard.load() <= START_RATIO * model.meanLoad && canMove(source, target, shard))
-.findFirst().ifPresent(target -> planMove(source, target, shard, "; the move separates busy shards")));
-}
+        source.shards.stream()
+                .filter(shard -> isBusy(shard) && shard.isMovable())
+                .min(Comparator.comparingDouble(ShardEstimate::load))
+                .ifPresent(shard -> model.sortGroups(group -> group.load).stream()
+                        .filter(target -> sumBusyShards(target) + shard.load() <= START_RATIO * model.meanLoad
+                                && canMove(source, target, shard))
+                        .findFirst()
+                        .ifPresent(target -> planMove(source, target, shard, "; the move separates busy shards")));
+    }
 
-/** A quiet shard always fits into a group at the mean load. */
+    /** A quiet shard always fits into a group at the mean load. */
     private boolean isBusy(ShardEstimate shard) {
         return shard.load() > (START_RATIO - 1) * model.meanLoad;
     }
@@ -102,18 +114,31 @@ return group.latestLoad > STOP_RATIO * model.meanLatestLoad && Math.abs(group.la
     }
 
     private List<GroupEstimate> listTargets(GroupEstimate source) {
-        return model.sortGroups(group -> group.load).stream().filter(target -> target.freeMoveCount > 0)
+        return model.sortGroups(group -> group.load).stream()
+                .filter(target -> target.freeMoveCount > 0)
                 .takeWhile(target -> target.load < Math.min(source.load, STOP_RATIO * model.meanLoad))
                 .toList();
     }
 
+    private boolean canMove(GroupEstimate source, GroupEstimate target, ShardEstimate shard) {
+        double maxSizeBytes = Math.max(NEGLIGIBLE_SIZE_BYTES, MAX_SIZE_RATIO * model.meanSizeBytes);
+        return (target.shards.isEmpty() || target.sizeBytes + shard.sizeBytes() <= maxSizeBytes)
+                && model.canMove(source, target, shard);
+    }
 
-private boolean canMove(GroupEstimate source, GroupEstimate target, ShardEstimate shard) {
-double maxSizeBytes = Math.max(NEGLIGIBLE_SIZE_BYTES, MAX_SIZE_RATIO * model.meanSizeBytes);
-return (target.shards.isEmpty() || target.sizeBytes + shard.sizeBytes() <= maxSizeBytes) && model.canMove(source, target, shard);
-}
-
-private void planMove(GroupEstimate source, GroupEstimate target, ShardEstimate shard, String reasonSuffix) {
-model.planMove(source, target, shard, String.format(Locale.ROOT, "group %d has %.2f times the mean sustained load, group %d has %.2f, and the shard has %.0f operations/s%s", source.groupId, source.load / model.meanLoad, target.groupId, target.load / model.meanLoad, shard.load(), reasonSuffix));
-}
+    private void planMove(GroupEstimate source, GroupEstimate target, ShardEstimate shard, String reasonSuffix) {
+        model.planMove(
+                source,
+                target,
+                shard,
+                String.format(
+                        Locale.ROOT,
+                        "group %d has %.2f times the mean sustained load, group %d has %.2f, and the shard has %.0f operations/s%s",
+                        source.groupId,
+                        source.load / model.meanLoad,
+                        target.groupId,
+                        target.load / model.meanLoad,
+                        shard.load(),
+                        reasonSuffix));
+    }
 }

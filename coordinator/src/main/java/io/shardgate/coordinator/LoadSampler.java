@@ -8,8 +8,8 @@ final class LoadSampler {
     private static final long MIN_INTERVAL_MILLIS = 2_000;
     private static final int PERSISTENCE_PER_COPY_DURATION = 4;
 
-/** A faster copy does the same work in less time, so the cost does not follow the actual rate. */
-private static final double COPY_BYTES_PER_SECOND = 60e6;
+    /** A faster copy does the same work in less time, so the cost does not follow the actual rate. */
+    private static final double COPY_BYTES_PER_SECOND = 60e6;
 
     /** Below this load on a group, differences are noise. */
     private static final double MIN_OPERATIONS_PER_SECOND = 50;
@@ -30,8 +30,13 @@ private static final double COPY_BYTES_PER_SECOND = 60e6;
 
     void closeIntervalIfDue() {
         // The mean is weighted by size, so that many empty shards do not make the large ones appear cheap.
-        double totalBytes = state.shards.stream().mapToDouble(shard -> (double) shard.sizeBytes).sum();
-        typicalSizeBytes = state.shards.stream().mapToDouble(shard -> (double) shard.sizeBytes * shard.sizeBytes).sum() / Math.max(1, totalBytes);
+        double totalBytes = state.shards.stream()
+                .mapToDouble(shard -> (double) shard.sizeBytes)
+                .sum();
+        typicalSizeBytes = state.shards.stream()
+                        .mapToDouble(shard -> (double) shard.sizeBytes * shard.sizeBytes)
+                        .sum()
+                / Math.max(1, totalBytes);
         long elapsedMillis = context.getMillis() - intervalStartMillis;
         if (elapsedMillis >= getIntervalMillis()) {
             state.shards.forEach(shard -> shard.load.sustained.closeInterval(elapsedMillis));
@@ -42,20 +47,26 @@ private static final double COPY_BYTES_PER_SECOND = 60e6;
 
     long getIntervalMillis() {
         long copyMillis = (long) (typicalSizeBytes * 1000 / COPY_BYTES_PER_SECOND);
-return Math.max(MIN_INTERVAL_MILLIS, PERSISTENCE_PER_COPY_DURATION * copyMillis / SustainedLoad.MAJORITY_COUNT);
+        return Math.max(MIN_INTERVAL_MILLIS, PERSISTENCE_PER_COPY_DURATION * copyMillis / SustainedLoad.MAJORITY_COUNT);
     }
 
     /** Returns how long a change of load must last to count. */
-    long getPersistenceMillis() { return SustainedLoad.MAJORITY_COUNT * getIntervalMillis(); }
+    long getPersistenceMillis() {
+        return SustainedLoad.MAJORITY_COUNT * getIntervalMillis();
+    }
 
     /** The measurements are not stored, so each coordinator starts anew, and its first interval may lack samples. */
     long getRemainingWarmUpMillis() {
         long missingCount = SustainedLoad.MAJORITY_COUNT + 1 - closedIntervalCount;
-        return missingCount <= 0 ? 0 : Math.max(1, intervalStartMillis + missingCount * getIntervalMillis() - context.getMillis());
+        return missingCount <= 0
+                ? 0
+                : Math.max(1, intervalStartMillis + missingCount * getIntervalMillis() - context.getMillis());
     }
 
     /** Returns the load at which a group's requests during the persistence period cost as much as one copy. */
     double getMinLoad() {
-        return Math.max(MIN_OPERATIONS_PER_SECOND, typicalSizeBytes / COPIED_BYTES_PER_OPERATION * 1000 / getPersistenceMillis());
+        return Math.max(
+                MIN_OPERATIONS_PER_SECOND,
+                typicalSizeBytes / COPIED_BYTES_PER_OPERATION * 1000 / getPersistenceMillis());
     }
 }

@@ -1,8 +1,8 @@
 package io.shardgate.coordinator;
-import io.shardgate.coordinator.RequestLog.Switchover;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.shardgate.coordinator.RequestLog.Switchover;
 import io.shardgate.core.admin.AdminCommand.CheckStop;
 import io.shardgate.core.admin.AdminCommand.SetLag;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
@@ -48,19 +48,25 @@ final class MaintenanceCommands {
                     + ", whose members are " + group.listMemberIds());
         } else if (!group.isServing() || supervisor.isSwitching()) {
             return new Pending("groupId=" + group.id + " is changing its primary, or has none");
-        } else if (nodeId.equals(group.getPrimaryId())) { return describePrimary(group); }
-else if (state.requestLog.findOperation(requestId) instanceof Switchover started) {
-String outcome = group.getPrimaryId() + " is the primary of groupId=" + group.id;
-if (nodeId.isEmpty() && !group.getPrimaryId().equals(started.formerPrimaryId())) { return describePrimary(group); }
-else if (group.getAllocatedTerm() != started.formerTerm()) { throw new CommandException("another appointment has superseded the switchover; " + outcome); }
-else if (!state.requestLog.wasStartedBeforeElection(requestId)) { throw new CommandException("the follower did not catch up in time; " + outcome); }
-}
-List<String> successorIds = supervisor.listSuccessorIds();
+        } else if (nodeId.equals(group.getPrimaryId())) {
+            return describePrimary(group);
+        } else if (state.requestLog.findOperation(requestId) instanceof Switchover started) {
+            String outcome = group.getPrimaryId() + " is the primary of groupId=" + group.id;
+            if (nodeId.isEmpty() && !group.getPrimaryId().equals(started.formerPrimaryId())) {
+                return describePrimary(group);
+            } else if (group.getAllocatedTerm() != started.formerTerm()) {
+                throw new CommandException("another appointment has superseded the switchover; " + outcome);
+            } else if (!state.requestLog.wasStartedBeforeElection(requestId)) {
+                throw new CommandException("the follower did not catch up in time; " + outcome);
+            }
+        }
+        List<String> successorIds = supervisor.listSuccessorIds();
         if (nodeId.isEmpty() ? successorIds.isEmpty() : !successorIds.contains(nodeId)) {
             throw new CommandException("the new primary must be a running, verified follower that is not shutting "
                     + "down; groupId=" + group.id + " has " + successorIds);
         }
-        state.requestLog.startOperation(requestId, new Switchover(group.getAllocatedTerm(), group.getPrimaryId())); supervisor.startSwitchover(requestId, nodeId.isEmpty() ? successorIds.getFirst() : nodeId);
+        state.requestLog.startOperation(requestId, new Switchover(group.getAllocatedTerm(), group.getPrimaryId()));
+        supervisor.startSwitchover(requestId, nodeId.isEmpty() ? successorIds.getFirst() : nodeId);
         return new Pending("the follower is catching up");
     }
 

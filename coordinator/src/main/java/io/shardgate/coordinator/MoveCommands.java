@@ -4,7 +4,6 @@ import io.shardgate.core.admin.AdminCommand.CancelDrain;
 import io.shardgate.core.admin.AdminCommand.CancelMove;
 import io.shardgate.core.admin.AdminCommand.DrainGroup;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
-import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Pending;
@@ -17,13 +16,11 @@ final class MoveCommands {
     private final ClusterState state;
     private final MoveTracker tracker;
     private final MoveScheduler scheduler;
-    
 
     MoveCommands(ClusterState state, MoveTracker tracker, MoveScheduler scheduler) {
         this.state = state;
         this.tracker = tracker;
         this.scheduler = scheduler;
-        
     }
 
     AdminResult moveShard(long requestId, MoveShard command) throws CommandException {
@@ -32,7 +29,7 @@ final class MoveCommands {
             return describeMove(started);
         }
         Shard shard = CommandException.requireShard(state, command.shardId());
-if (command.maxFreezeNanos() < 0
+        if (command.maxFreezeNanos() < 0
                 || command.copyBytesPerSecond() < MoveShard.DEFAULT_COPY_RATE
                 || command.catchUpBytesPerSecond() < 0) {
             throw new CommandException("the freeze budget and the rate limits must not be negative: " + command);
@@ -43,8 +40,12 @@ if (command.maxFreezeNanos() < 0
                     + shard.moves.getLast().getPlan().moveId());
         } else if (shard.route.groupId() == target.id) {
             throw new CommandException("shardId=" + shard.id + " is already in groupId=" + target.id);
-        } String refusal = MoveTargets.findRefusal(state, shard, target); if (!refusal.isEmpty()) { throw new CommandException(refusal); }
-String waitReason = tracker.findWaitReason(shard, target);
+        }
+        String refusal = MoveTargets.findRefusal(state, shard, target);
+        if (!refusal.isEmpty()) {
+            throw new CommandException(refusal);
+        }
+        String waitReason = tracker.findWaitReason(shard, target);
         return waitReason.isEmpty()
                 ? describeMove(tracker.startMove(command, Initiator.OPERATOR, requestId))
                 : new Pending(waitReason);
@@ -67,21 +68,32 @@ String waitReason = tracker.findWaitReason(shard, target);
                     "moveId=" + command.moveId() + " cannot be aborted: the target already owns the shard");
         }
         Group source = state.groups.get(move.getPlan().source().groupId());
-boolean isRepeated = source != null && source.isDraining();
-tracker.abortMove(move, "aborted by an operator" + (isRepeated ? "; the drain of its group moves the shard again, unless that is canceled" : ""));
+        boolean isRepeated = source != null && source.isDraining();
+        tracker.abortMove(
+                move,
+                "aborted by an operator"
+                        + (isRepeated
+                                ? "; the drain of its group moves the shard again, unless that is canceled"
+                                : ""));
         return move.hasEnded() ? describeMove(move) : new Pending("the source group has not committed the abort");
     }
 
     AdminResult drainGroup(DrainGroup command) throws CommandException {
         Group group = CommandException.requireGroup(state, command.groupId());
-        List<Integer> pinnedIds = state.shardPins.listShardIds().stream().filter(shardId -> state.shards.get(shardId).isInOrEntering(group)).toList();
-if (!pinnedIds.isEmpty()) { throw new CommandException("groupId=" + group.id + " has the pinned shards " + pinnedIds + "; first use 'move' or 'balancer unpin' on them"); }
-boolean isEmpty = group.shardIds.isEmpty() && group.moves.isEmpty();
+        List<Integer> pinnedIds = state.shardPins.listShardIds().stream()
+                .filter(shardId -> state.shards.get(shardId).isInOrEntering(group))
+                .toList();
+        if (!pinnedIds.isEmpty()) {
+            throw new CommandException("groupId=" + group.id + " has the pinned shards " + pinnedIds
+                    + "; first use 'move' or 'balancer unpin' on them");
+        }
+        boolean isEmpty = group.shardIds.isEmpty() && group.moves.isEmpty();
         List<Group> targets = state.groups.values().stream()
                 .filter(other -> other.id != group.id && !other.isDraining())
                 .toList();
         if (!isEmpty && targets.isEmpty()) {
-            throw new CommandException("no other group can receive the shards of groupId=" + group.id + (group.isDraining() ? "; the drain waits" : ""));
+            throw new CommandException("no other group can receive the shards of groupId=" + group.id
+                    + (group.isDraining() ? "; the drain waits" : ""));
         }
         String shortage = group.isDraining()
                 ? CapacityCheck.findDrainBlocker(state, group)
@@ -107,10 +119,18 @@ boolean isEmpty = group.shardIds.isEmpty() && group.moves.isEmpty();
 
     AdminResult cancelDrain(CancelDrain command) throws CommandException {
         Group group = CommandException.requireGroup(state, command.groupId());
-        state.requestLog.finishRequests(new RequestLog.Drain(group.id), new AdminResult.Failed("the drain of groupId=" + group.id + " was canceled with " + group.shardIds.size() + " shards left"));
-group.updateRecord(stored -> stored.withDraining(false));
-List<Long> moveIds = group.listOutgoingMoves().stream().map(move -> move.getPlan().moveId()).toList();
-        return new Done("Group " + group.id + " can receive shards" + (moveIds.isEmpty() ? "" : "; its outgoing moves " + moveIds + " continue unless 'move abort' ends them"));
+        state.requestLog.finishRequests(
+                new RequestLog.Drain(group.id),
+                new AdminResult.Failed("the drain of groupId=" + group.id + " was canceled with "
+                        + group.shardIds.size() + " shards left"));
+        group.updateRecord(stored -> stored.withDraining(false));
+        List<Long> moveIds = group.listOutgoingMoves().stream()
+                .map(move -> move.getPlan().moveId())
+                .toList();
+        return new Done("Group " + group.id + " can receive shards"
+                + (moveIds.isEmpty()
+                        ? ""
+                        : "; its outgoing moves " + moveIds + " continue unless 'move abort' ends them"));
     }
 
     private AdminResult describeMove(Move move) {

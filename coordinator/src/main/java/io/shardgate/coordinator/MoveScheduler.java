@@ -72,7 +72,8 @@ final class MoveScheduler {
             Shard shard = state.shards.get(shardId);
             if (source.moves.size() >= maxMoveCount) {
                 return;
-            } else if (!shard.moves.isEmpty() || state.shardPins.isPinned(shardId)
+            } else if (!shard.moves.isEmpty()
+                    || state.shardPins.isPinned(shardId)
                     || context.getMillis() - shard.lastMoveEndedAtMillis < RETRY_DELAY_MILLIS) {
                 continue;
             }

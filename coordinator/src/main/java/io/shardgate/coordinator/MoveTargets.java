@@ -6,8 +6,12 @@ final class MoveTargets {
 
     /** Returns why {@code target} is not eligible, or an empty string. A move also waits until its target is healthy. */
     static String findRefusal(ClusterState state, Shard shard, Group target) {
-        if (target.isDraining()) { return "target groupId=" + target.id + " is draining"; }
+        if (target.isDraining()) {
+            return "target groupId=" + target.id + " is draining";
+        }
         String shortage = CapacityCheck.findMoveShortage(state, shard, target);
-        return shortage.isEmpty() ? "" : "shardId=" + shard.id + " does not fit into groupId=" + target.id + ": " + shortage;
+        return shortage.isEmpty()
+                ? ""
+                : "shardId=" + shard.id + " does not fit into groupId=" + target.id + ": " + shortage;
     }
 }

@@ -1,6 +1,6 @@
 package io.shardgate.coordinator;
-import io.shardgate.coordinator.RequestLog.ForcedRecovery;
 
+import io.shardgate.coordinator.RequestLog.ForcedRecovery;
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
@@ -64,11 +64,16 @@ final class RecoveryCommands {
         recovery.setConsent(command);
         blockedSinceMillisByGroupId.remove(group.id);
         ForcedRecovery operation = new ForcedRecovery(group.id);
-// Each running request repeats its own consent, so only one may remain.
-state.requestLog.finishRequests(operation, new AdminResult.Failed("a later 'group recover' continues the recovery of groupId=" + group.id + " with its own options"));
-state.requestLog.startOperation(requestId, operation);
-if (!group.isRecovering()) { supervisors.getSupervisor(group).startRecovery(); }
-return new Pending("groupId=" + group.id + " is recovering");
+        // Each running request repeats its own consent, so only one may remain.
+        state.requestLog.finishRequests(
+                operation,
+                new AdminResult.Failed("a later 'group recover' continues the recovery of groupId=" + group.id
+                        + " with its own options"));
+        state.requestLog.startOperation(requestId, operation);
+        if (!group.isRecovering()) {
+            supervisors.getSupervisor(group).startRecovery();
+        }
+        return new Pending("groupId=" + group.id + " is recovering");
     }
 
     /**

@@ -31,7 +31,10 @@ final class RequestLog {
     record Switchover(@Tag(1) long formerTerm, @Tag(2) String formerPrimaryId) implements Operation {}
 
     @Tag(3)
-    record Replacement(@Tag(1) int groupId, @Tag(2) String oldNodeId, @Tag(3) String newNodeId) implements Operation {}
+    record Replacement(
+            @Tag(1) int groupId,
+            @Tag(2) String oldNodeId,
+            @Tag(3) String newNodeId) implements Operation {}
 
     @Tag(4)
     record ForcedRecovery(@Tag(1) int groupId) implements Operation {}
@@ -69,19 +72,23 @@ final class RequestLog {
 
     RequestLog(MetadataWriter writer, List<RequestRecord> storedRecords) {
         this.writer = writer;
-        storedRecords.stream().sorted(Comparator.comparingLong(RequestRecord::sequence)).forEach(stored -> {
-            recordsByRequestId.put(stored.requestId(), stored);
-            lastSequence = stored.sequence();
-        });
+        storedRecords.stream()
+                .sorted(Comparator.comparingLong(RequestRecord::sequence))
+                .forEach(stored -> {
+                    recordsByRequestId.put(stored.requestId(), stored);
+                    lastSequence = stored.sequence();
+                });
         sequenceAtElection = lastSequence;
     }
 
-    @Nullable AdminResult findResult(long requestId) {
+    @Nullable
+    AdminResult findResult(long requestId) {
         RequestRecord stored = recordsByRequestId.get(requestId);
         return stored == null ? null : stored.result();
     }
 
-    @Nullable Operation findOperation(long requestId) {
+    @Nullable
+    Operation findOperation(long requestId) {
         RequestRecord stored = recordsByRequestId.get(requestId);
         return stored == null ? null : stored.operation();
     }
@@ -108,8 +115,7 @@ final class RequestLog {
         AdminResult storedResult = result instanceof Failed(String reason) && reason.length() > MAX_REASON_LENGTH
                 ? new Failed(reason.substring(0, MAX_REASON_LENGTH) + "...")
                 : result;
-        saveRecord(new RequestRecord(
-                requestId, ++lastSequence, findOperation(requestId), storedResult));
+        saveRecord(new RequestRecord(requestId, ++lastSequence, findOperation(requestId), storedResult));
     }
 
     /** Ends every request that awaits {@code operation}. */

@@ -26,9 +26,12 @@ final class Shard {
         this.route = new ShardRoute(id, 0, -1);
     }
 
-    boolean isInOrEntering(Group group) { return route.groupId() == group.id || moves.stream().anyMatch(move -> move.getPlan().target().groupId() == group.id); }
+    boolean isInOrEntering(Group group) {
+        return route.groupId() == group.id
+                || moves.stream().anyMatch(move -> move.getPlan().target().groupId() == group.id);
+    }
 
-boolean isActivated() {
+    boolean isActivated() {
         return activatedGeneration > 0 && activatedGeneration == route.generation();
     }
 }

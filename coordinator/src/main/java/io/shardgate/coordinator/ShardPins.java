@@ -14,7 +14,9 @@ final class ShardPins {
     @Tag(101)
     record ShardPinRecord(@Tag(1) int shardId) implements StoredMetadata.Entry {
         @Override
-        public String getKey() { return "pinned-shard-" + shardId; }
+        public String getKey() {
+            return "pinned-shard-" + shardId;
+        }
     }
 
     private final MetadataWriter writer;
@@ -25,9 +27,13 @@ final class ShardPins {
         storedPins.forEach(pin -> shardIds.add(pin.shardId()));
     }
 
-    boolean isPinned(int shardId) { return shardIds.contains(shardId); }
+    boolean isPinned(int shardId) {
+        return shardIds.contains(shardId);
+    }
 
-    List<Integer> listShardIds() { return List.copyOf(shardIds); }
+    List<Integer> listShardIds() {
+        return List.copyOf(shardIds);
+    }
 
     void pinShard(int shardId) {
         if (shardIds.add(shardId)) {

@@ -21,24 +21,38 @@ record SizePlanner(BalanceModel model) implements BalancePlanner {
     private record Candidate(GroupEstimate source, GroupEstimate target, ShardEstimate shard) {}
 
     @Override
-    public boolean needsMoves(boolean isActive) { return findCandidate(isActive).isPresent(); }
+    public boolean needsMoves(boolean isActive) {
+        return findCandidate(isActive).isPresent();
+    }
 
     @Override
     public void planMoves(boolean isIdle) {
-        findCandidate(true).ifPresent(move -> model.planMove(move.source(), move.target(), move.shard(), describeGroup(move.source()) + ", and " + describeGroup(move.target())));
+        findCandidate(true)
+                .ifPresent(move -> model.planMove(
+                        move.source(),
+                        move.target(),
+                        move.shard(),
+                        describeGroup(move.source()) + ", and " + describeGroup(move.target())));
     }
 
     private Optional<Candidate> findCandidate(boolean isActive) {
-        double minGapBytes = (isActive ? STOP_GAP_RATIO : START_GAP_RATIO) * model.computeMean(group -> group.weightBytes);
+        double minGapBytes =
+                (isActive ? STOP_GAP_RATIO : START_GAP_RATIO) * model.computeMean(group -> group.weightBytes);
         double maxLoad = Math.max(model.minLoad / 2, (isActive ? LoadPlanner.STOP_RATIO : 1) * model.meanLoad);
         List<GroupEstimate> groups = model.sortGroups(group -> group.weightBytes);
         for (GroupEstimate source : groups.reversed()) {
-            List<ShardEstimate> shards = source.shards.stream().sorted(Comparator.comparingDouble(shard -> shard.load() / shard.getWeightBytes())).toList();
+            List<ShardEstimate> shards = source.shards.stream()
+                    .sorted(Comparator.comparingDouble(shard -> shard.load() / shard.getWeightBytes()))
+                    .toList();
             for (GroupEstimate target : groups) {
                 double gapBytes = source.weightBytes - target.weightBytes;
-                if (gapBytes <= minGapBytes) { break; }
+                if (gapBytes <= minGapBytes) {
+                    break;
+                }
                 for (ShardEstimate shard : shards) {
-                    if (MIN_GAP_PER_SHARD * shard.getWeightBytes() <= gapBytes && target.load + shard.load() <= maxLoad && model.canMove(source, target, shard)) {
+                    if (MIN_GAP_PER_SHARD * shard.getWeightBytes() <= gapBytes
+                            && target.load + shard.load() <= maxLoad
+                            && model.canMove(source, target, shard)) {
                         return Optional.of(new Candidate(source, target, shard));
                     }
                 }

@@ -13,23 +13,35 @@ record SpacePlanner(BalanceModel model) implements BalancePlanner {
     private static final double MIN_SIZE_RATIO = 0.01;
 
     @Override
-    public boolean needsMoves(boolean isActive) { return !listSources().isEmpty(); }
+    public boolean needsMoves(boolean isActive) {
+        return !listSources().isEmpty();
+    }
 
     @Override
-    public void planMoves(boolean isIdle) { listSources().forEach(this::planMove); }
+    public void planMoves(boolean isIdle) {
+        listSources().forEach(this::planMove);
+    }
 
     private List<GroupEstimate> listSources() {
-        return model.sortGroups(group -> (double) group.freeBytes).stream().filter(GroupEstimate::isNearlyFull).toList();
+        return model.sortGroups(group -> (double) group.freeBytes).stream()
+                .filter(GroupEstimate::isNearlyFull)
+                .toList();
     }
 
     private void planMove(GroupEstimate source) {
         List<ShardEstimate> shards = source.shards.stream()
                 .filter(shard -> shard.sizeBytes() >= MIN_SIZE_RATIO * source.minFreeBytes)
-                .sorted(Comparator.comparingDouble(shard -> (shard.load() + 1) / shard.sizeBytes())).toList();
+                .sorted(Comparator.comparingDouble(shard -> (shard.load() + 1) / shard.sizeBytes()))
+                .toList();
         for (GroupEstimate target : model.sortGroups(group -> group.load)) {
             for (ShardEstimate shard : shards) {
                 if (model.canMove(source, target, shard)) {
-                    model.planMove(source, target, shard, "group " + source.groupId + " has only " + formatSize(source.freeBytes) + " of free disk space");
+                    model.planMove(
+                            source,
+                            target,
+                            shard,
+                            "group " + source.groupId + " has only " + formatSize(source.freeBytes)
+                                    + " of free disk space");
                     return;
                 }
             }

@@ -165,10 +165,12 @@ final class SpareReplacer {
     }
 
     /** Runs the command {@code node replace}, with all its checks, and returns the reason if that changed nothing. */
-    private Optional<String> replaceMember(Group group, String oldNodeId, Node newNode, String reason) { long requestId = context.createRandomId();
+    private Optional<String> replaceMember(Group group, String oldNodeId, Node newNode, String reason) {
+        long requestId = context.createRandomId();
         try {
             // The conflicts that the group already has must not prevent its repair.
-            AdminResult result = topology.replaceNode(requestId, new ReplaceNode(oldNodeId, newNode.getId(), true, true));
+            AdminResult result =
+                    topology.replaceNode(requestId, new ReplaceNode(oldNodeId, newNode.getId(), true, true));
             if (group.getMembership().hasMember(oldNodeId)
                     && result instanceof AdminResult.Pending(String waitReason)) {
                 return Optional.of(waitReason);
@@ -176,7 +178,8 @@ final class SpareReplacer {
         } catch (CommandException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
-        state.requestLog.finishRequest(requestId, new AdminResult.Done(reason)); context.metrics.replacements.accept(1);
+        state.requestLog.finishRequest(requestId, new AdminResult.Done(reason));
+        context.metrics.replacements.accept(1);
         actionLog.accept(
                 "group " + group.id + ": replaced " + oldNodeId + " with " + newNode.getId() + ", because " + reason);
         return Optional.empty();

@@ -22,7 +22,9 @@ record StoredMetadata(
         ClusterRecord cluster,
         List<GroupRecord> groups,
         List<ShardRoute> shardRoutes,
-        List<MoveRecord> moves, List<ShardPins.ShardPinRecord> shardPins, List<RequestLog.RequestRecord> requests,
+        List<MoveRecord> moves,
+        List<ShardPins.ShardPinRecord> shardPins,
+        List<RequestLog.RequestRecord> requests,
         List<CoordinatorRegistry.CoordinatorName> coordinatorNames,
         List<RecoveryRecords.AppointmentsRecord> appointments,
         List<RecoveryRecords.LostRangesRecord> lostRanges,
@@ -38,7 +40,9 @@ record StoredMetadata(
                     GroupRecord,
                     ShardRecord,
                     MoveRecord,
-                    PrimaryPins.PinRecord, ShardPins.ShardPinRecord, RequestLog.RequestRecord,
+                    PrimaryPins.PinRecord,
+                    ShardPins.ShardPinRecord,
+                    RequestLog.RequestRecord,
                     RecoveryRecords.AppointmentsRecord,
                     RecoveryRecords.LostRangesRecord {
         String getKey();
@@ -56,7 +60,9 @@ record StoredMetadata(
         ClusterRecord cluster = ClusterRecord.UNINITIALIZED;
         List<GroupRecord> groups = new ArrayList<>();
         List<ShardRoute> shardRoutes = new ArrayList<>();
-        List<MoveRecord> moves = new ArrayList<>(); List<ShardPins.ShardPinRecord> shardPins = new ArrayList<>(); List<RequestLog.RequestRecord> requests = new ArrayList<>();
+        List<MoveRecord> moves = new ArrayList<>();
+        List<ShardPins.ShardPinRecord> shardPins = new ArrayList<>();
+        List<RequestLog.RequestRecord> requests = new ArrayList<>();
         List<CoordinatorRegistry.CoordinatorName> coordinatorNames = List.of();
         List<PrimaryPins.PinRecord> primaryPins = new ArrayList<>();
         List<RecoveryRecords.AppointmentsRecord> appointments = new ArrayList<>();
@@ -68,14 +74,25 @@ record StoredMetadata(
                 case ClusterRecord entry -> cluster = entry;
                 case GroupRecord entry -> groups.add(entry);
                 case ShardRecord entry -> shardRoutes.add(entry.route());
-                case MoveRecord entry -> moves.add(entry); case ShardPins.ShardPinRecord entry -> shardPins.add(entry); case RequestLog.RequestRecord entry -> requests.add(entry);
+                case MoveRecord entry -> moves.add(entry);
+                case ShardPins.ShardPinRecord entry -> shardPins.add(entry);
+                case RequestLog.RequestRecord entry -> requests.add(entry);
                 case PrimaryPins.PinRecord entry -> primaryPins.add(entry);
                 case RecoveryRecords.AppointmentsRecord entry -> appointments.add(entry);
                 case RecoveryRecords.LostRangesRecord entry -> lostRanges.add(entry);
             }
         }
         return new StoredMetadata(
-                cluster, groups, shardRoutes, moves, shardPins, requests, coordinatorNames, appointments, lostRanges, primaryPins);
+                cluster,
+                groups,
+                shardRoutes,
+                moves,
+                shardPins,
+                requests,
+                coordinatorNames,
+                appointments,
+                lostRanges,
+                primaryPins);
     }
 
     /** Decodes the value of {@link MetadataStore#FORMAT_KEY}, which every release can read. */

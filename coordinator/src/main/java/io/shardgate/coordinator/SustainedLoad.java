@@ -28,7 +28,8 @@ final class SustainedLoad {
     private double scanAllowance;
 
     void addSample(long newOperationCount, long scannedKeyCount, long elapsedMillis) {
-        scanAllowance = scanAllowance * StrictMath.exp(-elapsedMillis / SCAN_ALLOWANCE_TIME_CONSTANT_MILLIS) + MAX_OPERATIONS_PER_SCANNED_KEY * scannedKeyCount;
+        scanAllowance = scanAllowance * StrictMath.exp(-elapsedMillis / SCAN_ALLOWANCE_TIME_CONSTANT_MILLIS)
+                + MAX_OPERATIONS_PER_SCANNED_KEY * scannedKeyCount;
         // Only the excess is attributed to the export, or else a scanned shard would appear idle.
         double exportCount = Math.clamp(newOperationCount - sustainedRate * elapsedMillis / 1000, 0, scanAllowance);
         scanAllowance -= exportCount;
@@ -38,7 +39,9 @@ final class SustainedLoad {
 
     /** Skips an interval without a sample, so that an outage does not look like a drop of the load. */
     void closeInterval(long intervalMillis) {
-        if (sampledMillis == 0) { return; }
+        if (sampledMillis == 0) {
+            return;
+        }
         latestIndex = (latestIndex + 1) % INTERVAL_COUNT;
         rates[latestIndex] = operationCount * 1000 / sampledMillis;
         operationCount = 0;
@@ -49,10 +52,17 @@ final class SustainedLoad {
         // The median of a few requests per interval is too coarse, so the rates within its Poisson noise are averaged.
         double intervalSeconds = intervalMillis / 1000.0;
         double tolerance = MAX_STANDARD_DEVIATIONS * Math.sqrt(median * intervalSeconds + 1) / intervalSeconds;
-        sustainedRate = Arrays.stream(rates).filter(rate -> Math.abs(rate - median) <= tolerance).average().orElseThrow();
+        sustainedRate = Arrays.stream(rates)
+                .filter(rate -> Math.abs(rate - median) <= tolerance)
+                .average()
+                .orElseThrow();
     }
 
-    double getSustainedRate() { return sustainedRate; }
+    double getSustainedRate() {
+        return sustainedRate;
+    }
 
-    double getLatestRate() { return rates[latestIndex]; }
+    double getLatestRate() {
+        return rates[latestIndex];
+    }
 }

@@ -1,6 +1,6 @@
 package io.shardgate.coordinator;
-import io.shardgate.coordinator.RequestLog.Replacement;
 
+import io.shardgate.coordinator.RequestLog.Replacement;
 import io.shardgate.core.admin.AdminCommand.AddGroup;
 import io.shardgate.core.admin.AdminCommand.InitCluster;
 import io.shardgate.core.admin.AdminCommand.RemoveGroup;
@@ -93,17 +93,23 @@ final class TopologyCommands {
         } else if (isAwaitedByImport(group)) {
             return new Pending("another group has not yet learned the outcome of a move from groupId=" + group.id);
         }
-        state.requestLog.finishRequests(new RequestLog.Drain(group.id), new Done("Group " + group.id + " has no shards, and is removed")); state.removeGroup(group);
+        state.requestLog.finishRequests(
+                new RequestLog.Drain(group.id), new Done("Group " + group.id + " has no shards, and is removed"));
+        state.removeGroup(group);
         return done;
     }
 
     AdminResult replaceNode(long requestId, ReplaceNode command) throws CommandException {
-if (state.requestLog.findOperation(requestId) instanceof Replacement started) { return awaitReplacement(started); }
+        if (state.requestLog.findOperation(requestId) instanceof Replacement started) {
+            return awaitReplacement(started);
+        }
         String oldNodeId = command.oldNodeId();
         String newNodeId = command.newNodeId();
         Group group = state.findGroupOf(oldNodeId);
         if (group == null) {
-            Replacement earlier = requireEarlierReplacement(command); state.requestLog.startOperation(requestId, earlier); return awaitReplacement(earlier);
+            Replacement earlier = requireEarlierReplacement(command);
+            state.requestLog.startOperation(requestId, earlier);
+            return awaitReplacement(earlier);
         }
         if (group.isRebuilding()) {
             return new Pending("groupId=" + group.id + " cannot change its members yet: " + group.describeProblem());
@@ -125,7 +131,8 @@ if (state.requestLog.findOperation(requestId) instanceof Replacement started) { 
             return new Pending("groupId=" + group.id + " could not appoint a primary after the return of " + newNodeId
                     + "; start its third member, or let the rebuild of " + oldNodeId + " finish");
         }
-        Replacement replacement = new Replacement(group.id, oldNodeId, newNodeId); state.requestLog.startOperation(requestId, replacement);
+        Replacement replacement = new Replacement(group.id, oldNodeId, newNodeId);
+        state.requestLog.startOperation(requestId, replacement);
         supervisors.getSupervisor(group).replaceMember(oldNodeId, newMember);
         return awaitReplacement(replacement);
     }
@@ -151,20 +158,35 @@ if (state.requestLog.findOperation(requestId) instanceof Replacement started) { 
     }
 
     private AdminResult awaitReplacement(Replacement replacement) throws CommandException {
-Group group = state.findGroupOf(replacement.newNodeId());
-if (group == null || group.id != replacement.groupId()) {
-throw new CommandException("nodeId=" + replacement.newNodeId() + " is no longer a member of groupId=" + replacement.groupId() + (state.isRemoved(replacement.groupId()) ? ", which was removed" : ": a later replacement has removed it"));
-}
-return group.isHealthy() || !state.isInitialized()
-                ? new Done(replacement.newNodeId() + " has replaced " + replacement.oldNodeId() + " in group " + group.id)
+        Group group = state.findGroupOf(replacement.newNodeId());
+        if (group == null || group.id != replacement.groupId()) {
+            throw new CommandException(
+                    "nodeId=" + replacement.newNodeId() + " is no longer a member of groupId=" + replacement.groupId()
+                            + (state.isRemoved(replacement.groupId())
+                                    ? ", which was removed"
+                                    : ": a later replacement has removed it"));
+        }
+        return group.isHealthy() || !state.isInitialized()
+                ? new Done(
+                        replacement.newNodeId() + " has replaced " + replacement.oldNodeId() + " in group " + group.id)
                 : new Pending("groupId=" + group.id + " is catching up: " + group.describeProblem());
     }
 
     /** Identifies a replacement by its nodes, so that an operator can run the command again to continue waiting. */
-private Replacement requireEarlierReplacement(ReplaceNode command) throws CommandException {
-List<Replacement> replacements = state.requestLog.listOperations(Replacement.class).filter(earlier -> earlier.oldNodeId().equals(command.oldNodeId())).toList();
-return replacements.stream().filter(earlier -> earlier.newNodeId().equals(command.newNodeId())).findFirst().orElseThrow(() -> new CommandException("nodeId=" + command.oldNodeId() + " is not a member of any group" + (replacements.isEmpty() ? "" : "; " + replacements.getFirst().newNodeId() + " has replaced it")));
-}
+    private Replacement requireEarlierReplacement(ReplaceNode command) throws CommandException {
+        List<Replacement> replacements = state.requestLog
+                .listOperations(Replacement.class)
+                .filter(earlier -> earlier.oldNodeId().equals(command.oldNodeId()))
+                .toList();
+        return replacements.stream()
+                .filter(earlier -> earlier.newNodeId().equals(command.newNodeId()))
+                .findFirst()
+                .orElseThrow(
+                        () -> new CommandException("nodeId=" + command.oldNodeId() + " is not a member of any group"
+                                + (replacements.isEmpty()
+                                        ? ""
+                                        : "; " + replacements.getFirst().newNodeId() + " has replaced it")));
+    }
 
     private void requireDescriptors(List<String> nodeIds, int shardCount) throws CommandException {
         for (String nodeId : nodeIds) {

@@ -93,7 +93,8 @@ class BalancerPolicyTest {
         cluster.advanceTime(60_000);
 
         assertThat(listMoves()).containsExactly(List.of(0, 0, 1));
-        assertThat(cluster.getStatus().balancer().lastDecision()).contains("group 0 has only 18.6 GiB of free disk space");
+        assertThat(cluster.getStatus().balancer().lastDecision())
+                .contains("group 0 has only 18.6 GiB of free disk space");
     }
 
     @Test
@@ -108,7 +109,10 @@ class BalancerPolicyTest {
         cluster.executeCommand(new SetBalancer(true));
         runLoad(500, 500, 2);
 
-        assertThat(listMoves()).containsExactlyElementsOf(plan.moves().stream().map(move -> List.of(move.shardId(), move.sourceGroupId(), move.targetGroupId())).toList());
+        assertThat(listMoves())
+                .containsExactlyElementsOf(plan.moves().stream()
+                        .map(move -> List.of(move.shardId(), move.sourceGroupId(), move.targetGroupId()))
+                        .toList());
         assertThat(previewMoves().moves()).isEmpty();
     }
 
@@ -129,7 +133,9 @@ class BalancerPolicyTest {
     @Test
     void pinBlocksDrainAndFollowsExplicitMove() {
         cluster.executeCommand(new PinShard(2));
-        assertThat(cluster.executeCommand(new DrainGroup(0))).isEqualTo(new Failed("groupId=0 has the pinned shards [2]; first use 'move' or 'balancer unpin' on them"));
+        assertThat(cluster.executeCommand(new DrainGroup(0)))
+                .isEqualTo(new Failed(
+                        "groupId=0 has the pinned shards [2]; first use 'move' or 'balancer unpin' on them"));
         assertThat(cluster.getGroup(0).isDraining()).isFalse();
 
         cluster.executeCommand(new MoveShard(2, 1));
@@ -149,31 +155,45 @@ class BalancerPolicyTest {
         MovePlan plan = cluster.listMessages(StartMove.class).getFirst().plan();
         AdminRequest pin = new AdminRequest(77, new PinShard(plan.shardId()));
         assertThat(cluster.executeCommand(pin)).isInstanceOf(Pending.class);
-        assertThat(cluster.listMessages(AbortMove.class)).extracting(AbortMove::plan).containsOnly(plan);
+        assertThat(cluster.listMessages(AbortMove.class))
+                .extracting(AbortMove::plan)
+                .containsOnly(plan);
 
         cluster.executeCommand(new UnpinShard(plan.shardId()));
         assertThat(cluster.executeCommand(pin)).isInstanceOf(Failed.class);
         assertThat(cluster.getStatus().balancer().pinnedShardIds()).isEmpty();
 
         cluster.reportPhase(plan, Phase.ABORTED);
-        assertThat(cluster.executeCommand(pin.command())).isEqualTo(new Done("Shard " + plan.shardId() + " is pinned in group " + plan.source().groupId()));
+        assertThat(cluster.executeCommand(pin.command()))
+                .isEqualTo(new Done("Shard " + plan.shardId() + " is pinned in group "
+                        + plan.source().groupId()));
     }
 
     private void runLoad(long evenShardLoad, long oddShardLoad, int durationMinutes) {
-        IntStream.range(0, SHARD_COUNT).forEach(shardId -> cluster.loads.put(shardId, shardId % 2 == 0 ? evenShardLoad : oddShardLoad));
+        IntStream.range(0, SHARD_COUNT)
+                .forEach(shardId -> cluster.loads.put(shardId, shardId % 2 == 0 ? evenShardLoad : oddShardLoad));
         cluster.advanceCompletingMoves(MINUTES.toMillis(durationMinutes));
     }
 
     private void setFreeSpace(String nodeId, long freeGigabytes) {
-        cluster.getNode(nodeId).capacity = new NodeCapacity(freeGigabytes * GIGABYTE, 250 * GIGABYTE, 12 * GIGABYTE, SpaceLevel.NORMAL, 0, 100, 1_000_000);
+        cluster.getNode(nodeId).capacity = new NodeCapacity(
+                freeGigabytes * GIGABYTE, 250 * GIGABYTE, 12 * GIGABYTE, SpaceLevel.NORMAL, 0, 100, 1_000_000);
     }
 
-    private BalancerPlan previewMoves() { return ((AdminResult.Plan) cluster.executeCommand(new PreviewBalancer())).plan(); }
+    private BalancerPlan previewMoves() {
+        return ((AdminResult.Plan) cluster.executeCommand(new PreviewBalancer())).plan();
+    }
 
     /** Returns the shard, source and target of each move. */
     private List<List<Integer>> listMoves() {
-        return cluster.getStatus().moves().stream().map(move -> List.of(move.shardId(), move.sourceGroupId(), move.targetGroupId())).toList();
+        return cluster.getStatus().moves().stream()
+                .map(move -> List.of(move.shardId(), move.sourceGroupId(), move.targetGroupId()))
+                .toList();
     }
 
-    private List<Integer> listShardCounts() { return cluster.getStatus().groups().stream().map(GroupStatus::shardCount).toList(); }
+    private List<Integer> listShardCounts() {
+        return cluster.getStatus().groups().stream()
+                .map(GroupStatus::shardCount)
+                .toList();
+    }
 }

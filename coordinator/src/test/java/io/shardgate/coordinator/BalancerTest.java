@@ -1,12 +1,12 @@
 package io.shardgate.coordinator;
-import static org.assertj.core.api.Assertions.tuple;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.shardgate.coordinator.BalanceModel.GroupEstimate;
-import io.shardgate.core.admin.BalancerPlan.PlannedMove;
 import io.shardgate.coordinator.BalanceModel.ShardEstimate;
 import io.shardgate.core.admin.AdminCommand.SetBalancer;
+import io.shardgate.core.admin.BalancerPlan.PlannedMove;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -69,7 +69,9 @@ class BalancerTest {
         source.addShard(new ShardEstimate(1, 1_000, 1_000, 1_000_000, true));
         List<GroupEstimate> groups = List.of(source, new GroupEstimate(1, 1), new GroupEstimate(2, 1));
 
-        assertThat(planMoves(new BalanceModel(groups, 0, (_, target) -> target.groupId != 1))).extracting(PlannedMove::shardId, PlannedMove::targetGroupId).containsExactly(tuple(1, 2));
+        assertThat(planMoves(new BalanceModel(groups, 0, (_, target) -> target.groupId != 1)))
+                .extracting(PlannedMove::shardId, PlannedMove::targetGroupId)
+                .containsExactly(tuple(1, 2));
     }
 
     @Test
@@ -108,14 +110,18 @@ class BalancerTest {
         }
     }
 
-    private static List<PlannedMove> planMoves(BalanceModel model) { new LoadPlanner(model).planMoves(true); return model.plannedMoves; }
+    private static List<PlannedMove> planMoves(BalanceModel model) {
+        new LoadPlanner(model).planMoves(true);
+        return model.plannedMoves;
+    }
 
-private static BalanceModel createModel(double[] loads, int[] owners, int groupCount) {
+    private static BalanceModel createModel(double[] loads, int[] owners, int groupCount) {
         List<GroupEstimate> groups = IntStream.range(0, groupCount)
                 .mapToObj(groupId -> new GroupEstimate(groupId, MAX_MOVES_PER_GROUP))
                 .toList();
         for (int shardId = 0; shardId < loads.length; shardId++) {
-            groups.get(owners[shardId]).addShard(new ShardEstimate(shardId, loads[shardId], loads[shardId], 1_000, true));
+            groups.get(owners[shardId])
+                    .addShard(new ShardEstimate(shardId, loads[shardId], loads[shardId], 1_000, true));
         }
         return new BalanceModel(groups, 0, (_, _) -> true);
     }

@@ -171,14 +171,16 @@ class ConcurrentCommandTest {
     void repeatedSettingKeepsLaterSetting(boolean hasFailover) {
         AdminRequest enabling = startRequest(new SetBalancer(true));
         AdminRequest lag = startRequest(new SetLag("b0", 5, 0, 0));
-        assertDone(cluster.executeCommand(lag), "b0 has an apply delay"); cluster.executeCommand(new SetBalancer(false));
+        assertDone(cluster.executeCommand(lag), "b0 has an apply delay");
+        cluster.executeCommand(new SetBalancer(false));
         cluster.executeCommand(new SetLag("b0", 0, 0, 0));
 
         repeatRequest(enabling, hasFailover);
         repeatRequest(lag, hasFailover);
 
         assertThat(cluster.getStatus().balancer().isEnabled()).isFalse();
-        assertThat(cluster.listMessages(InjectLag.class).getLast().applyDelayNanos()).isZero();
+        assertThat(cluster.listMessages(InjectLag.class).getLast().applyDelayNanos())
+                .isZero();
     }
 
     @Test
@@ -194,9 +196,11 @@ class ConcurrentCommandTest {
     }
 
     /** The first attempt only starts the survey. */
-private AdminRequest startRecovery() { return sendAttempt(startRequest(new RecoverGroup(0))); }
+    private AdminRequest startRecovery() {
+        return sendAttempt(startRequest(new RecoverGroup(0)));
+    }
 
-private void wipeTwoMembers() {
+    private void wipeTwoMembers() {
         cluster.wipeNode("a0");
         cluster.wipeNode("b0");
         cluster.advanceTime(2_000);
@@ -212,13 +216,16 @@ private void wipeTwoMembers() {
         return request;
     }
 
-    private AdminRequest startRequest(AdminCommand command) { return sendAttempt(new AdminRequest(++lastRequestId, command)); }
+    private AdminRequest startRequest(AdminCommand command) {
+        return sendAttempt(new AdminRequest(++lastRequestId, command));
+    }
 
-/** Sends one attempt, and disconnects, so that the coordinator executes the command only once. */
+    /** Sends one attempt, and disconnects, so that the coordinator executes the command only once. */
     private AdminRequest sendAttempt(AdminRequest request) {
         RecordingPeer client = new RecordingPeer();
         cluster.coordinator.handleMessage(client, request);
-        cluster.coordinator.handleDisconnect(client); cluster.advanceTime(300);
+        cluster.coordinator.handleDisconnect(client);
+        cluster.advanceTime(300);
         return request;
     }
 
@@ -230,10 +237,14 @@ private void wipeTwoMembers() {
     }
 
     private static void assertDone(AdminResult result, String expectedText) {
-        assertThat(result).isInstanceOfSatisfying(Done.class, done -> assertThat(done.summary()).contains(expectedText));
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        Done.class, done -> assertThat(done.summary()).contains(expectedText));
     }
 
     private static void assertFailed(AdminResult result, String expectedText) {
-        assertThat(result).isInstanceOfSatisfying(Failed.class, failed -> assertThat(failed.reason()).contains(expectedText));
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.reason()).contains(expectedText));
     }
 }

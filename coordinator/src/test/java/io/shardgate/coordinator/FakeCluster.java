@@ -34,7 +34,9 @@ final class FakeCluster {
     final Coordinator coordinator =
             new Coordinator(environment, environment, CoordinatorSettings.createDefault("coordinator-0"));
     /** Operations per second of each shard. */
-    final Map<Integer, Long> loads = new HashMap<>(); long shardSizeBytes;
+    final Map<Integer, Long> loads = new HashMap<>();
+
+    long shardSizeBytes;
 
     private final List<FakeNode> processes = new ArrayList<>();
     private final Map<String, FakeNode> nodesById = new HashMap<>();
@@ -190,7 +192,8 @@ final class FakeCluster {
                         Math.max(report.sizeBytes(), shardSizeBytes),
                         readCounts.getOrDefault(report.route().shardId(), 0L),
                         0,
-                        report.move(), 0))
+                        report.move(),
+                        0))
                 .toList();
     }
 

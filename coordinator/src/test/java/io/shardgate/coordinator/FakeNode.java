@@ -1,5 +1,4 @@
 package io.shardgate.coordinator;
-import io.shardgate.core.topology.NodeCapacity;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -26,6 +25,7 @@ import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.Comparator;
 import java.util.List;
@@ -47,7 +47,8 @@ final class FakeNode extends RecordingPeer {
 
     boolean isShuttingDown;
     Location location = Location.UNKNOWN;
-    long commitStallMillis; NodeCapacity capacity;
+    long commitStallMillis;
+    NodeCapacity capacity;
     long lastTerm;
     long lastIndex;
     int excludedPosition = Membership.NO_POSITION;
@@ -143,7 +144,8 @@ final class FakeNode extends RecordingPeer {
                 null,
                 FormatLevels.MIN_SUPPORTED,
                 FormatLevels.MAX_SUPPORTED,
-                location, capacity,
+                location,
+                capacity,
                 lastIndex,
                 lastIndex,
                 false));

@@ -1,5 +1,4 @@
 package io.shardgate.simulator;
-import io.shardgate.simulator.fault.RandomBalancing;
 
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
@@ -12,6 +11,7 @@ import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.RandomPlacement;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.fault.FaultInjector;
+import io.shardgate.simulator.fault.RandomBalancing;
 import io.shardgate.simulator.fault.RandomMoves;
 import io.shardgate.simulator.recovery.RecoverySimulation;
 import io.shardgate.simulator.runtime.Scheduler;
@@ -90,7 +90,11 @@ public final class Simulation {
         RandomMoves moves = new RandomMoves(cluster, workload::startBurst);
 
         cluster.createCluster();
-        if (Math.floorMod(seed, 10) == 7 && settings.groupCount() > 1 && settings.shardCount() >= settings.groupCount()) { RandomBalancing.startBalancing(cluster); } else if (random.nextBoolean(0.9)) {
+        if (Math.floorMod(seed, 10) == 7
+                && settings.groupCount() > 1
+                && settings.shardCount() >= settings.groupCount()) {
+            RandomBalancing.startBalancing(cluster);
+        } else if (random.nextBoolean(0.9)) {
             cluster.waitUntilHealthy();
         }
 

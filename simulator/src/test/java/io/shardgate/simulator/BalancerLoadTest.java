@@ -29,7 +29,8 @@ class BalancerLoadTest {
     @ParameterizedTest
     @ValueSource(ints = {16, 3})
     void scanExportMovesNothing(int filledShardCount) {
-        listKeys(shardId -> shardId < filledShardCount, EXPORTED_KEY_COUNT).forEach(key -> scenario.runCommand("SET", key, "value"));
+        listKeys(shardId -> shardId < filledShardCount, EXPORTED_KEY_COUNT)
+                .forEach(key -> scenario.runCommand("SET", key, "value"));
         startReads(_ -> true, 160, 170);
         scenario.runForMillis(40_000);
         enableBalancer();
@@ -41,7 +42,8 @@ class BalancerLoadTest {
             cursor = page.getElement(0).getText();
             for (Reply key : page.getElement(1).getElements()) {
                 for (String commandName : List.of("TYPE", "EXISTS", "GET")) {
-                    assertThat(scenario.runCommand(commandName, key.getText()).isError()).isFalse();
+                    assertThat(scenario.runCommand(commandName, key.getText()).isError())
+                            .isFalse();
                 }
                 scenario.runForMillis(13);
                 keyCount++;
@@ -66,7 +68,9 @@ class BalancerLoadTest {
 
     @Test
     void shardCountsBecomeEvenAtLowLoad() {
-        IntStream.range(0, SHARD_COUNT).filter(shardId -> shardId % 3 == 2).forEach(shardId -> scenario.completeMove(shardId, 0));
+        IntStream.range(0, SHARD_COUNT)
+                .filter(shardId -> shardId % 3 == 2)
+                .forEach(shardId -> scenario.completeMove(shardId, 0));
         assertThat(listShardCounts()).containsExactly(11, 5, 0);
         startReads(_ -> true, 16, 120);
         enableBalancer();
@@ -96,27 +100,41 @@ class BalancerLoadTest {
 
     /** Sends each read to a random one of the selected shards. */
     private void startReads(IntPredicate shardFilter, int readsPerSecond, int durationSeconds) {
-        List<String> keys = IntStream.range(0, SHARD_COUNT).filter(shardFilter)
-                .mapToObj(shardId -> listKeys(otherId -> otherId == shardId, 1).getFirst()).toList();
+        List<String> keys = IntStream.range(0, SHARD_COUNT)
+                .filter(shardFilter)
+                .mapToObj(shardId -> listKeys(otherId -> otherId == shardId, 1).getFirst())
+                .toList();
         RouterConnection connection = new RouterConnection(scenario.router);
         for (int index = 0; index < readsPerSecond * durationSeconds; index++) {
-            List<String> command = List.of("GET", keys.get(scenario.context.random().nextInt(keys.size())));
-            scenario.context.scheduler().scheduleAction(SECONDS.toNanos(index) / readsPerSecond,
-                    () -> connection.sendCommand(command, reply -> assertThat(reply.isError()).isFalse()));
+            List<String> command =
+                    List.of("GET", keys.get(scenario.context.random().nextInt(keys.size())));
+            scenario.context
+                    .scheduler()
+                    .scheduleAction(
+                            SECONDS.toNanos(index) / readsPerSecond,
+                            () -> connection.sendCommand(
+                                    command,
+                                    reply -> assertThat(reply.isError()).isFalse()));
         }
     }
 
     private static List<String> listKeys(IntPredicate shardFilter, int keyCount) {
-        return IntStream.iterate(0, index -> index + 1).mapToObj(index -> "key:" + index)
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "key:" + index)
                 .filter(key -> shardFilter.test(Slots.getShardId(Slots.computeSlot(key.getBytes(UTF_8)), SHARD_COUNT)))
-                .limit(keyCount).toList();
+                .limit(keyCount)
+                .toList();
     }
 
     private List<MoveStatus> listBalancerMoves() {
-        return scenario.cluster.fetchStatus().moves().stream().filter(move -> move.initiator() == MoveStatus.Initiator.BALANCER).toList();
+        return scenario.cluster.fetchStatus().moves().stream()
+                .filter(move -> move.initiator() == MoveStatus.Initiator.BALANCER)
+                .toList();
     }
 
     private List<Integer> listShardCounts() {
-        return scenario.cluster.fetchStatus().groups().stream().map(GroupStatus::shardCount).toList();
+        return scenario.cluster.fetchStatus().groups().stream()
+                .map(GroupStatus::shardCount)
+                .toList();
     }
 }

@@ -28,7 +28,8 @@ final class StatusReporter {
     private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
-    private final Map<Integer, Long> reportedReadCounts = new HashMap<>(); private final Map<Integer, Long> reportedScannedKeyCounts = new HashMap<>();
+    private final Map<Integer, Long> reportedReadCounts = new HashMap<>();
+    private final Map<Integer, Long> reportedScannedKeyCounts = new HashMap<>();
 
     StatusReporter(NodeContext context, MemberData data, RoleManager roles) {
         this.context = context;
@@ -115,13 +116,17 @@ final class StatusReporter {
 
     void reportReadLoad() {
         List<Integer> shardIds = new ArrayList<>();
-        List<Long> readCounts = new ArrayList<>(); List<Long> scannedKeyCounts = new ArrayList<>();
+        List<Long> readCounts = new ArrayList<>();
+        List<Long> scannedKeyCounts = new ArrayList<>();
         for (ShardState shard : data.state().listShards()) {
             long count = shard.getReadCount() - reportedReadCounts.getOrDefault(shard.getShardId(), 0L);
             if (count != 0) {
                 reportedReadCounts.put(shard.getShardId(), shard.getReadCount());
                 shardIds.add(shard.getShardId());
-                readCounts.add(Math.max(count, 0)); long reportedKeyCount = reportedScannedKeyCounts.getOrDefault(shard.getShardId(), 0L); scannedKeyCounts.add(Math.max(shard.getScannedKeyCount() - reportedKeyCount, 0)); reportedScannedKeyCounts.put(shard.getShardId(), shard.getScannedKeyCount());
+                readCounts.add(Math.max(count, 0));
+                long reportedKeyCount = reportedScannedKeyCounts.getOrDefault(shard.getShardId(), 0L);
+                scannedKeyCounts.add(Math.max(shard.getScannedKeyCount() - reportedKeyCount, 0));
+                reportedScannedKeyCounts.put(shard.getShardId(), shard.getScannedKeyCount());
             }
         }
         if (!shardIds.isEmpty() && roles.getRole() instanceof Follower follower) {
@@ -149,7 +154,8 @@ final class StatusReporter {
                     shard.getPhase().hasStore() ? shard.getReplica().getSizeBytes() : 0,
                     shard.getReadCount(),
                     shard.getWriteCount(),
-                    moves.findProgress(shard), shard.getScannedKeyCount()));
+                    moves.findProgress(shard),
+                    shard.getScannedKeyCount()));
         }
         return reports;
     }

@@ -1,5 +1,4 @@
 package io.shardgate.acceptance.cli;
-import java.time.Duration;
 
 import static io.shardgate.acceptance.fixture.ClusterFixture.HOST;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
@@ -11,6 +10,7 @@ import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.RunningCommand;
 import io.shardgate.transport.Ports;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -111,25 +111,39 @@ class AdminCommandsTest {
     }
 
     @Test
-void dryRunRespectsPinsAndMovesNothing() {
-JsonNode formerShards = cluster.getStatus().get("shards");
-cluster.runCommand("group", "drain", "--group", 1).assertSuccess();
-cluster.runCommand("group", "drain", "--group", 1, "--cancel").assertSuccess();
-cluster.runCommand("balancer", "pin", "--shard", 4).assertFailure("shardId=4 does not exist");
-List<Integer> pinnedIds = List.of(0, 1, 3);
-pinnedIds.forEach(shardId -> cluster.runCommand("balancer", "pin", "--shard", shardId).assertSuccess());
+    void dryRunRespectsPinsAndMovesNothing() {
+        JsonNode formerShards = cluster.getStatus().get("shards");
+        cluster.runCommand("group", "drain", "--group", 1).assertSuccess();
+        cluster.runCommand("group", "drain", "--group", 1, "--cancel").assertSuccess();
+        cluster.runCommand("balancer", "pin", "--shard", 4).assertFailure("shardId=4 does not exist");
+        List<Integer> pinnedIds = List.of(0, 1, 3);
+        pinnedIds.forEach(shardId ->
+                cluster.runCommand("balancer", "pin", "--shard", shardId).assertSuccess());
 
-JsonNode plan = await().atMost(ClusterFixture.WAIT_TIMEOUT).pollInterval(Duration.ofSeconds(2)).until(() -> cluster.runCommand("balancer", "dry-run", "--json").assertSuccess().parseJson(), json -> !json.get("moves").isEmpty());
+        JsonNode plan = await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                .pollInterval(Duration.ofSeconds(2))
+                .until(
+                        () -> cluster.runCommand("balancer", "dry-run", "--json")
+                                .assertSuccess()
+                                .parseJson(),
+                        json -> !json.get("moves").isEmpty());
 
-assertThat(plan.get("moves")).hasSize(1);
-assertThat(plan.at("/moves/0/shard").asInt()).isEqualTo(2);
-assertThat(cluster.runCommand("balancer", "dry-run").stdout()).contains("group 0 has 4 shards");
-assertThat(cluster.getStatus().get("shards")).allMatch(shard -> shard.get("group").asInt() == 0).extracting(shard -> shard.get("pinned").asBoolean()).containsExactly(true, true, false, true);
-pinnedIds.forEach(shardId -> cluster.runCommand("balancer", "unpin", "--shard", shardId).assertSuccess());
-formerShards.valueStream().filter(shard -> shard.get("group").asInt() == 1).forEach(shard -> cluster.moveShard(shard.get("id").asInt(), 1));
-}
+        assertThat(plan.get("moves")).hasSize(1);
+        assertThat(plan.at("/moves/0/shard").asInt()).isEqualTo(2);
+        assertThat(cluster.runCommand("balancer", "dry-run").stdout()).contains("group 0 has 4 shards");
+        assertThat(cluster.getStatus().get("shards"))
+                .allMatch(shard -> shard.get("group").asInt() == 0)
+                .extracting(shard -> shard.get("pinned").asBoolean())
+                .containsExactly(true, true, false, true);
+        pinnedIds.forEach(shardId ->
+                cluster.runCommand("balancer", "unpin", "--shard", shardId).assertSuccess());
+        formerShards
+                .valueStream()
+                .filter(shard -> shard.get("group").asInt() == 1)
+                .forEach(shard -> cluster.moveShard(shard.get("id").asInt(), 1));
+    }
 
-@Test
+    @Test
     void injectsAndClearsLag() {
         String nodeId =
                 cluster.getMemberId(cluster.locateKey("lag").get("group").asInt(), "syncFollower");

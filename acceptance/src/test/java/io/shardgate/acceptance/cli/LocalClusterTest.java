@@ -86,26 +86,27 @@ class LocalClusterTest {
     }
 
     @Test
-void startNodeFailsIfProcessRefusesItsDirectory() throws IOException {
-cluster.waitUntilHealthy();
-Path ownDirectory = cluster.getDirectory().resolve("data/storage-0-1");
-Path otherDirectory = cluster.getDirectory().resolve("data/storage-0-2");
-Path savedDirectory = cluster.getDirectory().resolve("saved");
-cluster.killNode("storage-0-1");
-cluster.killNode("storage-0-2");
-Files.move(ownDirectory, savedDirectory);
-Files.move(otherDirectory, ownDirectory);
-try {
-cluster.runCommand("cluster", "start-node", "storage-0-1").assertFailure("exited with code 1", "belongs to nodeId=storage-0-2");
-} finally {
-Files.move(ownDirectory, otherDirectory);
-Files.move(savedDirectory, ownDirectory);
-cluster.startAllNodes();
-}
-assertStoredValue();
-}
+    void startNodeFailsIfProcessRefusesItsDirectory() throws IOException {
+        cluster.waitUntilHealthy();
+        Path ownDirectory = cluster.getDirectory().resolve("data/storage-0-1");
+        Path otherDirectory = cluster.getDirectory().resolve("data/storage-0-2");
+        Path savedDirectory = cluster.getDirectory().resolve("saved");
+        cluster.killNode("storage-0-1");
+        cluster.killNode("storage-0-2");
+        Files.move(ownDirectory, savedDirectory);
+        Files.move(otherDirectory, ownDirectory);
+        try {
+            cluster.runCommand("cluster", "start-node", "storage-0-1")
+                    .assertFailure("exited with code 1", "belongs to nodeId=storage-0-2");
+        } finally {
+            Files.move(ownDirectory, otherDirectory);
+            Files.move(savedDirectory, ownDirectory);
+            cluster.startAllNodes();
+        }
+        assertStoredValue();
+    }
 
-@Test
+    @Test
     void refusesConflictingOptions() {
         cluster.runCommand("cluster", "up", "--detach", "--groups", 2).assertFailure("--groups is 2", "created with 1");
         cluster.runCommand("cluster", "up", "--request-id-retention", "1h").assertFailure("running with 120s");

@@ -60,10 +60,14 @@ final class BalancerScenario implements Scenario {
             run.beginPhase("balancing");
             long startNanos = System.nanoTime();
             long lastMoveNanos = startNanos;
-            int moveCount = 0; Topology before = run.refreshTopology();
+            int moveCount = 0;
+            Topology before = run.refreshTopology();
             while (System.nanoTime() - lastMoveNanos < QUIET_DURATION.toNanos()
                     && System.nanoTime() - startNanos < BALANCING_TIMEOUT.toNanos()) {
-                Thread.sleep(POLL_INTERVAL); Topology after = run.refreshTopology(); int newMoveCount = countMovedShards(before, after); before = after;
+                Thread.sleep(POLL_INTERVAL);
+                Topology after = run.refreshTopology();
+                int newMoveCount = countMovedShards(before, after);
+                before = after;
                 moveCount += newMoveCount;
                 lastMoveNanos = newMoveCount > 0 ? System.nanoTime() : lastMoveNanos;
             }

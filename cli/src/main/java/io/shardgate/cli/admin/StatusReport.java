@@ -1,5 +1,4 @@
 package io.shardgate.cli.admin;
-import java.util.Set;
 
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
@@ -18,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -45,8 +45,11 @@ final class StatusReport {
                 .addAll(status.groups().stream().map(StatusReport::toJson).toList());
         json.putArray("nodes")
                 .addAll(status.nodes().stream().map(StatusReport::toJson).toList());
-        Set<Integer> pinnedIds = Set.copyOf(status.balancer().pinnedShardIds()); json.putArray("shards")
-                .addAll(status.shards().stream().map(shard -> toJson(shard).put("pinned", pinnedIds.contains(shard.shardId()))).toList());
+        Set<Integer> pinnedIds = Set.copyOf(status.balancer().pinnedShardIds());
+        json.putArray("shards")
+                .addAll(status.shards().stream()
+                        .map(shard -> toJson(shard).put("pinned", pinnedIds.contains(shard.shardId())))
+                        .toList());
         json.putArray("termChanges")
                 .addAll(status.termChanges().stream().map(StatusReport::toJson).toList());
         json.setAll(MoveReport.toJson(status.moves()));
@@ -74,11 +77,14 @@ final class StatusReport {
                                 .count());
     }
 
-    static ObjectNode toJson(BalancerStatus balancer) { ObjectNode json = Output.createObject()
+    static ObjectNode toJson(BalancerStatus balancer) {
+        ObjectNode json = Output.createObject()
                 .put("enabled", balancer.isEnabled())
                 .put("imbalance", balancer.imbalance())
                 .put("runningMoveCount", balancer.runningMoveCount())
-                .put("lastDecision", balancer.lastDecision()); balancer.pinnedShardIds().forEach(json.putArray("pinnedShards")::add); return json;
+                .put("lastDecision", balancer.lastDecision());
+        balancer.pinnedShardIds().forEach(json.putArray("pinnedShards")::add);
+        return json;
     }
 
     static String formatStatus(ClusterStatus status) {
@@ -115,7 +121,8 @@ final class StatusReport {
                 "Balancer %s: the busiest group has %.2f times the mean load%s%s",
                 balancer.isEnabled() ? "on" : "off",
                 balancer.imbalance(),
-                balancer.isEnabled() ? "; " + balancer.lastDecision() : "", balancer.pinnedShardIds().isEmpty() ? "" : "; pinned shards: " + balancer.pinnedShardIds());
+                balancer.isEnabled() ? "; " + balancer.lastDecision() : "",
+                balancer.pinnedShardIds().isEmpty() ? "" : "; pinned shards: " + balancer.pinnedShardIds());
     }
 
     private static ObjectNode toJson(GroupStatus group) {
@@ -241,7 +248,8 @@ final class StatusReport {
                     Units.formatSize(shard.sizeBytes()),
                     Math.round(shard.readsPerSecond()),
                     Math.round(shard.writesPerSecond()),
-                    (shard.isServed() ? "served" : "unavailable") + (pinnedIds.contains(shard.shardId()) ? ", pinned" : ""));
+                    (shard.isServed() ? "served" : "unavailable")
+                            + (pinnedIds.contains(shard.shardId()) ? ", pinned" : ""));
         }
         return table.toString();
     }

@@ -1,12 +1,12 @@
 package io.shardgate.cli.local;
-import io.shardgate.cli.text.Table;
-import java.util.Optional;
 
 import io.shardgate.cli.admin.AdminOptions;
 import io.shardgate.cli.text.Output;
+import io.shardgate.cli.text.Table;
 import io.shardgate.core.admin.AdminCommand;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,12 +29,17 @@ public final class ClusterCommand {
             @Mixin Output output)
             throws IOException {
         LocalCluster cluster = LocalCluster.openCluster(directory.path);
-long pid = cluster.startNode(nodeId);
-Optional<String> refusal = NodeStartCheck.awaitAdmission(cluster, cluster.getNode(nodeId));
-output.printResult(Output.createObject().put("id", nodeId).put("pid", pid).put("problem", refusal.orElse("")), "Started " + nodeId + " with pid " + pid + refusal.map(reason -> ", but it cannot join a group now: " + Table.escapeControlCharacters(reason)).orElse(""));
-}
+        long pid = cluster.startNode(nodeId);
+        Optional<String> refusal = NodeStartCheck.awaitAdmission(cluster, cluster.getNode(nodeId));
+        output.printResult(
+                Output.createObject().put("id", nodeId).put("pid", pid).put("problem", refusal.orElse("")),
+                "Started " + nodeId + " with pid " + pid
+                        + refusal.map(reason ->
+                                        ", but it cannot join a group now: " + Table.escapeControlCharacters(reason))
+                                .orElse(""));
+    }
 
-@Command(name = "down", description = "Stop all processes of a local cluster, and keep the data.")
+    @Command(name = "down", description = "Stop all processes of a local cluster, and keep the data.")
     void stopCluster(@Mixin DirectoryOption directory, @Mixin Output output) throws IOException {
         int stoppedCount = LocalCluster.openCluster(directory.path).stopCluster();
         output.printResult(

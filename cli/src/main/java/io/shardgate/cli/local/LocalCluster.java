@@ -116,13 +116,16 @@ public final class LocalCluster {
         }
     }
 
-    LocalNode getNode(String nodeId) { return listNodes().stream()
+    LocalNode getNode(String nodeId) {
+        return listNodes().stream()
                 .filter(candidate -> candidate.id().equals(nodeId))
                 .findFirst()
-                .orElseThrow(() -> new CommandException("the cluster has no node '" + nodeId + "'; see cluster.json")); }
+                .orElseThrow(() -> new CommandException("the cluster has no node '" + nodeId + "'; see cluster.json"));
+    }
 
-/** Returns once the process has opened its data directory and listens for other processes or clients. */
-public synchronized long startNode(String nodeId) throws IOException { LocalNode node = getNode(nodeId);
+    /** Returns once the process has opened its data directory and listens for other processes or clients. */
+    public synchronized long startNode(String nodeId) throws IOException {
+        LocalNode node = getNode(nodeId);
         try (Closeable _ = directory.acquireLock()) {
             Map<String, ProcessHandle> running = findRunningProcesses();
             ProcessHandle existing = running.get(nodeId);
@@ -134,7 +137,8 @@ public synchronized long startNode(String nodeId) throws IOException { LocalNode
             startProcesses(List.of(node), directory.readConfiguration(), running);
         }
         // The HTTP port opens before the data directory does.
-waitUntilListening(node, node.port()); return Objects.requireNonNull(startedProcesses.get(node)).pid();
+        waitUntilListening(node, node.port());
+        return Objects.requireNonNull(startedProcesses.get(node)).pid();
     }
 
     /**
@@ -193,9 +197,11 @@ waitUntilListening(node, node.port()); return Objects.requireNonNull(startedProc
         });
     }
 
-    void waitUntilListening(LocalNode node) { waitUntilListening(node, node.getHttpPort()); }
+    void waitUntilListening(LocalNode node) {
+        waitUntilListening(node, node.getHttpPort());
+    }
 
-private void waitUntilListening(LocalNode node, int port) {
+    private void waitUntilListening(LocalNode node, int port) {
         boolean isListening = new Deadline(LISTEN_TIMEOUT).waitUntil(() -> {
             checkStartedProcesses();
             return Ports.isListening(port);

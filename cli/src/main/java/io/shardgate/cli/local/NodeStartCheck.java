@@ -22,11 +22,13 @@ final class NodeStartCheck {
     static Optional<String> awaitAdmission(LocalCluster cluster, LocalNode node) {
         long startNanos = System.nanoTime();
         Deadline deadline = new Deadline(ANSWER_TIMEOUT);
-        ClusterReadiness readiness = new ClusterReadiness(cluster, cluster.getDirectory().readConfiguration(), ANSWER_TIMEOUT);
+        ClusterReadiness readiness =
+                new ClusterReadiness(cluster, cluster.getDirectory().readConfiguration(), ANSWER_TIMEOUT);
         try (AdminSession session = cluster.openAdminSession(null, null, STATUS_TIMEOUT, ProgressLine.TERMINAL)) {
             while (readiness.findHttpProblem(node).isPresent() && deadline.waitForRetry()) {
                 cluster.checkStartedProcesses();
-                Optional<NodeStatus> status = node.role() == Role.STORAGE ? findReportedNode(session, node, startNanos) : Optional.empty();
+                Optional<NodeStatus> status =
+                        node.role() == Role.STORAGE ? findReportedNode(session, node, startNanos) : Optional.empty();
                 if (status.isPresent()) {
                     return status.map(NodeStatus::problem).filter(problem -> !problem.isEmpty());
                 }
@@ -42,7 +44,9 @@ final class NodeStartCheck {
         long elapsedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
         try {
             return session.getStatus().nodes().stream()
-                    .filter(status -> status.nodeId().equals(node.id()) && status.isRunning() && status.silenceMillis() < elapsedMillis)
+                    .filter(status -> status.nodeId().equals(node.id())
+                            && status.isRunning()
+                            && status.silenceMillis() < elapsedMillis)
                     .findFirst();
         } catch (CommandException noElectedCoordinator) {
             return Optional.empty();

@@ -150,13 +150,16 @@ public sealed interface AdminCommand {
     @Tag(17)
     record GetBalancer() implements AdminCommand {}
 
-/** Returns {@link AdminResult.Plan}, and changes nothing. */
-@Tag(100) record PreviewBalancer() implements AdminCommand {}
+    /** Returns {@link AdminResult.Plan}, and changes nothing. */
+    @Tag(100)
+    record PreviewBalancer() implements AdminCommand {}
 
-/** Keeps the balancer and drains from moving the shard. Aborts their running move of it, and is pending until that ends. */
-@Tag(101) record PinShard(@Tag(1) int shardId) implements AdminCommand {}
+    /** Keeps the balancer and drains from moving the shard. Aborts their running move of it, and is pending until that ends. */
+    @Tag(101)
+    record PinShard(@Tag(1) int shardId) implements AdminCommand {}
 
-@Tag(102) record UnpinShard(@Tag(1) int shardId) implements AdminCommand {}
+    @Tag(102)
+    record UnpinShard(@Tag(1) int shardId) implements AdminCommand {}
 
     /**
      * Raises the format level to the newest one that the processes support. It fails if some run an earlier release, and is

@@ -34,7 +34,8 @@ public sealed interface AdminResult {
     @Tag(9)
     record Balancer(@Tag(1) BalancerStatus balancer) implements AdminResult {}
 
-@Tag(100) record Plan(@Tag(1) BalancerPlan plan) implements AdminResult {}
+    @Tag(100)
+    record Plan(@Tag(1) BalancerPlan plan) implements AdminResult {}
 
     @Tag(20)
     record Recovery(@Tag(1) RecoveryPreview preview) implements AdminResult {}

@@ -1,7 +1,7 @@
 package io.shardgate.core.admin;
-import java.util.List;
 
 import io.shardgate.core.codec.Tag;
+import java.util.List;
 
 /**
  * The state of the balancer.
@@ -13,4 +13,5 @@ public record BalancerStatus(
         @Tag(1) boolean isEnabled,
         @Tag(2) double imbalance,
         @Tag(3) int runningMoveCount,
-        @Tag(4) String lastDecision, @Tag(5) List<Integer> pinnedShardIds) {}
+        @Tag(4) String lastDecision,
+        @Tag(5) List<Integer> pinnedShardIds) {}

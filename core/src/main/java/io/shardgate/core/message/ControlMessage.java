@@ -272,5 +272,6 @@ public sealed interface ControlMessage extends Message {
             @Tag(6) long sizeBytes,
             @Tag(7) long readCount,
             @Tag(8) long writeCount,
-            @Tag(9) @Nullable MoveProgress move, @Tag(10) long scannedKeyCount) {}
+            @Tag(9) @Nullable MoveProgress move,
+            @Tag(10) long scannedKeyCount) {}
 }

@@ -107,7 +107,9 @@ public sealed interface ReplicationMessage extends Message {
     record ReadLoadReport(
             @Tag(1) long term,
             @Tag(2) List<Integer> shardIds,
-            @Tag(3) List<Long> readCounts, @Tag(4) List<Long> scannedKeyCounts) implements ReplicationMessage {}
+            @Tag(3) List<Long> readCounts,
+            @Tag(4) List<Long> scannedKeyCounts)
+            implements ReplicationMessage {}
 
     record LogEntry(@Tag(1) long term, @Tag(2) byte[] payload) {}
 

@@ -1,13 +1,13 @@
 package io.shardgate.simulator.fault;
 
 import static io.shardgate.simulator.runtime.Durations.SECOND;
-import io.shardgate.simulator.runtime.SeededRandom;
-import io.shardgate.simulator.runtime.SimulationContext;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.simulator.cluster.AdminHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.SeededRandom;
+import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.List;
 
 /** Makes the balancer move shards during the faults, which last for less time than it measures before a move. */
@@ -28,8 +28,15 @@ public final class RandomBalancing {
         cluster.runCommand(new AdminCommand.SetBalancer(true), AdminResult.Balancer.class);
         for (int index = 0; index < COMMAND_COUNT; index++) {
             int shardId = random.nextInt(cluster.getSettings().shardCount());
-            AdminCommand command = random.chooseElement(List.of(new AdminCommand.PinShard(shardId), new AdminCommand.UnpinShard(shardId), new AdminCommand.PreviewBalancer()));
-            context.scheduler().scheduleAction(random.nextLong(4 * SECOND), () -> admin.sendCommand(command, 2 * SECOND, result -> admin.recordResult(command, result)));
+            AdminCommand command = random.chooseElement(List.of(
+                    new AdminCommand.PinShard(shardId),
+                    new AdminCommand.UnpinShard(shardId),
+                    new AdminCommand.PreviewBalancer()));
+            context.scheduler()
+                    .scheduleAction(
+                            random.nextLong(4 * SECOND),
+                            () -> admin.sendCommand(
+                                    command, 2 * SECOND, result -> admin.recordResult(command, result)));
         }
     }
 }

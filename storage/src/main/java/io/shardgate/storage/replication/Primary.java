@@ -251,7 +251,9 @@ public final class Primary implements Role {
             for (int i = 0; i < report.shardIds().size(); i++) {
                 ShardState shard = state.findShard(report.shardIds().get(i));
                 if (shard != null) {
-                    shard.countReads(report.readCounts().get(i), report.scannedKeyCounts().get(i));
+                    shard.countReads(
+                            report.readCounts().get(i),
+                            report.scannedKeyCounts().get(i));
                 }
             }
         }

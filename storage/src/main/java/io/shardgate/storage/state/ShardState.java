@@ -47,7 +47,8 @@ public final class ShardState {
     /** It comes from the reports of the peers, and is neither logged nor saved. */
     private PeerDamage peerDamage = PeerDamage.NONE;
     // Load statistics, which are neither logged nor saved.
-    private long readCount; private long scannedKeyCount;
+    private long readCount;
+    private long scannedKeyCount;
     private long writeCount;
 
     private ShardState(ShardRoute route) {
@@ -185,7 +186,8 @@ public final class ShardState {
         return scrubResult;
     }
 
-    public void countReads(long count, long newScannedKeyCount) { scannedKeyCount += newScannedKeyCount;
+    public void countReads(long count, long newScannedKeyCount) {
+        scannedKeyCount += newScannedKeyCount;
         readCount += count;
     }
 
@@ -193,9 +195,11 @@ public final class ShardState {
         writeCount++;
     }
 
-    public long getScannedKeyCount() { return scannedKeyCount; }
+    public long getScannedKeyCount() {
+        return scannedKeyCount;
+    }
 
-public long getReadCount() {
+    public long getReadCount() {
         return readCount;
     }
 
