@@ -2,6 +2,7 @@ package io.shardgate.coordinator;
 
 import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.SpaceLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,7 +24,7 @@ final class PrimarySpreader {
 
     private static final class GroupHistory {
         long term;
-        /** How long the group has been healthy in {@code term}, without a stall of any member. */
+        /** How long the group has been healthy in {@code term}, without a stall or low disk space on any member. */
         long stableMillis;
         /** Doubles with each attempt, so that a member that keeps failing as primary is tried ever more rarely. */
         int backoffFactor = 1;
@@ -100,8 +101,9 @@ final class PrimarySpreader {
         GroupHistory history = getHistory(group);
         boolean isStable = history.term == group.getAllocatedTerm()
                 && ReportedHealth.isHealthy(group)
-                && group.listNodes(node ->
-                                node.hasStalledWithin(Node.SILENCE_TIMEOUT_MILLIS) || node.heartbeat.isShuttingDown())
+                && group.listNodes(node -> node.hasStalledWithin(Node.SILENCE_TIMEOUT_MILLIS)
+                                || node.heartbeat.isShuttingDown()
+                                || CapacityCheck.getSpaceLevel(node) != SpaceLevel.NORMAL)
                         .isEmpty();
         history.term = group.getAllocatedTerm();
         history.stableMillis = isStable ? history.stableMillis + elapsedMillis : 0;

@@ -9,6 +9,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.topology.Location;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -78,6 +79,35 @@ class PrimarySpreadTest extends PlacementScenario {
         restartPosition(0);
         scenario.runForMillis(2 * DELAY_MILLIS);
         assertThat(listPrimaryZones()).containsExactlyInAnyOrder("a", "a", "b", "b", "c", "c");
+    }
+
+    @Test
+    void zoneGetsNoPrimaryWhileRoutersCannotReachIt() {
+        createCluster(3, THREE_ZONES);
+        Fault fault = scenario.network.cutLinks((sender, receiver) ->
+                sender.equals(scenario.router) && receiver.getLocation().zone().equals("a"));
+        scenario.submitDeposit();
+        scenario.runForMillis(4 * DELAY_MILLIS);
+        assertThat(listPrimaryZones()).doesNotContain("a");
+        assertThat(fetchActions()).isEmpty();
+        assertThat(cluster.fetchStatus().placement().primarySpread()).contains("storage-0-0 in that zone is unfit");
+
+        fault.endFault();
+        scenario.runForMillis(6 * DELAY_MILLIS);
+        assertThat(listPrimaryZones()).containsExactlyInAnyOrder("a", "b", "c");
+    }
+
+    @Test
+    void memberWithLowDiskSpaceGetsNoPrimary() {
+        createCluster(3, THREE_ZONES);
+        streamGroupIds().forEach(groupId -> getHost(groupId, 0).setVolumeBytes(400_000));
+        restartPosition(0);
+        cluster.waitUntilHealthy();
+        streamGroupIds().forEach(groupId -> getHost(groupId, 0).setForeignBytes(385_000));
+        scenario.runForMillis(2 * DELAY_MILLIS);
+        assertThat(cluster.fetchStatus().groups()).allMatch(GroupStatus::isServing);
+        assertThat(getHost(0, 0).getStatus().capacity().spaceLevel()).isEqualTo(SpaceLevel.LOW);
+        assertThat(fetchActions()).isEmpty();
     }
 
     @Test
