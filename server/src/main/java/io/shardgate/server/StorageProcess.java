@@ -13,6 +13,7 @@ import io.shardgate.transport.http.HttpServer;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -86,7 +87,9 @@ public final class StorageProcess extends ServerProcess {
     @Override
     void startComponents(HttpServer httpServer) {
         Thread.ofPlatform().daemon().name("warm-up-engine").start(EngineWarmUp::executeSamples);
+        StorageWatchdog watchdog = addResource(new StorageWatchdog(this::handleFailure));
         FileDisk disk = addResource(FileDisk.openDisk(diskSettings));
+        watchdog.watchDisk(disk);
         disk.checkCapacity();
         NettyEnvironment transferEnvironment = createEnvironment("transfer", Service.TRANSFER);
         transferEnvironment.startStateMachine(
@@ -94,6 +97,7 @@ public final class StorageProcess extends ServerProcess {
         transferEnvironment.startListener(settings.process().listenAddress().addPortOffset(TRANSFER_PORT_OFFSET));
         registerDiskGauges(transferEnvironment.getMetrics());
         NettyEnvironment environment = createEnvironment("storage", Service.STORAGE);
+        environment.execute(watchdog::beginRecovery);
         StorageNode node = environment.startStateMachine(
                 () -> new StorageNode(environment, disk, settings.createStorageSettings()));
         environment.startListener(settings.process().listenAddress());
@@ -104,6 +108,7 @@ public final class StorageProcess extends ServerProcess {
                         settings.process().coordinatorAddresses())
                 .startReports();
         httpServer.setReadinessCheck(() -> environment.callAsync(node::isReady));
+        watchdog.finishStartUp(List.of(environment, transferEnvironment));
         runningNode = new RunningNode(environment, node);
     }
 
