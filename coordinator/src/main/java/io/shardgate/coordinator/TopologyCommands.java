@@ -1,5 +1,7 @@
 package io.shardgate.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.coordinator.RequestLog.Replacement;
 import io.shardgate.core.admin.AdminCommand.AddGroup;
 import io.shardgate.core.admin.AdminCommand.InitCluster;
@@ -121,6 +123,12 @@ final class TopologyCommands {
         Member newMember = formerMember != null ? formerMember : findUnusedNode(newNodeId);
         if (newMember == null) {
             return awaitHeartbeat(newNodeId);
+        }
+        String shortage = formerMember != null
+                ? ""
+                : CapacityCheck.findRebuildShortage(state, group, requireNonNull(state.nodes.get(newNodeId)));
+        if (!shortage.isEmpty()) {
+            throw new CommandException("the shards of groupId=" + group.id + " do not fit: " + shortage);
         }
         List<Member> members = PlacementPolicy.substituteMember(group, oldNodeId, newMember);
         PlacementPolicy.requireSeparation(members, command.allowsSharedHost(), command.allowsSharedZone());

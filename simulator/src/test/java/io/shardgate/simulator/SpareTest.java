@@ -212,6 +212,9 @@ class SpareTest extends PlacementScenario {
         getHost(0, 2).killProcess();
         scenario.runForMillis(2 * DELAY_MILLIS);
         assertThat(fetchProblems()).contains("no spare is eligible: storage-0-3 needs");
+        assertThat(cluster.runCommand(new ReplaceNode("storage-0-2", "storage-0-3", false), AdminResult.Failed.class)
+                        .toString())
+                .contains("do not fit", "file descriptors");
     }
 
     private StorageHost startBlockedRebuild() {
