@@ -502,12 +502,102 @@ What remains unchecked:
   sequence that the survivor had given `w77820`. That is the documented limit of P2, and an exception to the design's rule that a forced
   recovery reuses no sequence.
 
+## Check of format 2, identities and repair
+
+By a checker who had written none of the product. The tool gained `--faults identity`, `--faults damage`, `--upgrade-from`, and
+pipelines whose commands share only a hash tag. `local` ran on 8 cores of a cloud virtual machine. No seed was repeated.
+
+| Faults | Seed | Commit | Options | Minutes | Attempts | Moves | Result |
+|---|---|---|---|---|---|---|---|
+| `random` | 1001 | 7c7d6d1 | | 4 | 111,221 | 28 | OK after change 1 |
+| `handoffs` | 1002 | 7c7d6d1 | 4 shards | 4 | 125,539 | 152 | **Finding 1** |
+| `recovery` | 1003 | 7c7d6d1 | 6 shards | 4 | 202,370 | 79 | OK |
+| `random` | 1004 | 7c7d6d1 | TLS, full disks, 6 shards | 4 | 174,954 | 12 | **Finding 1**; change 2 |
+| `random` | 1005 | 7c7d6d1 | 128 shards, 2,000 cold players | 4 | 190,367 | 12 | **Finding 1**; change 2 |
+| `identity` | 1011 | * | 6 shards, beside another run | 5 | 188,472 | 34 | **Findings 1 and 6** |
+| `damage` | 1012, 1015 | * | 6 and 4 shards | 5, 4 | 368,131 | 86 | **Finding 1** |
+| upgrade | 1014 | * | 6 shards | 3 | 117,445 | 29 | **Finding 1** |
+| `remote` | 1022 | * | Wrong clocks | 8 | 305,185 | 88 or more | Change 3 |
+| `damage` | 1032 | 3a72b0f | 6 shards | 5 | 248,532 | 62 | OK |
+| upgrade | 1033 | 3a72b0f | TLS, 6 shards | 3 | 129,946 | 18 | **Finding 6**, before the upgrade |
+| `random` | 1034 | 3a72b0f | Full disks, 6 shards | 5 | 220,066 | 48 | OK |
+| `identity` | 1035 | 3a72b0f | 4 shards | 5 | 212,306 | 39 | OK |
+| `identity` | 1041 | a03c2ed | 6 shards | 5 | 240,676 | 55 | OK |
+| `handoffs` | 1042 | a03c2ed | 4 shards | 5 | 258,172 | 305 | OK |
+| upgrade | 1043 | a03c2ed | 4 shards | 3 | 124,482 | 28 | OK |
+| `recovery` | 1044 | a03c2ed | 3 groups, 12 shards | 5 | 261,180 | 117 | OK |
+| `damage` | 1045 | a03c2ed | 1,000 cold players | 5 | 224,671 | 44 | OK |
+| `remote` | 1023 | a03c2ed | Wrong clocks | 8 | 452,062 | 188 | OK |
+| `identity` | 1051 | e2bc9a5 | 6 shards | 5 | 224,230 | 37 | OK |
+| `damage` | 1052 | e2bc9a5 | 6 shards | 5 | 206,234 | 57 | OK |
+| upgrade | 1053 | e2bc9a5 | | 4 | 147,760 | 46 | OK |
+| `random` | 1054 | e2bc9a5 | Full disks, 6 shards | 5 | 183,712 | 54 | OK |
+| `random` | 1055 | e2bc9a5 | 128 shards, 2,000 cold players | 5 | 223,084 | 46 | **Finding 6** |
+| `identity` | 1061 | 3160b50 | 6 shards | 3.5 | 201,643 | 42 | OK |
+| `damage` | 1062 | 3160b50 | 6 shards | 3.5 | 193,163 | 59 | OK |
+| upgrade | 1063 | 3160b50 | 6 shards | 3.5 | 148,472 | 42 | OK |
+| `recovery` | 1064 | 3160b50 | 6 shards | 3 | 157,143 | 62 | OK |
+| `handoffs` | 1065 | 3160b50 | 4 shards | 3.5 | 149,383 | 164 | OK |
+
+A `*` marks a build between 7c7d6d1 and 3a72b0f. Seeds 1013, 1016, 1021 and 1031 ended in errors of the new drivers or of their setup.
+In 1016 and 1031 the driver expected a duplicate to join while the first process still answered; it now pauses that one. Their
+histories show only findings 1 and 6.
+
+`remote` had six servers of 2 cores, with power losses on one or all, two-way and one-way partitions, pauses, and clocks that were up
+to 31 days wrong for 9.3 and 8 minutes. In seed 1023 all servers also started together with the same wrong time, and they ran the
+earlier build until their first power loss. No request ID of the client was refused early.
+
+| Simulator | First seed | Seeds | Failed |
+|---|---|---|---|
+| 80c9f90 | 22,000,000 | 100,000 | 9: finding 3 (4), finding 4 (2), finding 5 (1), change 5 (2) |
+| 95690f0 | 22,100,000 | 100,000 | 4: finding 5 (1), change 5 (3) |
+
+Each fix below was applied alone to the failing commit, so that its seeds kept their schedules.
+
+### Findings
+
+1. **The retry of an acknowledged write got `REQIDREUSED`**, which tells a caller that it was not applied. Another command with that ID
+   had expired, and its refusal had replaced the record. A restart then lowered the cutoff. A stored refusal now answers every command.
+2. **A primary that reached no follower executed IDs of any age** above the watermark, though never twice. It now refuses those that its
+   shard already knew to be too old. Trusting its own clock would let one wrong member and one wrong router refuse current IDs.
+3. **A forced recovery dropped writes that the survivor's log held** (seed 22051753), if that log also ended the shard's move and the
+   target was lost too. The survivor now applies its log up to the entry before `MoveOutEnd`, and the store is copied. This covers only
+   the first store that the unapplied log deletes, and only a log that is known to be a prefix of the kept history.
+4. **A follower with 150 of 175 committed entries was appointed** (seed 22003942), by an exclusion from an earlier term. b397746 had
+   fixed that minutes before.
+5. **A repair refuses a copy that its log continues** (seed 22006909 on 80c9f90, 22191581 on 95690f0). A follower installs a snapshot
+   without stores, the other follower falls behind, and the primary's store is damaged. The repair asks for the sequence at its own
+   start, which the intact follower cannot reach, so the shard stays unavailable. **It was not fixed when this check ended.**
+6. **New processes answer `TRYAGAIN` or `TIMEOUT` in the first 4 s of load**, also without TLS. It was not profiled, and is not fixed.
+
+### Changes of the tests, which need an independent review
+
+1. The client removes ` token=` from an error before it compares replies, and continues with that token.
+2. All coordinators lose their disks only while no member is joining or without its disk. Seeds 1004 and 1005 had both faults, and the
+   group then waits for a forced recovery, as designed. Up to six members now restart with the coordinators instead.
+3. With `--wrong-clocks`, an old ID is checked as an ordinary write with retries. Seed 1022 applied 233 IDs that were 11 hours old, each
+   once, while some clock was 31 days behind. That follows from [resolving every doubt toward accepting](clocks.md).
+4. `NOSPACE` counts as a refusal, only with `--full-disks`.
+5. The simulated operator returns a lost host although a deposed primary still reports that it serves.
+
+### Replays on real processes
+
+The earlier reproductions of the disk, coordinator, pipeline, verifier and Java client faults give the expected values. These do not:
+
+| Case | Result |
+|---|---|
+| A plain write on a paused router, whose client closes and writes a newer value | Dropped after 0.45 to 3 s; **applied** after 0.1 to 0.3 s |
+| The same with a request ID that is never retried, after 2 s | **Applied** |
+| A RESP client that ignores the token of a `WRONGTYPE` | 42 of 100 later reads return the replaced value |
+| 100 writes of 40 KB, followed at once by a close | 8 ran, and 55 on Valkey. All of 5,000 small writes ran. |
+| A random UUID without hyphens | Stored permanently |
+
 ## Not covered
 
 The independent checker does not use RESP3 outside `MULTIPLEX`, and adds or removes no group under load. Its forced recoveries have
 no other concurrent fault and no old disk. Its cold reads come from the page cache, and are too few to be shed. The soak has no
 large values and no TLS.
 
-It also does not check latency, the freeze budget, error-free maintenance, connection limits, damaged files, the Java client, `MGET` and
-`EXISTS` across shards, or the restoration of a backup. The final check of the third round had wrong clocks only in the simulator, and no
-full disk on separate machines.
+It also does not check latency, the freeze budget, error-free maintenance, connection limits, the Java client, `MGET` and
+`EXISTS` across shards, or the restoration of a backup. The runs on separate machines had no full disk, and those of format 2
+no old or empty one.
