@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import io.shardgate.coordinator.RequestLog.ForcedRecovery;
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
@@ -19,16 +20,14 @@ final class RecoveryCommands {
     /** Lets a member restart during a recovery without failing the command. */
     private static final long BLOCKED_TIMEOUT_MILLIS = 30_000;
 
-    private static final long FAILOVER_TIMEOUT_MILLIS = 10_000;
-
-    private record FailoverWait(long requestId, long deadlineMillis) {}
+    
 
     private final CoordinatorContext context;
     private final ClusterState state;
     private final GroupSupervisors supervisors;
     private final GroupRecoveries recoveries;
     private final Map<Integer, Long> blockedSinceMillisByGroupId = new HashMap<>();
-    private final Map<Integer, FailoverWait> failoverWaitsByGroupId = new HashMap<>();
+    
 
     RecoveryCommands(
             CoordinatorContext context, ClusterState state, GroupSupervisors supervisors, GroupRecoveries recoveries) {
@@ -51,7 +50,7 @@ final class RecoveryCommands {
         if (state.requestLog.findOperation(requestId) instanceof ForcedRecovery) {
             recovery.setConsent(command);
             return describeProgress(group, command);
-        } else if (isAwaitingFailover(group, requestId)) {
+        } else if (isAwaitingFailover(group)) {
             return new Pending("groupId=" + group.id + " can appoint a primary without data loss, and is doing so");
         }
         RecoveryPreview preview = recovery.findPreview();
@@ -80,19 +79,14 @@ final class RecoveryCommands {
      * Returns whether the command still waits for an ordinary failover. That wait is limited, because an appointed primary never
      * commits if no follower can copy a store that its log needs.
      */
-    private boolean isAwaitingFailover(Group group, long requestId) {
-        if (group.isServing() || group.isRecovering() || !AppointmentRule.canAppoint(group)) {
-            return false;
-        }
-        FailoverWait wait = failoverWaitsByGroupId.get(group.id);
-        if (wait == null || wait.requestId() != requestId) {
-            wait = new FailoverWait(requestId, context.getMillis() + FAILOVER_TIMEOUT_MILLIS);
-            failoverWaitsByGroupId.put(group.id, wait);
-        }
-        return context.getMillis() < wait.deadlineMillis();
-    }
+    private boolean isAwaitingFailover(Group group) {
+// The failure detector replaces a primary at the full limit, and its successor's stall starts at 0.
+long maxStallMillis = context.settings.commitStallMillis() / 2;
+return !group.isServing() && !group.isRecovering() && AppointmentRule.canAppoint(group)
+&& group.listNodes(node -> node.isActive() && node.isPrimaryOf(group.getAllocatedTerm()) && node.heartbeat.commitStallMillis() >= maxStallMillis).isEmpty();
+}
 
-    private Group requireGroup(int groupId) throws CommandException {
+private Group requireGroup(int groupId) throws CommandException {
         Group group = CommandException.requireGroup(state, groupId);
         if (!state.isInitialized()) {
             throw new CommandException("the cluster is not initialized");
@@ -131,10 +125,12 @@ final class RecoveryCommands {
 
     /** Returns whether the group has the shard, or gets it by a repair or a move. */
     private boolean isServable(Group group, RecoveryPreview.ShardOutcome shard) {
-        return !shard.holderId().isEmpty()
+        // A member that is behind may be waiting for a snapshot of this shard, and can then repair no other.
+long commitIndex = requireNonNull(group.findServingPrimary()).heartbeat.commitIndex();
+return !shard.holderId().isEmpty()
                 && !hasLostHandoff(group, state.shards.get(shard.shardId()))
                 && !group.listNodes(node -> node.isActive()
-                                && (node.heartbeat.storeHealth() == null
+                                && node.heartbeat.commitIndex() >= commitIndex && (node.heartbeat.storeHealth() == null
                                         || !node.heartbeat.storeHealth().isDamaged(shard.shardId())))
                         .isEmpty();
     }
