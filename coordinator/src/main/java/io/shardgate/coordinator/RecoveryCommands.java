@@ -1,6 +1,7 @@
 package io.shardgate.coordinator;
 
 import static java.util.Objects.requireNonNull;
+
 import io.shardgate.coordinator.RequestLog.ForcedRecovery;
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
@@ -20,14 +21,11 @@ final class RecoveryCommands {
     /** Lets a member restart during a recovery without failing the command. */
     private static final long BLOCKED_TIMEOUT_MILLIS = 30_000;
 
-    
-
     private final CoordinatorContext context;
     private final ClusterState state;
     private final GroupSupervisors supervisors;
     private final GroupRecoveries recoveries;
     private final Map<Integer, Long> blockedSinceMillisByGroupId = new HashMap<>();
-    
 
     RecoveryCommands(
             CoordinatorContext context, ClusterState state, GroupSupervisors supervisors, GroupRecoveries recoveries) {
@@ -80,13 +78,18 @@ final class RecoveryCommands {
      * commits if no follower can copy a store that its log needs.
      */
     private boolean isAwaitingFailover(Group group) {
-// The failure detector replaces a primary at the full limit, and its successor's stall starts at 0.
-long maxStallMillis = context.settings.commitStallMillis() / 2;
-return !group.isServing() && !group.isRecovering() && AppointmentRule.canAppoint(group)
-&& group.listNodes(node -> node.isActive() && node.isPrimaryOf(group.getAllocatedTerm()) && node.heartbeat.commitStallMillis() >= maxStallMillis).isEmpty();
-}
+        // The failure detector replaces a primary at the full limit, and its successor's stall starts at 0.
+        long maxStallMillis = context.settings.commitStallMillis() / 2;
+        return !group.isServing()
+                && !group.isRecovering()
+                && AppointmentRule.canAppoint(group)
+                && group.listNodes(node -> node.isActive()
+                                && node.isPrimaryOf(group.getAllocatedTerm())
+                                && node.heartbeat.commitStallMillis() >= maxStallMillis)
+                        .isEmpty();
+    }
 
-private Group requireGroup(int groupId) throws CommandException {
+    private Group requireGroup(int groupId) throws CommandException {
         Group group = CommandException.requireGroup(state, groupId);
         if (!state.isInitialized()) {
             throw new CommandException("the cluster is not initialized");
@@ -126,11 +129,12 @@ private Group requireGroup(int groupId) throws CommandException {
     /** Returns whether the group has the shard, or gets it by a repair or a move. */
     private boolean isServable(Group group, RecoveryPreview.ShardOutcome shard) {
         // A member that is behind may be waiting for a snapshot of this shard, and can then repair no other.
-long commitIndex = requireNonNull(group.findServingPrimary()).heartbeat.commitIndex();
-return !shard.holderId().isEmpty()
+        long commitIndex = requireNonNull(group.findServingPrimary()).heartbeat.commitIndex();
+        return !shard.holderId().isEmpty()
                 && !hasLostHandoff(group, state.shards.get(shard.shardId()))
                 && !group.listNodes(node -> node.isActive()
-                                && node.heartbeat.commitIndex() >= commitIndex && (node.heartbeat.storeHealth() == null
+                                && node.heartbeat.commitIndex() >= commitIndex
+                                && (node.heartbeat.storeHealth() == null
                                         || !node.heartbeat.storeHealth().isDamaged(shard.shardId())))
                         .isEmpty();
     }

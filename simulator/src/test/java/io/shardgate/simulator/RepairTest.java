@@ -1,9 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.message.ReplicationMessage.LogEntry;
-import java.util.stream.LongStream;
-import java.util.HashMap;
-import java.util.Map;
 import static io.shardgate.simulator.DamageScenario.findStoreId;
 import static io.shardgate.simulator.DamageScenario.isDamaged;
 import static io.shardgate.simulator.Scenario.hasReceiver;
@@ -21,13 +17,17 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
+import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.workload.Player;
 import io.shardgate.storage.ScrubSettings;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,34 +89,38 @@ class RepairTest {
     }
 
     /** The damaged follower's disk still has the entries that the stopped one lacks, but not their terms. */
-@Test
-void discardedEntriesOfARestartedFollowerAreNoSecondCopy() {
-damage.submitDeposits(1);
-asyncFollower.killProcess();
-Map<Long, LogEntry> entriesByIndex = new HashMap<>();
-DiskImage image = syncFollower.getImage();
-scenario.network.addObserver(_ -> LongStream.rangeClosed(image.getFirstLogIndex(), image.getLastLogIndex()).forEach(index -> entriesByIndex.put(index, image.findLogEntry(index))));
-scenario.runForMillis(3_000);
-for (StorageHost successor : List.of(syncFollower, primary)) {
-scenario.cluster.runCommand(new AdminCommand.SwitchPrimary(0, successor.getNodeId()), AdminResult.Done.class);
-}
-damage.submitDeposits(60);
-syncFollower.killProcess();
-while (entriesByIndex.containsKey(image.getFirstLogIndex() - 1)) {
-image.prependLogEntry(entriesByIndex.get(image.getFirstLogIndex() - 1));
-}
-image.deleteStore(findStoreId(syncFollower, 0));
-Fault repairHold = damage.holdCopies(syncFollower, 0);
-syncFollower.startProcess();
-scenario.runUntil(syncFollower::isVerified);
-scenario.runForMillis(1_000);
+    @Test
+    void discardedEntriesOfARestartedFollowerAreNoSecondCopy() {
+        damage.submitDeposits(1);
+        asyncFollower.killProcess();
+        Map<Long, LogEntry> entriesByIndex = new HashMap<>();
+        DiskImage image = syncFollower.getImage();
+        scenario.network.addObserver(_ -> LongStream.rangeClosed(image.getFirstLogIndex(), image.getLastLogIndex())
+                .forEach(index -> entriesByIndex.put(index, image.findLogEntry(index))));
+        scenario.runForMillis(3_000);
+        for (StorageHost successor : List.of(syncFollower, primary)) {
+            scenario.cluster.runCommand(
+                    new AdminCommand.SwitchPrimary(0, successor.getNodeId()), AdminResult.Done.class);
+        }
+        damage.submitDeposits(60);
+        syncFollower.killProcess();
+        while (entriesByIndex.containsKey(image.getFirstLogIndex() - 1)) {
+            image.prependLogEntry(entriesByIndex.get(image.getFirstLogIndex() - 1));
+        }
+        image.deleteStore(findStoreId(syncFollower, 0));
+        Fault repairHold = damage.holdCopies(syncFollower, 0);
+        syncFollower.startProcess();
+        scenario.runUntil(syncFollower::isVerified);
+        scenario.runForMillis(1_000);
 
-assertRefusedAsDamaged(scenario.probeWrite(primary, 1, primary.getStatus().term()));
-repairHold.endFault();
-scenario.checkRecovery();
-}
+        assertRefusedAsDamaged(
+                scenario.probeWrite(primary, 1, primary.getStatus().term()));
+        repairHold.endFault();
+        scenario.checkRecovery();
+    }
 
-@Test void damageSurvivesARestart() {
+    @Test
+    void damageSurvivesARestart() {
         damage.submitDeposits(30);
         Fault repairHold = damage.damageShardAndHoldRepair(asyncFollower, 0);
 

@@ -70,16 +70,14 @@ class WrongClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, -1})
-    void stoppingOneOfTwoFollowersWithLastingWrongClocksRestoresWrites(int offsetDays) {
+    @CsvSource({"1,2", "1,660", "-1,660"})
+    void stoppingOneOfTwoFollowersWithLastingWrongClocksRestoresWrites(int offsetDays, int stopDelaySeconds) {
         StorageHost stoppedFollower = scenario.getAsyncFollower(0);
         setClocks(List.of(stoppedFollower, scenario.getSyncFollower(0)), offsetDays * DAY_MILLIS);
-        scenario.runForMillis(11 * MINUTE_MILLIS);
-
+        scenario.runForMillis(stopDelaySeconds * 1_000L);
         stoppedFollower.killProcess();
         scenario.runForMillis(5_000);
-
-        checkWritesUntil(getTrueTimeMillis() + MINUTE_MILLIS);
+        checkWritesUntil(getTrueTimeMillis() + 15 * MINUTE_MILLIS);
     }
 
     @Test

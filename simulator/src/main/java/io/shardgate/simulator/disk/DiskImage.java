@@ -59,16 +59,16 @@ public final class DiskImage {
     }
 
     public void deleteStore(StoreId storeId) {
-stores.remove(storeId);
-}
+        stores.remove(storeId);
+    }
 
-/** Restores the last discarded entry, as in a segment that could not be deleted yet. */
-public void prependLogEntry(LogEntry entry) {
-logEntries.addFirst(entry);
-firstLogIndex--;
-}
+    /** Restores the last discarded entry, as in a segment that could not be deleted yet. */
+    public void prependLogEntry(LogEntry entry) {
+        logEntries.addFirst(entry);
+        firstLogIndex--;
+    }
 
-public void appendLogEntry(LogEntry entry) {
+    public void appendLogEntry(LogEntry entry) {
         logEntries.add(entry);
     }
 

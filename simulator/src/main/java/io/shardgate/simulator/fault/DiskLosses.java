@@ -13,6 +13,7 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.NetworkObserver;
 import io.shardgate.simulator.runtime.SeededRandom;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class DiskLosses implements NetworkObserver {
     private final List<String> suspendedNodeIds = new ArrayList<>();
 
     private final Map<String, DiskImage> replacementImagesByNodeId = new HashMap<>();
+    private final Map<String, DiskImage> verifiedImagesByNodeId = new HashMap<>();
     private final Map<String, Host> lastGrantedHostsByNodeId = new HashMap<>();
     private final Set<StorageHost> replacedHosts = new HashSet<>();
     private final Map<String, List<DiskImage>> oldImagesByNodeId = new HashMap<>();
@@ -75,6 +77,7 @@ final class DiskLosses implements NetworkObserver {
                 && cluster.getGroupHosts(host.getGroupId()).contains(host)
                 && !host.isCorrupt()) {
             replacementImagesByNodeId.remove(host.getNodeId());
+            verifiedImagesByNodeId.put(host.getNodeId(), host.getImage());
             unmountedNodeIds.remove(host.getNodeId());
             recoveringNodeIds.remove(host.getNodeId());
         }
@@ -90,6 +93,11 @@ final class DiskLosses implements NetworkObserver {
                 || !cluster.getGroupHosts(host.getGroupId()).contains(host)
                 || host.getStatus().incarnation() != refusal.incarnation()) {
             return;
+        }
+        if (!recoveringNodeIds.contains(host.getNodeId())
+                && !replacedHosts.contains(host)
+                && host.getImage().equals(verifiedImagesByNodeId.get(host.getNodeId()))) {
+            throw new InvariantViolation("CurrentDiskIsAdmitted", host + " has lost no disk, but got " + refusal);
         }
         DiskImage replacement = replacementImagesByNodeId.remove(host.getNodeId());
         cluster.getContext()

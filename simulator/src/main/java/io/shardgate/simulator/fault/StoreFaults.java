@@ -20,7 +20,7 @@ final class StoreFaults implements DiskObserver {
     private final SimulatedCluster cluster;
     private final SeededRandom random;
     private final Set<Integer> alteredShardIds = new HashSet<>();
-    private final Set<Integer> damagedShardIds = new HashSet<>();
+    private final Set<StoreId> damagedStoreIds = new HashSet<>();
 
     StoreFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -43,7 +43,7 @@ final class StoreFaults implements DiskObserver {
                 .toList();
         if (!storeIds.isEmpty()) {
             StoreId storeId = random.chooseElement(storeIds);
-            damagedShardIds.add(storeId.shardId());
+            damagedStoreIds.add(storeId);
             host.damageStore(storeId);
         }
         return !storeIds.isEmpty();
@@ -64,7 +64,7 @@ final class StoreFaults implements DiskObserver {
     public void handleQuarantine(Host host, StoreId storeId, String reason, boolean isDamaged) {
         boolean isExpected = reason.startsWith(Quarantine.DIFFERENT_CONTENT)
                 ? alteredShardIds.contains(storeId.shardId())
-                : isDamaged || (storeId.moveId() > 0 && damagedShardIds.contains(storeId.shardId()));
+                : isDamaged || (storeId.moveId() > 0 && damagedStoreIds.contains(storeId));
         // A store that differs from the history of a forced recovery is quarantined too.
         if (!isExpected && !reason.contains("forced recovery")) {
             throw new InvariantViolation(

@@ -66,12 +66,12 @@ public final class ReplicatedLog {
         startAfter(index, termStarts);
         firstIndex = store.getFirstIndex();
         positions.recordStoredEntries(store, firstIndex, store.getLastIndex() + 1);
-// The store deletes whole segments, so it can begin with discarded entries whose terms are no longer known. No
-// other log can be matched there, and the peers rely on this log to continue theirs from firstIndex.
-long firstTermIndex = termStarts.isEmpty() ? 0 : termStarts.getFirst().index();
-if (firstTermIndex > 1 && firstTermIndex >= firstIndex) {
-advanceFirstIndex(firstTermIndex + 1);
-}
+        // The store deletes whole segments, so it can begin with discarded entries whose terms are no longer known. No
+        // other log can be matched there, and the peers rely on this log to continue theirs from firstIndex.
+        long firstTermIndex = termStarts.isEmpty() ? 0 : termStarts.getFirst().index();
+        if (firstTermIndex > 1 && firstTermIndex >= firstIndex) {
+            advanceFirstIndex(firstTermIndex + 1);
+        }
     }
 
     public static int getSizeBytes(LogEntry entry) {
