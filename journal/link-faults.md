@@ -16,6 +16,9 @@ and packet filters need privileges.
 The faults must reach a process that they have cut off. Each such process therefore runs an agent whose greeting has no node ID, so no fault
 applies to its connections. All processes hold the whole versioned table and report it, so it needs no stored record and outlasts an election.
 
+ZooKeeper's sockets are outside the filter. In the partition of a zone, its elected coordinator would therefore stay elected and block every
+failover. It resigns instead, when the faults separate it from a quorum that is still connected.
+
 `--sync-delay` postpones the completion of a sync on the event loop, instead of blocking the disk's thread. The simulator then runs the same
 code, and clearing a long delay takes effect at once.
 

@@ -1,5 +1,7 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.topology.LinkFaults;
+import io.shardgate.core.message.FaultMessage.LinkFaultReport;
 import io.shardgate.core.admin.AdminResult.NotElected;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.codec.FormatLevels;
@@ -49,6 +51,9 @@ public final class Coordinator implements StateMachine {
             routers.handleHeartbeat(sender, heartbeat);
         } else if (elected != null) {
             elected.handleMessage(sender, message);
+if (message instanceof LinkFaultReport report && report.nodeId().equals(settings.nodeId())) {
+resignIfIsolated(report.faults());
+}
         } else if (message instanceof AdminRequest request) {
             sender.sendMessage(new AdminReply(request.requestId(), new NotElected()));
         }
@@ -67,7 +72,20 @@ public final class Coordinator implements StateMachine {
         return Optional.ofNullable(elected).map(ElectedCoordinator::getStatus);
     }
 
-    private final class ElectionListener implements MetadataStore.Listener {
+    /**
+ * Link faults do not affect the store's own connections, so this has the effect that a partition would have. Without a
+ * connected quorum, the coordinator stays elected, so that the fault can be cleared.
+ */
+private void resignIfIsolated(LinkFaults faults) {
+List<String> nodeIds = candidates.stream().map(ElectionCandidate::nodeId).distinct().toList();
+List<String> connectedIds = nodeIds.stream().filter(nodeId -> faults.countReachable(nodeId, nodeIds) >= store.getQuorumSize()).toList();
+if (nodeIds.contains(settings.nodeId()) && !connectedIds.isEmpty() && !connectedIds.contains(settings.nodeId())) {
+LOGGER.info("coordinator {} resigns: an injected link fault separates it from {}", settings.nodeId(), connectedIds);
+store.resignElection();
+}
+}
+
+private final class ElectionListener implements MetadataStore.Listener {
         @Override
         public void handleElected(Map<String, byte[]> contents) {
             handleDeposed();

@@ -1,5 +1,6 @@
 package io.shardgate.acceptance.faults;
 
+import java.util.stream.Collectors;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -62,14 +63,17 @@ class InjectedFaultTest {
     }
 
     @Test
-    void faultThatDisconnectsANodeFromTheCoordinatorsCanBeCleared() {
-        String followerId = cluster.getMemberId(0, "asyncFollower");
-        setLinkFault(followerId, COORDINATORS, "--drop").assertSuccess();
-        cluster.waitForStatus(status -> getProblem(status).equals(followerId + " sends no heartbeats"));
+void partitionOfThePrimaryAndTheElectedCoordinatorCausesAFailoverAndCanBeCleared() {
+JsonNode initialStatus = cluster.getStatus();
+String primaryId = initialStatus.at("/groups/0/primary").asString();
+String minorityIds = primaryId + "," + initialStatus.get("coordinator").asString();
+String majorityIds = cluster.listProcesses().stream().map(process -> process.get("id").asString()).filter(nodeId -> !minorityIds.contains(nodeId)).collect(Collectors.joining(","));
+setLinkFault(minorityIds, majorityIds, "--drop").assertSuccess();
+cluster.waitForStatus(status -> getProblem(status).equals(primaryId + " sends no heartbeats"));
 
-        setLinkFault(COORDINATORS, followerId).assertSuccess();
-        cluster.waitUntilHealthy();
-    }
+setLinkFault(majorityIds, minorityIds).assertSuccess();
+cluster.waitUntilHealthy();
+}
 
     @Test
     void writesResumeWhenTheRoutersCannotReachThePrimary() throws IOException {

@@ -52,6 +52,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private volatile @Nullable Thread worker;
     private volatile boolean isConnected;
     private volatile boolean isClosed;
+private volatile boolean isResigning;
 
     /**
      * Creates a store that does nothing until {@link #joinElection}.
@@ -132,6 +133,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     }
 
     @Override
+public void resignElection() {
+isResigning = true;
+}
+
+@Override
     public void writeEntries(Map<String, byte[]> updates, List<String> deletedKeys, Runnable onDurable) {
         if (writes != null) {
             writes.add(new Write(updates, deletedKeys, onDurable));
@@ -231,12 +237,15 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         postTask(() -> listener.handleCandidates(candidateIds));
     }
 
-    /** Returns when the latch's election node no longer exists. */
+    /** Returns when the latch's election node no longer exists, or this process resigns. */
     private void serveElections(CuratorFramework client, LeaderLatch latch, Listener listener) throws Exception {
         while (!isClosed) {
             latch.await();
             try {
                 serveWrites(client, latch, listener);
+if (isResigning) {
+return;
+}
             } catch (KeeperException.NoNodeException e) {
                 LOGGER.warn("joining the election again: {}", e.getMessage());
                 return;
@@ -265,7 +274,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             // A backup must not hold the entry, or a restored copy could adopt the addresses of its original.
             session.writeEntries(Map.of(), List.of(MemberReplacer.ENTRY_KEY));
         }
-        BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
+        isResigning = false;
+BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
         postTask(() -> {
             writes = queue;
             listener.handleElected(contents);
@@ -277,7 +287,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                     session.writeEntries(write.updates(), write.deletedKeys());
                     postTask(write.onDurable());
                 }
-                if (replacer != null && ensemble != null && replacer.commitReplacement(ensemble, session)) {
+                if (isResigning || (replacer != null && ensemble != null && replacer.commitReplacement(ensemble, session))) {
                     return;
                 }
             }
