@@ -1,17 +1,17 @@
 package io.shardgate.coordinator;
 
-import io.shardgate.core.topology.LinkFaults;
-import io.shardgate.core.message.FaultMessage.LinkFaultReport;
 import io.shardgate.core.admin.AdminResult.NotElected;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.FaultMessage.LinkFaultReport;
 import io.shardgate.core.message.MapMessage.RouterHeartbeat;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
+import io.shardgate.core.topology.LinkFaults;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,9 +51,9 @@ public final class Coordinator implements StateMachine {
             routers.handleHeartbeat(sender, heartbeat);
         } else if (elected != null) {
             elected.handleMessage(sender, message);
-if (message instanceof LinkFaultReport report && report.nodeId().equals(settings.nodeId())) {
-resignIfIsolated(report.faults());
-}
+            if (message instanceof LinkFaultReport report && report.nodeId().equals(settings.nodeId())) {
+                resignIfIsolated(report.faults());
+            }
         } else if (message instanceof AdminRequest request) {
             sender.sendMessage(new AdminReply(request.requestId(), new NotElected()));
         }
@@ -73,19 +73,27 @@ resignIfIsolated(report.faults());
     }
 
     /**
- * Link faults do not affect the store's own connections, so this has the effect that a partition would have. Without a
- * connected quorum, the coordinator stays elected, so that the fault can be cleared.
- */
-private void resignIfIsolated(LinkFaults faults) {
-List<String> nodeIds = candidates.stream().map(ElectionCandidate::nodeId).distinct().toList();
-List<String> connectedIds = nodeIds.stream().filter(nodeId -> faults.countReachable(nodeId, nodeIds) >= store.getQuorumSize()).toList();
-if (nodeIds.contains(settings.nodeId()) && !connectedIds.isEmpty() && !connectedIds.contains(settings.nodeId())) {
-LOGGER.info("coordinator {} resigns: an injected link fault separates it from {}", settings.nodeId(), connectedIds);
-store.resignElection();
-}
-}
+     * Link faults do not affect the store's own connections, so this has the effect that a partition would have. Without a
+     * connected quorum, the coordinator stays elected, so that the fault can be cleared.
+     */
+    private void resignIfIsolated(LinkFaults faults) {
+        List<String> nodeIds =
+                candidates.stream().map(ElectionCandidate::nodeId).distinct().toList();
+        List<String> connectedIds = nodeIds.stream()
+                .filter(nodeId -> faults.countReachable(nodeId, nodeIds) >= store.getQuorumSize())
+                .toList();
+        if (nodeIds.contains(settings.nodeId())
+                && !connectedIds.isEmpty()
+                && !connectedIds.contains(settings.nodeId())) {
+            LOGGER.info(
+                    "coordinator {} resigns: an injected link fault separates it from {}",
+                    settings.nodeId(),
+                    connectedIds);
+            store.resignElection();
+        }
+    }
 
-private final class ElectionListener implements MetadataStore.Listener {
+    private final class ElectionListener implements MetadataStore.Listener {
         @Override
         public void handleElected(Map<String, byte[]> contents) {
             handleDeposed();

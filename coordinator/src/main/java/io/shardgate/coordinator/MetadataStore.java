@@ -70,8 +70,8 @@ public interface MetadataStore {
     /** Joins the election, and joins it again after each deposition. */
     void joinElection(Listener listener);
 
-/** Fault injection: an elected process lets the next candidate take over. */
-default void resignElection() {}
+    /** Fault injection: an elected process lets the next candidate take over. */
+    default void resignElection() {}
 
     /**
      * Writes and deletes keys atomically, in call order. {@code onDurable} runs only if this process was still elected

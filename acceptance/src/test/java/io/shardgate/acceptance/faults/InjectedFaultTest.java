@@ -1,6 +1,5 @@
 package io.shardgate.acceptance.faults;
 
-import java.util.stream.Collectors;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.shardgate.acceptance.fixture.CommandResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +50,9 @@ class InjectedFaultTest {
 
         cluster.killNode("router-0");
         cluster.startNode("router-0");
+        await().atMost(WAIT_TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> cluster.readPage("router-0", "/ready"), "ready\n"::equals);
         await().atMost(WAIT_TIMEOUT).until(() -> measureFastestWrite().toMillis() >= 80);
     }
 
@@ -63,17 +66,20 @@ class InjectedFaultTest {
     }
 
     @Test
-void partitionOfThePrimaryAndTheElectedCoordinatorCausesAFailoverAndCanBeCleared() {
-JsonNode initialStatus = cluster.getStatus();
-String primaryId = initialStatus.at("/groups/0/primary").asString();
-String minorityIds = primaryId + "," + initialStatus.get("coordinator").asString();
-String majorityIds = cluster.listProcesses().stream().map(process -> process.get("id").asString()).filter(nodeId -> !minorityIds.contains(nodeId)).collect(Collectors.joining(","));
-setLinkFault(minorityIds, majorityIds, "--drop").assertSuccess();
-cluster.waitForStatus(status -> getProblem(status).equals(primaryId + " sends no heartbeats"));
+    void partitionOfThePrimaryAndTheElectedCoordinatorCausesAFailoverAndCanBeCleared() {
+        JsonNode initialStatus = cluster.getStatus();
+        String primaryId = initialStatus.at("/groups/0/primary").asString();
+        String minorityIds = primaryId + "," + initialStatus.get("coordinator").asString();
+        String majorityIds = cluster.listProcesses().stream()
+                .map(process -> process.get("id").asString())
+                .filter(nodeId -> !minorityIds.contains(nodeId))
+                .collect(Collectors.joining(","));
+        setLinkFault(minorityIds, majorityIds, "--drop").assertSuccess();
+        cluster.waitForStatus(status -> getProblem(status).equals(primaryId + " sends no heartbeats"));
 
-setLinkFault(majorityIds, minorityIds).assertSuccess();
-cluster.waitUntilHealthy();
-}
+        setLinkFault(majorityIds, minorityIds).assertSuccess();
+        cluster.waitUntilHealthy();
+    }
 
     @Test
     void writesResumeWhenTheRoutersCannotReachThePrimary() throws IOException {

@@ -52,7 +52,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private volatile @Nullable Thread worker;
     private volatile boolean isConnected;
     private volatile boolean isClosed;
-private volatile boolean isResigning;
+    private volatile boolean isResigning;
 
     /**
      * Creates a store that does nothing until {@link #joinElection}.
@@ -133,11 +133,11 @@ private volatile boolean isResigning;
     }
 
     @Override
-public void resignElection() {
-isResigning = true;
-}
+    public void resignElection() {
+        isResigning = true;
+    }
 
-@Override
+    @Override
     public void writeEntries(Map<String, byte[]> updates, List<String> deletedKeys, Runnable onDurable) {
         if (writes != null) {
             writes.add(new Write(updates, deletedKeys, onDurable));
@@ -243,9 +243,9 @@ isResigning = true;
             latch.await();
             try {
                 serveWrites(client, latch, listener);
-if (isResigning) {
-return;
-}
+                if (isResigning) {
+                    return;
+                }
             } catch (KeeperException.NoNodeException e) {
                 LOGGER.warn("joining the election again: {}", e.getMessage());
                 return;
@@ -275,7 +275,7 @@ return;
             session.writeEntries(Map.of(), List.of(MemberReplacer.ENTRY_KEY));
         }
         isResigning = false;
-BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
+        BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
         postTask(() -> {
             writes = queue;
             listener.handleElected(contents);
@@ -287,7 +287,8 @@ BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
                     session.writeEntries(write.updates(), write.deletedKeys());
                     postTask(write.onDurable());
                 }
-                if (isResigning || (replacer != null && ensemble != null && replacer.commitReplacement(ensemble, session))) {
+                if (isResigning
+                        || (replacer != null && ensemble != null && replacer.commitReplacement(ensemble, session))) {
                     return;
                 }
             }

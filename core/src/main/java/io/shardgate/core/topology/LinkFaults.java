@@ -53,9 +53,12 @@ public record LinkFaults(@Tag(1) long version, @Tag(2) List<LinkFault> faults) {
         return faultsByNodeId;
     }
 
-/** Returns how many of {@code otherNodeIds} have a link to {@code nodeId} that drops nothing. */
-public long countReachable(String nodeId, List<String> otherNodeIds) {
-Map<String, LinkFault> ownFaults = selectFaults(nodeId);
-return otherNodeIds.stream().map(ownFaults::get).filter(fault -> fault == null || !fault.isDropping()).count();
-}
+    /** Returns how many of {@code otherNodeIds} have a link to {@code nodeId} that drops nothing. */
+    public long countReachable(String nodeId, List<String> otherNodeIds) {
+        Map<String, LinkFault> ownFaults = selectFaults(nodeId);
+        return otherNodeIds.stream()
+                .map(ownFaults::get)
+                .filter(fault -> fault == null || !fault.isDropping())
+                .count();
+    }
 }
