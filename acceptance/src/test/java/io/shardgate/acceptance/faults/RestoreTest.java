@@ -95,8 +95,9 @@ class RestoreTest {
                         directory.resolve("launch.json"))
                 .assertSuccess();
         for (String nodeId : List.of("coordinator-0", "coordinator-1", "coordinator-2", "router-0")) {
-            // A backup of format 1 lacks this file too.
-            runProgram("rm", "-f", directory.resolve("data", nodeId, "coordinators"))
+            // A backup of format 1 lacks these files too.
+            Path nodeDirectory = directory.resolve("data", nodeId);
+            runProgram("rm", "-f", nodeDirectory.resolve("coordinators"), nodeDirectory.resolve("learned-coordinators"))
                     .assertSuccess();
             copy.startNode(nodeId);
         }
