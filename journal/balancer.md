@@ -77,7 +77,7 @@ and a lasting doubling is balanced within 40 minutes by two moves.
 |---|---|
 | The median of 17 intervals for each shard | A longer time constant: a burst of 100 times the load still crosses any threshold at once, and then stays for minutes. A longer delay on the group's ratio: an export keeps some group overloaded all the time. Both were rejected by reasoning |
 | The mean of the samples within Poisson noise of that median | The plain median is 0 for a shard with under one request per interval, which is every shard of a quiet cluster with 16,384 |
-| Nodes report the keys that `SCAN` returned, and each explains eight requests above the sustained rate | The median alone follows an export that stays on a shard for longer than the persistence period; the mutant `CountExportLoad` shows it. Ignoring a scanned shard would let a perpetual scan disable the balancer |
+| Nodes report the keys that `SCAN` returned, and each explains eight requests above the sustained rate | The median alone follows an export that stays on a shard for longer than the persistence period; the mutant `CountExportLoad` shows it at a base load of 480 reads/s (at 160, no neighbor is worth a move). Ignoring a scanned shard would let a perpetual scan disable the balancer |
 | Persistence of four copy durations, from the size-weighted mean shard | One period for each shard would add up loads from different times. The factor of four, and the 16 KiB of copy that count as one request, are judgments and not measurements |
 | Evening out starts only if the target stays at the mean load, and continues to 1.1 | Without that limit it would undo the load planner's moves. With it, it also fills a new group among 64, where no group is above 1.02 |
 | Free space in multiples of the level at which a node refuses writes | A percentage would stop all balancing on a large, shared disk that is 85% full |

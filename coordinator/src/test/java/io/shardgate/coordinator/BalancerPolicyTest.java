@@ -86,13 +86,13 @@ class BalancerPolicyTest {
         cluster.shardSizeBytes = 23 * GIGABYTE;
         cluster.addGroup(2);
         setFreeSpace("b0", 20);
-        setFreeSpace("c2", 50);
+        setFreeSpace("c1", 50);
         cluster.executeCommand(new SetBalancer(true));
         cluster.advanceTime(10_000);
         assertThat(cluster.getStatus().moves()).isEmpty();
         cluster.advanceTime(60_000);
 
-        assertThat(listMoves()).containsExactly(List.of(0, 0, 1));
+        assertThat(listMoves()).containsExactly(List.of(0, 0, 2));
         assertThat(cluster.getStatus().balancer().lastDecision())
                 .contains("group 0 has only 18.6 GiB of free disk space");
     }

@@ -16,7 +16,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the balancer on the load of clients, with 16 shards on three groups. */
 class BalancerLoadTest {
@@ -25,13 +25,13 @@ class BalancerLoadTest {
 
     private final Scenario scenario = new Scenario(3, SHARD_COUNT);
 
-    /** The export takes about 90 s, and 6 s or 30 s for each shard. */
+    /** The export takes about 90 s, and 6 s or 30 s for each shard. The higher base load makes the other shards worth a move. */
     @ParameterizedTest
-    @ValueSource(ints = {16, 3})
-    void scanExportMovesNothing(int filledShardCount) {
+    @CsvSource({"16, 160", "3, 160", "3, 480"})
+    void scanExportMovesNothing(int filledShardCount, int baseReadsPerSecond) {
         listKeys(shardId -> shardId < filledShardCount, EXPORTED_KEY_COUNT)
                 .forEach(key -> scenario.runCommand("SET", key, "value"));
-        startReads(_ -> true, 160, 170);
+        startReads(_ -> true, baseReadsPerSecond, 170);
         scenario.runForMillis(40_000);
         enableBalancer();
 
