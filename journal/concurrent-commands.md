@@ -40,6 +40,7 @@ or whose coordinators lose their metadata, is executed anew.
 
 ## `cluster start-node`
 
-It waited for the HTTP port, which opens before the data directory. It now waits for the main port, and then up to 3 s for
+It waited for the HTTP port, which opens before the data directory. Probing the main port instead logged a warning about TLS at each start.
+It now waits for the new page `/started`, and then up to 3 s for
 `/ready` or the coordinator's verdict. A process that runs but is refused by the coordinator prints the reason and still exits with 0:
 the return of a former member, and a rebuild of the coordinators, both begin with such a process.

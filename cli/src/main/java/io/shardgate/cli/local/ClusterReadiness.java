@@ -62,7 +62,7 @@ final class ClusterReadiness {
             waitForResolution(() -> findShardProblem(session.getStatus()));
             for (LocalNode node : layout.listNodes()) {
                 if (node.role() == Role.ROUTER) {
-                    waitForResolution(() -> findHttpProblem(node));
+                    waitForResolution(() -> findHttpProblem(node, "/ready"));
                 }
             }
             new Deadline(HEALTH_TIMEOUT).waitUntil(() -> isComplete(session.getStatus()));
@@ -101,8 +101,8 @@ final class ClusterReadiness {
                 .or(() -> Optional.of("not every shard is served"));
     }
 
-    Optional<String> findHttpProblem(LocalNode node) {
-        URI uri = URI.create((tlsSocketFactory == null ? "http://" : "https://") + node.getHttpAddress() + "/ready");
+    Optional<String> findHttpProblem(LocalNode node, String path) {
+        URI uri = URI.create((tlsSocketFactory == null ? "http://" : "https://") + node.getHttpAddress() + path);
         try {
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
             if (connection instanceof HttpsURLConnection secureConnection) {
@@ -114,9 +114,9 @@ final class ClusterReadiness {
             connection.disconnect();
             return statusCode == HttpURLConnection.HTTP_OK
                     ? Optional.empty()
-                    : Optional.of(node.id() + " answers /ready with status " + statusCode);
+                    : Optional.of(node.id() + " answers " + path + " with status " + statusCode);
         } catch (IOException exception) {
-            return Optional.of(node.id() + " does not answer /ready: " + exception.getMessage());
+            return Optional.of(node.id() + " does not answer " + path + ": " + exception.getMessage());
         }
     }
 }

@@ -136,8 +136,11 @@ public final class LocalCluster {
             requireFreePorts(running.isEmpty() ? listNodes() : List.of(node));
             startProcesses(List.of(node), directory.readConfiguration(), running);
         }
-        // The HTTP port opens before the data directory does.
-        waitUntilListening(node, node.port());
+        waitUntilListening(node);
+// The HTTP port opens before the data directory does.
+ClusterReadiness readiness = new ClusterReadiness(this, directory.readConfiguration(), LISTEN_TIMEOUT);
+boolean isStarted = new Deadline(LISTEN_TIMEOUT).waitUntil(() -> { checkStartedProcesses(); return readiness.findHttpProblem(node, "/started").isEmpty(); });
+if (!isStarted) { throw new CommandException("%s is still starting after %d s; see %s".formatted(nodeId, LISTEN_TIMEOUT.toSeconds(), directory.getLogFile(node))); }
         return Objects.requireNonNull(startedProcesses.get(node)).pid();
     }
 
@@ -198,17 +201,13 @@ public final class LocalCluster {
     }
 
     void waitUntilListening(LocalNode node) {
-        waitUntilListening(node, node.getHttpPort());
-    }
-
-    private void waitUntilListening(LocalNode node, int port) {
         boolean isListening = new Deadline(LISTEN_TIMEOUT).waitUntil(() -> {
             checkStartedProcesses();
-            return Ports.isListening(port);
+            return Ports.isListening(node.getHttpPort());
         });
         if (!isListening) {
             throw new CommandException("%s does not listen on port %d after %d s; see %s"
-                    .formatted(node.id(), port, LISTEN_TIMEOUT.toSeconds(), directory.getLogFile(node)));
+                    .formatted(node.id(), node.getHttpPort(), LISTEN_TIMEOUT.toSeconds(), directory.getLogFile(node)));
         }
     }
 

@@ -25,7 +25,7 @@ final class NodeStartCheck {
         ClusterReadiness readiness =
                 new ClusterReadiness(cluster, cluster.getDirectory().readConfiguration(), ANSWER_TIMEOUT);
         try (AdminSession session = cluster.openAdminSession(null, null, STATUS_TIMEOUT, ProgressLine.TERMINAL)) {
-            while (readiness.findHttpProblem(node).isPresent() && deadline.waitForRetry()) {
+            while (readiness.findHttpProblem(node, "/ready").isPresent() && deadline.waitForRetry()) {
                 cluster.checkStartedProcesses();
                 Optional<NodeStatus> status =
                         node.role() == Role.STORAGE ? findReportedNode(session, node, startNanos) : Optional.empty();

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@code /ready}, {@code /metrics} and further read-only pages on a thread of its own. */
+/** Serves {@code /started}, {@code /ready}, {@code /metrics} and further read-only pages on a thread of its own. */
 public final class HttpServer implements AutoCloseable {
     /** {@code source} runs on the HTTP thread and must not block. */
     record Route(
@@ -35,13 +35,13 @@ public final class HttpServer implements AutoCloseable {
     private final Channel serverChannel;
     private volatile Supplier<CompletableFuture<Boolean>> readinessCheck =
             () -> CompletableFuture.completedFuture(false);
-    private @Nullable PrometheusExporter exporter;
+    private volatile boolean isStarted; private @Nullable PrometheusExporter exporter;
 
     /** Listens on {@code address}. The process is reported as not ready until {@link #setReadinessCheck}. */
     public HttpServer(HostPort address, TransportSettings settings, MetricRegistry registry) {
         this.settings = settings;
         this.registry = registry;
-        routes.put("/ready", new Route(this::checkReadiness, null));
+        routes.put("/started", new Route(this::checkStartup, null)); routes.put("/ready", new Route(this::checkReadiness, null));
         routes.put("/metrics", new Route(this::scrapeMetrics, null));
         eventLoop = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("http", true), settings.ioBackend().createIoHandlerFactory());
@@ -61,9 +61,9 @@ public final class HttpServer implements AutoCloseable {
         return ((InetSocketAddress) serverChannel.localAddress()).getPort();
     }
 
-    /** A check that fails, or takes more than a second, counts as not ready. */
+    /** Also marks the process as started. A check that fails, or takes more than a second, counts as not ready. */
     public void setReadinessCheck(Supplier<CompletableFuture<Boolean>> check) {
-        readinessCheck = check;
+        readinessCheck = check; isStarted = true;
     }
 
     /** Adds a page. If the administrator secret is configured, it is the page's Basic authentication password. */
@@ -71,7 +71,9 @@ public final class HttpServer implements AutoCloseable {
         routes.put(path, new Route(source, settings.security().adminSecret()));
     }
 
-    private CompletableFuture<HttpPage> checkReadiness() {
+    private CompletableFuture<HttpPage> checkStartup() { return CompletableFuture.completedFuture(isStarted ? HttpPage.createText(200, "started") : HttpPage.createText(503, "starting")); }
+
+private CompletableFuture<HttpPage> checkReadiness() {
         return readinessCheck
                 .get()
                 .exceptionally(_ -> false)
