@@ -6,12 +6,13 @@ import io.shardgate.core.topology.Membership;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored state of a group. Tag 8 is reserved, because format 1 stored a request ID in it.
+ * The stored state of a group.
  *
  * @param allocatedTerm the highest term that was allocated or that a member has reported
  * @param route the newest roles that a member has reported
  * @param isCreated all three members have been seen verified at once
  * @param isRecovering an operator has accepted data loss, and no primary has served since
+ * @param lastRequestId written only by format 1, whose values are all kept. {@link RequestLog} has replaced it
  * @param appointedTerm the last term for which an appointment may have been sent, or 0 if that is unknown. It is never
  *     taken from a member, because the members that answer may all have missed a later appointment
  * @param isRebuilding the metadata had lost the group, and its members have not confirmed {@code membership} yet
@@ -25,11 +26,12 @@ record GroupRecord(
         @Tag(5) boolean isCreated,
         @Tag(6) boolean isDraining,
         @Tag(7) boolean isRecovering,
+        @Tag(8) long lastRequestId,
         @Tag(9) long appointedTerm,
         @Tag(10) boolean isRebuilding)
         implements StoredMetadata.Entry {
     static GroupRecord createInitial(int groupId, Membership membership) {
-        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, false);
+        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false);
     }
 
     @Override
@@ -46,6 +48,7 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isRecovering,
+                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -59,6 +62,7 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isRecovering,
+                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -72,6 +76,7 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isRecovering,
+                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -85,6 +90,7 @@ record GroupRecord(
                 isNowCreated,
                 isDraining,
                 isRecovering,
+                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -98,6 +104,7 @@ record GroupRecord(
                 isCreated,
                 isNowDraining,
                 isRecovering,
+                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -111,6 +118,7 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isNowRecovering,
+                lastRequestId,
                 appointedTerm,
                 isRebuilding);
     }
@@ -124,6 +132,7 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isRecovering,
+                lastRequestId,
                 newAppointedTerm,
                 isRebuilding);
     }
@@ -137,6 +146,7 @@ record GroupRecord(
                 isCreated,
                 isDraining,
                 isRecovering,
+                lastRequestId,
                 appointedTerm,
                 isNowRebuilding);
     }

@@ -137,10 +137,16 @@ public final class LocalCluster {
             startProcesses(List.of(node), directory.readConfiguration(), running);
         }
         waitUntilListening(node);
-// The HTTP port opens before the data directory does.
-ClusterReadiness readiness = new ClusterReadiness(this, directory.readConfiguration(), LISTEN_TIMEOUT);
-boolean isStarted = new Deadline(LISTEN_TIMEOUT).waitUntil(() -> { checkStartedProcesses(); return readiness.findHttpProblem(node, "/started").isEmpty(); });
-if (!isStarted) { throw new CommandException("%s is still starting after %d s; see %s".formatted(nodeId, LISTEN_TIMEOUT.toSeconds(), directory.getLogFile(node))); }
+        // The HTTP port opens before the data directory does.
+        ClusterReadiness readiness = new ClusterReadiness(this, directory.readConfiguration(), LISTEN_TIMEOUT);
+        boolean isStarted = new Deadline(LISTEN_TIMEOUT).waitUntil(() -> {
+            checkStartedProcesses();
+            return readiness.findHttpProblem(node, "/started").isEmpty();
+        });
+        if (!isStarted) {
+            throw new CommandException("%s is still starting after %d s; see %s"
+                    .formatted(nodeId, LISTEN_TIMEOUT.toSeconds(), directory.getLogFile(node)));
+        }
         return Objects.requireNonNull(startedProcesses.get(node)).pid();
     }
 

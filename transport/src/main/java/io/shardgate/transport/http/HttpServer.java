@@ -35,13 +35,15 @@ public final class HttpServer implements AutoCloseable {
     private final Channel serverChannel;
     private volatile Supplier<CompletableFuture<Boolean>> readinessCheck =
             () -> CompletableFuture.completedFuture(false);
-    private volatile boolean isStarted; private @Nullable PrometheusExporter exporter;
+    private volatile boolean isStarted;
+    private @Nullable PrometheusExporter exporter;
 
     /** Listens on {@code address}. The process is reported as not ready until {@link #setReadinessCheck}. */
     public HttpServer(HostPort address, TransportSettings settings, MetricRegistry registry) {
         this.settings = settings;
         this.registry = registry;
-        routes.put("/started", new Route(this::checkStartup, null)); routes.put("/ready", new Route(this::checkReadiness, null));
+        routes.put("/started", new Route(this::checkStartup, null));
+        routes.put("/ready", new Route(this::checkReadiness, null));
         routes.put("/metrics", new Route(this::scrapeMetrics, null));
         eventLoop = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("http", true), settings.ioBackend().createIoHandlerFactory());
@@ -63,7 +65,8 @@ public final class HttpServer implements AutoCloseable {
 
     /** Also marks the process as started. A check that fails, or takes more than a second, counts as not ready. */
     public void setReadinessCheck(Supplier<CompletableFuture<Boolean>> check) {
-        readinessCheck = check; isStarted = true;
+        readinessCheck = check;
+        isStarted = true;
     }
 
     /** Adds a page. If the administrator secret is configured, it is the page's Basic authentication password. */
@@ -71,9 +74,12 @@ public final class HttpServer implements AutoCloseable {
         routes.put(path, new Route(source, settings.security().adminSecret()));
     }
 
-    private CompletableFuture<HttpPage> checkStartup() { return CompletableFuture.completedFuture(isStarted ? HttpPage.createText(200, "started") : HttpPage.createText(503, "starting")); }
+    private CompletableFuture<HttpPage> checkStartup() {
+        return CompletableFuture.completedFuture(
+                isStarted ? HttpPage.createText(200, "started") : HttpPage.createText(503, "starting"));
+    }
 
-private CompletableFuture<HttpPage> checkReadiness() {
+    private CompletableFuture<HttpPage> checkReadiness() {
         return readinessCheck
                 .get()
                 .exceptionally(_ -> false)
