@@ -22,6 +22,9 @@ final class CapacityCheck {
     private static final long BYTES_PER_TABLE_FILE = 8 << 20;
     private static final int MAX_RESERVED_DESCRIPTOR_COUNT = 4096;
 
+    /** Volumes that fill together reach their limits within this time of each other. */
+    private static final long LOW_SPACE_SWITCHOVER_DELAY_MILLIS = 2_000;
+
     private record Demand(long byteCount, int shardCount) {
         static final Demand NONE = new Demand(0, 0);
 
@@ -39,7 +42,11 @@ final class CapacityCheck {
 
     /** Returns whether the followers of {@code primary} could commit writes for which it lacks the space. */
     static boolean haveFollowersMoreSpace(Group group, Node primary) {
-        return getSpaceLevel(primary) != SpaceLevel.NORMAL
+        NodeCapacity capacity = primary.heartbeat.capacity();
+        return capacity != null
+                && capacity.spaceLevel() != SpaceLevel.NORMAL
+                && (capacity.spaceLevel() == SpaceLevel.FULL
+                        || capacity.spaceLevelAgeMillis() >= LOW_SPACE_SWITCHOVER_DELAY_MILLIS)
                 && group.listNodes(node -> node.isVerified()
                                         && getSpaceLevel(primary).isWorseThan(getSpaceLevel(node)))
                                 .size()

@@ -44,6 +44,7 @@ final class CapacityMonitor implements AutoCloseable {
         this.stores = stores;
         space = measureSpace(stores.measureUsage());
         descriptors = countDescriptors();
+        reserve.setReleaseListener(thread::requestRun);
     }
 
     /** Returns the last measurement, and schedules the next one. */

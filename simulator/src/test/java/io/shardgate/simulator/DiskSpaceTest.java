@@ -92,6 +92,25 @@ class DiskSpaceTest {
     }
 
     @Test
+    void followerStopsWithinACatchUpThatExceedsItsSpace() {
+        StorageHost follower = scenario.getAsyncFollower(0);
+        follower.killProcess();
+        for (int index = 0; index < 200; index++) {
+            writeUntilSuccess("SET", getKey(index), VALUE);
+        }
+        fillByOtherProgram(follower);
+
+        follower.startProcess();
+        scenario.runForMillis(5_000);
+
+        assertThat(follower.isRunning()).isTrue();
+        assertThat(scenario.cluster.fetchStatus().problems())
+                .anyMatch(problem -> problem.startsWith(follower.getNodeId() + " needs"));
+        follower.setForeignBytes(0);
+        scenario.checkRecovery();
+    }
+
+    @Test
     void fullFollowerRefusesGrowthOnlyWhileTheOtherIsDown() {
         StorageHost otherFollower = scenario.getSyncFollower(0);
         fillByOtherProgram(scenario.getAsyncFollower(0));

@@ -285,7 +285,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     @Override
     public void handleTick() {
-        context.space().updateLevel();
+        context.space().updateLevel(data.replicas().getTailBytes());
         Role role = roles.getRole();
         if (role != null) {
             role.handleTick();
@@ -377,7 +377,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     @Override
     public void handleCommit() {
-        context.space().updateLevel();
+        context.space().updateLevel(data.replicas().getTailBytes());
         ticks.recordActivity();
         Primary primary = roles.findServingPrimary();
         if (moves != null) {

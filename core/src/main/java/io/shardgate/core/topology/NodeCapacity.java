@@ -15,4 +15,5 @@ public record NodeCapacity(
         @Tag(4) SpaceLevel spaceLevel,
         @Tag(5) long blockedCopyBytes,
         @Tag(6) long openDescriptorCount,
-        @Tag(7) long descriptorLimit) {}
+        @Tag(7) long descriptorLimit,
+        @Tag(8) long spaceLevelAgeMillis) {}

@@ -33,6 +33,7 @@ public final class SpaceReserve {
     private final FileStore fileStore;
     private final long volumeBytes;
     private volatile long sizeBytes;
+    private volatile Runnable releaseListener = () -> {};
     private boolean mayBeSparse = true;
     private long nextGrowthNanos = System.nanoTime();
 
@@ -42,6 +43,11 @@ public final class SpaceReserve {
         this.fileStore = fileStore;
         volumeBytes = fileStore.getTotalSpace();
         sizeBytes = path.toFile().length();
+    }
+
+    /** {@code listener} runs after each release, on the thread of the write that needed it. */
+    public void setReleaseListener(Runnable listener) {
+        releaseListener = listener;
     }
 
     public FileStore getFileStore() {
@@ -96,6 +102,7 @@ public final class SpaceReserve {
                 synchronized (this) {
                     long releasedBytes = Math.min(computeDeficit(byteCount), sizeBytes - minSizeBytes);
                     truncateFile(sizeBytes - Math.max(0, releasedBytes));
+                    releaseListener.run();
                     nextGrowthNanos = System.nanoTime() + GROWTH_DELAY_NANOS;
                 }
             }

@@ -207,7 +207,8 @@ final class RocksResources implements AutoCloseable {
         long stepBytes = Math.max(volumeBytes / 128, 512 << 10);
         options.setWriteBufferSize(Math.min(options.writeBufferSize(), stepBytes))
                 .setMaxBytesForLevelBase(Math.min(options.maxBytesForLevelBase(), 2 * stepBytes))
-                .setTargetFileSizeBase(Math.min(options.targetFileSizeBase(), stepBytes / 4));
+                .setTargetFileSizeBase(Math.min(options.targetFileSizeBase(), stepBytes / 2));
+        options.setMaxCompactionBytes(Math.min(25 * options.targetFileSizeBase(), 4 * stepBytes));
     }
 
     private <T extends AbstractNativeReference> T registerReference(T reference) {

@@ -222,7 +222,8 @@ final class RocksShardStore implements ShardStore {
         byte[] encodedBatch = WriteBatchEncoder.encodeBatch(prepareChanges(changes, sequence));
         // Any write may make RocksDB start a flush.
         unflushedBytes.addAndGet(encodedBatch.length);
-        provideFlushSpace();
+        context.maintenance().addUnflushedBytes(encodedBatch.length);
+        context.maintenance().provideFlushSpace();
         try (WriteBatch batch = new WriteBatch(encodedBatch)) {
             database.write(context.resources().getWriteOptions(), batch);
         }
@@ -240,13 +241,9 @@ final class RocksShardStore implements ShardStore {
 
     private void flushRows() throws RocksDBException {
         writeStagedRows();
-        provideFlushSpace();
+        context.maintenance().provideFlushSpace();
         database.flush(context.resources().getFlushOptions());
         updateSizes();
-    }
-
-    private void provideFlushSpace() {
-        context.maintenance().getReserve().releaseForData(unflushedBytes.get());
     }
 
     @Override
@@ -254,7 +251,7 @@ final class RocksShardStore implements ShardStore {
         return calls.callOperation("create a checkpoint of", () -> {
             integrity.throwIfDamaged();
             writeStagedRows();
-            provideFlushSpace();
+            context.maintenance().provideFlushSpace();
             context.maintenance().getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
             areSizesStale.set(true);
             try {
@@ -301,6 +298,7 @@ final class RocksShardStore implements ShardStore {
             }
             guard.waitForCalls();
             Databases.closeDatabase(database);
+            context.maintenance().addUnflushedBytes(-unflushedBytes.getAndSet(0));
             closeListener.run();
         }
     }
@@ -342,7 +340,7 @@ final class RocksShardStore implements ShardStore {
     }
 
     void startFlush() {
-        provideFlushSpace();
+        context.maintenance().provideFlushSpace();
         areSizesStale.set(true);
         runBackgroundOperation(() -> {
             try (FlushOptions options =
@@ -392,8 +390,10 @@ final class RocksShardStore implements ShardStore {
         return garbageBytes.get();
     }
 
-    void compactStore() {
+    /** Returns false if a step of the compaction lacked space. */
+    boolean compactStore() {
         runBackgroundOperation(this::compactAllFiles);
+        return estimatedSequence >= 0;
     }
 
     private synchronized void compactAllFiles() throws RocksDBException {
@@ -438,7 +438,7 @@ final class RocksShardStore implements ShardStore {
         long allMemtableBytes = database.getLongProperty("rocksdb.cur-size-all-mem-tables");
         int immutableCount = (int) database.getLongProperty("rocksdb.num-immutable-mem-table");
         sizeBytes = database.getLongProperty("rocksdb.live-sst-files-size") + allMemtableBytes;
-        unflushedBytes.set(allMemtableBytes);
+        context.maintenance().addUnflushedBytes(allMemtableBytes - unflushedBytes.getAndSet(allMemtableBytes));
         if (immutableCount > 0) {
             areSizesStale.set(true);
             context.maintenance().recordWrite(0);

@@ -21,13 +21,11 @@ final class StoreMaintenance implements AutoCloseable {
     private final long memtableBudgetBytes;
     private final Duration idleDelay;
     private final AtomicLong uncheckedBytes = new AtomicLong();
+    private final AtomicLong unflushedBytes = new AtomicLong();
     private final BackgroundThread memoryThread = new BackgroundThread("store-memory", this::enforceLimits);
     private final BackgroundThread cleanupThread = new BackgroundThread("store-cleanup", this::cleanIdleStores);
     private final BackgroundThread diagnosisThread = new BackgroundThread("store-diagnosis", this::diagnoseStores);
     private final BackgroundThread reclaimThread = new BackgroundThread("store-reclaim", this::reclaimSpace);
-
-    /** The garbage of the store that is being compacted, which counts as input but is not written again. */
-    private volatile long compactedGarbageBytes;
 
     /** {@code openStores} is a thread-safe view. A store is idle after {@code idleDelay} without a write. */
     StoreMaintenance(
@@ -63,6 +61,15 @@ final class StoreMaintenance implements AutoCloseable {
         return reserve;
     }
 
+    void addUnflushedBytes(long byteCount) {
+        unflushedBytes.addAndGet(byteCount);
+    }
+
+    /** Covers the memtables of all stores, because their flushes may be queued together. */
+    void provideFlushSpace() {
+        reserve.releaseForData(unflushedBytes.get());
+    }
+
     void adaptToSpace(VolumeSpace space) {
         limitCompactions(space.freeBytes());
         if (space.freeBytes() < space.getMinFreeBytes() / 4 * 5) {
@@ -80,8 +87,9 @@ final class StoreMaintenance implements AutoCloseable {
         diagnosisThread.close();
     }
 
+    /** The rest is for the log and for flushes. */
     private void limitCompactions(long freeBytes) {
-        resources.setCompactionLimit(freeBytes / 8 * 7 + compactedGarbageBytes);
+        resources.setCompactionLimit(freeBytes / 3 * 2);
     }
 
     /** Compacts the stores with garbage, one at a time, without waiting until they are idle. */
@@ -89,18 +97,21 @@ final class StoreMaintenance implements AutoCloseable {
         for (RocksShardStore store : openStores) {
             long garbageBytes = store.flushAndEstimateGarbage();
             if (garbageBytes > Math.max(RocksShardStore.MIN_GARBAGE_BYTES, store.getSizeBytes() / 32)) {
-                // The estimate may count a row twice.
-                compactedGarbageBytes = Math.min(garbageBytes / 2, store.getSizeBytes());
-                reserve.releaseForData(
-                        Math.min(store.getSizeBytes() - compactedGarbageBytes, reserve.getSizeBytes() / 2));
+                reserve.releaseForData(Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2));
                 limitCompactions(reserve.getFileStore().getUsableSpace());
-                store.compactStore();
-                compactedGarbageBytes = 0;
+                if (!store.compactStore()) {
+                    releaseHalfOfReserve();
+                }
+
             } else if (store.getBacklog() > 0) {
                 // A compaction of level 0 may be waiting for space, and would finally stall the deletions.
-                reserve.releaseForData(Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2));
+                releaseHalfOfReserve();
             }
         }
+    }
+
+    private void releaseHalfOfReserve() throws IOException {
+        reserve.releaseForData(reserve.getFileStore().getUsableSpace() + reserve.getSizeBytes() / 2);
     }
 
     private void diagnoseStores() {

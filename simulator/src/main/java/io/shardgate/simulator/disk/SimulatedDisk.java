@@ -2,6 +2,7 @@ package io.shardgate.simulator.disk;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,8 @@ public final class SimulatedDisk implements Disk {
     final Map<String, SimulatedShardStore> damagedStoresByCheckpointId = new TreeMap<>();
 
     final List<SimulatedCopy> copies = new ArrayList<>();
+    private @Nullable VolumeSpace measuredSpace;
+    private long measuredNanos;
     private boolean isLogOpen;
     private boolean isStarted;
     private boolean hasInjectedFailure;
@@ -50,7 +54,19 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public VolumeSpace getVolumeSpace() {
-        return host.getVolumeSpace();
+        if (measuredSpace == null || process.getNanoTime() - measuredNanos >= 50 * Durations.MILLISECOND) {
+            long unflushedBytes = 0;
+            for (Map.Entry<StoreId, SimulatedShardStore> store : openStores.entrySet()) {
+                long flushedBytes =
+                        Objects.requireNonNull(image.stores.get(store.getKey())).getSizeBytes();
+                unflushedBytes += Math.max(0, store.getValue().getRows().getSizeBytes() - flushedBytes);
+            }
+            VolumeSpace space = host.getVolumeSpace();
+            measuredSpace =
+                    new VolumeSpace(space.freeBytes(), space.totalBytes(), space.reserveBytes() - unflushedBytes, 0);
+            measuredNanos = process.getNanoTime();
+        }
+        return measuredSpace;
     }
 
     @Override
@@ -243,7 +259,11 @@ public final class SimulatedDisk implements Disk {
     }
 
     private void requireSpace(String operationName) {
-        if (getVolumeSpace().getAvailableBytes() == 0) {
+        if (host.getVolumeSpace().freeBytes() == 0) {
+            // A write that needs the reserve starts a measurement.
+            measuredSpace = null;
+        }
+        if (host.getVolumeSpace().getAvailableBytes() == 0) {
             hasInjectedFailure = true;
             context.recordEvent("disk.full", host);
             throw new UncheckedIOException(new IOException("no space left for " + operationName + " on " + host));

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,12 +46,22 @@ public final class SpaceGuard {
     private SpaceLevel level = SpaceLevel.NORMAL;
     private SpaceLevel groupLevel = SpaceLevel.NORMAL;
     private boolean canAppendWrites = true;
+    private long levelChangeNanos;
+    private @Nullable VolumeSpace lastMeasurement;
+
+    /** The log entries since the last measurement, and in the interval before it, which it may not show yet. */
+    private long appendedBytes;
+
+    private long previousAppendedBytes;
+
+    private long appendBudgetBytes = Long.MAX_VALUE;
     private long blockedCopyBytes;
     private long blockedCopyNanos;
 
     public SpaceGuard(Environment environment, Disk disk) {
         this.environment = environment;
         this.disk = disk;
+        this.levelChangeNanos = environment.getNanoTime();
     }
 
     public SpaceLevel getLevel() {
@@ -67,13 +78,31 @@ public final class SpaceGuard {
         return canAppendWrites;
     }
 
-    /** Adopts the disk's last measurement. Each limit is higher for leaving a level than for entering it. */
-    public void updateLevel() {
+    /** Counts a log entry, which takes its size once in the log and once in a store. A catch-up outruns the measurements. */
+    public void recordAppend(int byteCount) {
+        appendedBytes += byteCount;
+        appendBudgetBytes -= 2L * byteCount;
+        canAppendWrites &= appendBudgetBytes >= 0;
+    }
+
+    /**
+     * Adopts the disk's last measurement, less the {@code unappliedBytes} that the stores have yet to get. Each limit is higher for
+     * leaving a level than for entering it.
+     */
+    @SuppressWarnings("ReferenceEquality") // A new measurement may have the same values.
+    public void updateLevel(long unappliedBytes) {
         VolumeSpace space = disk.getVolumeSpace();
+        if (space != lastMeasurement) {
+            lastMeasurement = space;
+            previousAppendedBytes = appendedBytes;
+            appendedBytes = 0;
+        }
+        long availableBytes = space.getAvailableBytes() - unappliedBytes - 2 * (previousAppendedBytes + appendedBytes);
         long minAvailableBytes = space.getMinAvailableBytes();
-        canAppendWrites = space.getAvailableBytes() >= minAvailableBytes / (canAppendWrites ? 2 : 1);
+        appendBudgetBytes = availableBytes - minAvailableBytes / 2;
+        canAppendWrites = availableBytes >= minAvailableBytes / (canAppendWrites ? 2 : 1);
         SpaceLevel newLevel = SpaceLevel.NORMAL;
-        if (space.getAvailableBytes() < addHysteresis(minAvailableBytes, SpaceLevel.FULL)) {
+        if (availableBytes < addHysteresis(minAvailableBytes, SpaceLevel.FULL)) {
             newLevel = SpaceLevel.FULL;
         } else if (space.freeBytes() < addHysteresis(space.getMinFreeBytes(), SpaceLevel.LOW)) {
             newLevel = SpaceLevel.LOW;
@@ -82,6 +111,7 @@ public final class SpaceGuard {
             LOGGER.warn("Disk space is now {}: {}, minFreeBytes={}", newLevel, space, space.getMinFreeBytes());
             level = newLevel;
             updateGroupLevel();
+            levelChangeNanos = environment.getNanoTime();
         }
     }
 
@@ -132,7 +162,8 @@ public final class SpaceGuard {
                 level,
                 getBlockedCopyBytes(),
                 descriptors.openCount(),
-                descriptors.limit());
+                descriptors.limit(),
+                TimeUnit.NANOSECONDS.toMillis(environment.getNanoTime() - levelChangeNanos));
     }
 
     private long getBlockedCopyBytes() {

@@ -316,12 +316,12 @@ final class FollowerSession {
             return;
         }
         List<LogEntry> entries = append.entries();
-        boolean hasLogSpace = hasLogSpace();
+
         for (long i = matchIndex + 1 - append.firstIndex(); i < entries.size(); i++) {
             LogEntry entry = entries.get((int) i);
             ControlEntry control =
                     ShardWrite.isWrite(entry.payload()) ? null : ControlEntry.decodePayload(entry.payload());
-            if (control == null && !hasLogSpace) {
+            if (control == null && !hasLogSpace()) {
                 LOGGER.warn("Not following beyond index={} until there is disk space", matchIndex);
                 isWaitingForSpace = true;
                 break;
@@ -334,6 +334,7 @@ final class FollowerSession {
                 excludedPosition = entry.term() == term ? change.excludedPosition() : Membership.NO_POSITION;
             }
             matchIndex = log.appendEntry(entry);
+            context.space().recordAppend(entry.payload().length);
         }
         if (log.getSubmittedIndex() < matchIndex) {
             submitTask.deferRun();

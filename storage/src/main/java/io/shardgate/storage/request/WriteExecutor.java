@@ -278,6 +278,7 @@ final class WriteExecutor {
     private void logWrite(ShardReplica replica, ShardWrite write, byte[] payload) {
         replica.appendWrite(write, primary.appendEntry(payload));
         metrics.byteCounter().accept(payload.length);
+        space.recordAppend(payload.length);
         for (RowChange change : write.changes()) {
             if (change.kind() == RowChange.Kind.PUT_UNCACHED) {
                 metrics.countRequestRecord(change);

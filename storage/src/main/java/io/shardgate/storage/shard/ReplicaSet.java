@@ -113,6 +113,10 @@ public final class ReplicaSet {
         return tailBytes > context.settings().tailBytes() * fractionOfLimit;
     }
 
+    public long getTailBytes() {
+        return tailBytes;
+    }
+
     /** Runs {@code listener} once, when the full tail index has space again. It replaces an earlier listener. */
     public void awaitTailSpace(Runnable listener) {
         tailSpaceListener = listener;
