@@ -157,6 +157,19 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free.'
 
+      - alert: ShardgateDiskFull
+        expr: max_over_time(shardgate_disk_space_low[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} is out of disk space for growing writes.'
+
+      - alert: ShardgateFileDescriptors
+        expr: shardgate_descriptor_usage_ratio > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its file descriptors.'
+
   - name: shardgate-integrity
     rules:
       - alert: ShardgateShardDamaged

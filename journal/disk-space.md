@@ -1,0 +1,46 @@
+# Disk space and descriptors
+
+## Problem
+
+The three volumes of a group fill together. Every member then exited at its next write, and after a restart even `DEL` failed, because a
+deletion is logged and flushed like any write. A drain could fill its targets or exhaust their descriptors, and nothing named the cause.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where to refuse | After the lookup of the request ID and before the log entry. The normal path pays one comparison and two additions. | At admission: the retry of an applied write would be told "not applied". As a stored reply: that uses up the ID, and takes space. |
+| What grows | Every command but the three deletions | Comparing sizes: an overwrite takes space until its compaction, and each write stores a request record. |
+| When a group is full | The second best of its reachable members, since a commit needs two | The worst: one full member would stop the group. |
+| The margin | 512 MiB plus 1/16 of the data, at most a tenth of the volume | A tenth up to 16 GiB: a 500 GB laptop with 12 GB free would refuse every write. |
+| Other programs | A preallocated file that shrinks by the deficit of one write | Releasing it at a threshold: a running `dd` would take it. Zero-filling it would delay log syncs, so it uses `posix_fallocate`. |
+| Compactions | Postponed while their input exceeds 2/3 of the free space | RocksDB's own space limit, which also fails flushes. Only its compaction buffer varies, below a limit that is never reached. |
+| A write that still fails | Close everything and recover, within the process | Continuing: the log's tail is unknown after a failed write, and RocksDB keeps its background error. |
+| Huge option values | Reduced to 3,650 days or 1 PiB when they are parsed | Refusing them: `--request-id-retention 36500d` was accepted before. |
+
+## What failed
+
+These runs had volumes of 300 MiB (tmpfs), 4 shards and random values of 4,000 bytes, at a load average of 50 to 75 on 32 cores.
+
+- **Polling alone.** A follower measured its space every 50 ms. Catching up, it went from 23 MB available to none in 0.2 s, and exited.
+  It now counts each appended entry twice, for the log and the flush, until a measurement shows it. A release from the reserve also
+  starts a measurement; the simulator needed that once its measurements were as stale as the real ones.
+- **Switching over at once.** Volumes that fill together cross the margin within milliseconds of each other, which caused four switchovers
+  in 20 s, and `TIMEOUT` for the writes in flight. With a delay of 2 s the same run had none.
+- **Unbounded manual compactions.** After a tenth of the keys was deleted, writes resumed after 2.6 s in one run, and not within 40 s
+  in the next, which had larger table files. One step could take 29 MB of input, with 23 MiB free. Steps are now 1/32 of a small volume.
+- **Crediting garbage.** Compactions were first allowed 7/8 of the free space plus the garbage that they would drop. Together with
+  flushes they overflowed one volume twice in a run. The credit is gone.
+- RocksDB's Java binding reports a postponed manual compaction as `Undefined`, not by its text. That stopped a node until it was recognized.
+
+## Results
+
+| Case | Result |
+|---|---|
+| Filling the volumes | `NOSPACE` at about 210 MiB of values; no exit |
+| `dd` fills the primary's volume under load | 18,600 writes without an error; the slowest pipeline took 0.27 s |
+| `dd` fills all three, and again during their restart | Reads and deletions work, and the drain of 175 MiB takes 7.7 s |
+| A program keeps taking every free byte of one volume | That member exits 0.74 s after its first failed write; 18,700 writes without an error |
+
+A member whose volume is smaller than its group's data stops following, and cannot learn of deletions from the log. It needs a larger
+volume or a replacement.
