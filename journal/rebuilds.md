@@ -31,7 +31,7 @@ There was one snapshot, each shard was installed once, and the group was healthy
 
 ## What went wrong
 
-One seed in 100,000 left a shard unavailable for good. The intact follower was down for so long that the primary discarded its position, and the
+Two seeds in 200,000 left a shard unavailable for good. The intact follower was down for so long that the primary discarded its position, and the
 primary's store was then damaged. The rebuilt member's log still continued the intact store, but only a primary sends log. Accepting an
 older copy would not have been enough, because a restarted follower does not know how much of its log has committed. The coordinator now
 switches over to the damaged member whose log the lagging one needs.
