@@ -13,7 +13,7 @@ final class BalanceModel {
      * One shard.
      *
      * @param load sustained operations per second
-     * @param latestLoad operations per second in the last interval
+     * @param latestLoad operations per second in the last few intervals
      */
     record ShardEstimate(int shardId, double load, double latestLoad, long sizeBytes, boolean isMovable) {
         /** Every shard needs memory and file descriptors, so all small ones have the same weight. */

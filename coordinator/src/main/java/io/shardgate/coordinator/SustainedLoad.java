@@ -1,4 +1,5 @@
 package io.shardgate.coordinator;
+import java.util.stream.IntStream;
 
 import java.util.Arrays;
 
@@ -8,7 +9,7 @@ import java.util.Arrays;
  */
 final class SustainedLoad {
     static final int INTERVAL_COUNT = 17;
-    static final int MAJORITY_COUNT = INTERVAL_COUNT / 2 + 1;
+    static final int MAJORITY_COUNT = INTERVAL_COUNT / 2 + 1; private static final int LATEST_INTERVAL_COUNT = 3;
 
     /** An export follows each key from {@code SCAN} with a few commands, such as {@code TYPE} and {@code HGETALL}. */
     private static final int MAX_OPERATIONS_PER_SCANNED_KEY = 8;
@@ -62,7 +63,7 @@ final class SustainedLoad {
         return sustainedRate;
     }
 
-    double getLatestRate() {
-        return rates[latestIndex];
+    /** Followers report their reads in batches, so a single interval can be off by half. */
+double getLatestRate() { return IntStream.range(0, LATEST_INTERVAL_COUNT).mapToDouble(age -> rates[Math.floorMod(latestIndex - age, INTERVAL_COUNT)]).average().orElseThrow();
     }
 }

@@ -1,4 +1,5 @@
 package io.shardgate.simulator;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -80,12 +81,11 @@ class BalancerLoadTest {
         assertThat(listBalancerMoves()).hasSize(5);
     }
 
-    @Test
-    void lastingShiftIsBalanced() {
-        startReads(_ -> true, 160, 160);
+    @ParameterizedTest @ValueSource(ints = {160, 480}) void lastingShiftIsBalanced(int readsPerSecond) {
+        startReads(_ -> true, readsPerSecond, 160);
         scenario.runForMillis(40_000);
         enableBalancer();
-        startReads(shardId -> shardId % 3 == 0, 160, 120);
+        startReads(shardId -> shardId % 3 == 0, readsPerSecond, 120);
         scenario.runForMillis(45_000);
         int moveCount = listBalancerMoves().size();
         scenario.runForMillis(70_000);
