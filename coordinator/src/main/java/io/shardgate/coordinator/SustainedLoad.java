@@ -63,7 +63,7 @@ final class SustainedLoad {
         return sustainedRate;
     }
 
-    /** Followers report their reads in batches, so a single interval can be off by half. */
+    /** Followers report their reads in batches, which makes a single interval noisy. */
 double getLatestRate() { return IntStream.range(0, LATEST_INTERVAL_COUNT).mapToDouble(age -> rates[Math.floorMod(latestIndex - age, INTERVAL_COUNT)]).average().orElseThrow();
     }
 }
