@@ -68,7 +68,7 @@ neighbors away. Below 50 operations/s it did nothing, and left 11, 5 and 0 shard
 | Export for 90 s, 30 s for each shard | 26 moves | 0 |
 | 1,000 reads/s on one group for 10 s | 7 moves | 0 |
 | 11, 5 and 0 shards at 16 reads/s | No move | 5 moves in 22 s, to 6, 5 and 5 |
-| 160 further reads/s on one group, lasting | 5 moves, from 2 to 8 s; ends at 1.09 | 3 moves, from 20 to 21 s; ends at 1.16 |
+| 160 further reads/s on one group, lasting | 5 moves, from 2 to 8 s; ends at 1.09 | 4 moves, from 20 to 21 s; ends at 1.03 |
 
 The price is the later reaction. With reported sizes of 23 GB (`BalancerPolicyTest`), ten times the load for 20 minutes moves nothing,
 and a lasting doubling is balanced within 40 minutes by two moves.
@@ -89,5 +89,12 @@ I assumed that the medians of all shards follow a shift together. In `bench bala
 32 cores at a load average of 21 to 28) the load changes several times before the shift, and moves began while the estimates were a third
 too low: 10 moves, from 2.43 to 1.12. A group's latest load must now be within 20% of its sustained load. The next run took 6 moves, from 2.46 to 1.04,
 the last after 9.4 s. These are single runs. That run also showed that the benchmark missed moves between two polls; it had counted 4.
+
+### Aliasing of the load reports
+
+The mutant `CountExportLoad` survived although the sustained load of one group had doubled. A trace showed a steady 150 reads/s measured
+as 85, 150 and 250 in turn, so the latest load never confirmed the overload. Followers reported their reads once a second and the primary
+sampled them once a second, so an interval held one, two or three reports. Averaging the last three intervals was not enough: a lasting
+shift took 28 s, and the export caused one move. Followers now report five times a second as well, which gives the figures above.
 
 Measurements are not stored, so a coordinator failover delays balancing by one period.

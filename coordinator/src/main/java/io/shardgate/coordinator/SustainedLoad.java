@@ -1,7 +1,7 @@
 package io.shardgate.coordinator;
-import java.util.stream.IntStream;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The request rate that a shard has had in most of the recent intervals, without the load of exports. A burst that covers less
@@ -9,7 +9,8 @@ import java.util.Arrays;
  */
 final class SustainedLoad {
     static final int INTERVAL_COUNT = 17;
-    static final int MAJORITY_COUNT = INTERVAL_COUNT / 2 + 1; private static final int LATEST_INTERVAL_COUNT = 3;
+    static final int MAJORITY_COUNT = INTERVAL_COUNT / 2 + 1;
+    private static final int LATEST_INTERVAL_COUNT = 3;
 
     /** An export follows each key from {@code SCAN} with a few commands, such as {@code TYPE} and {@code HGETALL}. */
     private static final int MAX_OPERATIONS_PER_SCANNED_KEY = 8;
@@ -64,6 +65,10 @@ final class SustainedLoad {
     }
 
     /** Followers report their reads in batches, which makes a single interval noisy. */
-double getLatestRate() { return IntStream.range(0, LATEST_INTERVAL_COUNT).mapToDouble(age -> rates[Math.floorMod(latestIndex - age, INTERVAL_COUNT)]).average().orElseThrow();
+    double getLatestRate() {
+        return IntStream.range(0, LATEST_INTERVAL_COUNT)
+                .mapToDouble(age -> rates[Math.floorMod(latestIndex - age, INTERVAL_COUNT)])
+                .average()
+                .orElseThrow();
     }
 }

@@ -1,5 +1,4 @@
 package io.shardgate.simulator;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -18,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the balancer on the load of clients, with 16 shards on three groups. */
 class BalancerLoadTest {
@@ -81,7 +81,9 @@ class BalancerLoadTest {
         assertThat(listBalancerMoves()).hasSize(5);
     }
 
-    @ParameterizedTest @ValueSource(ints = {160, 480}) void lastingShiftIsBalanced(int readsPerSecond) {
+    @ParameterizedTest
+    @ValueSource(ints = {160, 480})
+    void lastingShiftIsBalanced(int readsPerSecond) {
         startReads(_ -> true, readsPerSecond, 160);
         scenario.runForMillis(40_000);
         enableBalancer();

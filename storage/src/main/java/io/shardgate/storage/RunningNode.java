@@ -326,8 +326,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                 requests.freeUnusedRows(shard);
             }
         }
-        // The primary samples these counts once a second, and would otherwise see no report in one sample and two in the next.
-if (step % 2 == 0) { reporter.reportReadLoad();
+        // The primary samples these counts once a second, and would otherwise see no report in one sample and two in
+        // the next.
+        if (step % 2 == 0) {
+            reporter.reportReadLoad();
         }
         coordinator.requestHeartbeat(step == 0 || (step % 2 == 0 && moves != null && moves.hasOutgoingMoves()));
     }
