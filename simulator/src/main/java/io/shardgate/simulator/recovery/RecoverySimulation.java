@@ -1,5 +1,6 @@
 package io.shardgate.simulator.recovery;
 
+import io.shardgate.storage.disk.StoreId;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -60,6 +61,8 @@ public final class RecoverySimulation {
     private final SeededRandom random;
     private final SimulatedCluster cluster;
     private final LedgerWorkload workload;
+/** A group loses only one disk, and single stores on the other two. */
+private final boolean losesStores;
     private final SurvivingData survivingData = new SurvivingData();
     private final Map<StorageHost, DiskImage> oldImagesByHost = new HashMap<>();
 
@@ -67,6 +70,7 @@ public final class RecoverySimulation {
         this.context = cluster.getContext();
         this.random = context.random();
         this.cluster = cluster;
+this.losesStores =  random.nextBoolean(0.3);
         this.workload = new LedgerWorkload(cluster);
         cluster.getNetwork().addObserver(survivingData);
     }
@@ -138,7 +142,11 @@ public final class RecoverySimulation {
         runUntilMoveStep();
 
         List<StorageHost> absentHosts = new ArrayList<>();
-        survivors.forEach(survivor -> loseDisks(survivor, absentHosts));
+        if (losesStores) {
+survivors.forEach(this::loseDiskAndStores);
+} else {
+survivors.forEach(survivor -> loseDisks(survivor, absentHosts));
+}
         moves.stopMoves();
         partitions.forEach(Fault::endFault);
         stopFaults(faults, absentHosts);
@@ -188,7 +196,21 @@ public final class RecoverySimulation {
         }
     }
 
-    private void recoverGroups(List<Integer> groupIds, List<StorageHost> absentHosts) {
+    private void loseDiskAndStores(StorageHost survivor) {
+context.recordEvent("recovery.storesLost", survivor);
+List<StorageHost> members = cluster.getGroupHosts(survivor.getGroupId());
+random.chooseElement(members.stream().filter(host -> !host.equals(survivor)).toList()).replaceImage(new DiskImage());
+for (StorageHost host : members) {
+for (StoreId storeId : host.getImage().listStores()) {
+if (random.nextBoolean(0.4)) {
+host.cutPower();
+host.getImage().deleteStore(storeId);
+}
+}
+}
+}
+
+private void recoverGroups(List<Integer> groupIds, List<StorageHost> absentHosts) {
         FaultInjector faults = startFaults(absentHosts);
         groupIds.forEach(groupId ->
                 cluster.getAdmin().sendCommand(createCommand(groupId, absentHosts, List.of()), 2 * SECOND, _ -> {}));
@@ -212,8 +234,7 @@ public final class RecoverySimulation {
     }
 
     private static boolean canCommit(ClusterStatus status, GroupStatus group) {
-        return group.isServing()
-                && status.nodes().stream()
+        return group.isServing() && !group.problem().contains("is repairing shard") && status.nodes().stream()
                                 .filter(node ->
                                         node.groupId() == group.groupId() && node.isRunning() && node.isVerified())
                                 .count()

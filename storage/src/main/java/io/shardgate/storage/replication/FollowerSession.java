@@ -224,8 +224,11 @@ final class FollowerSession {
             sendFollowRequest();
         } else if (isWaitingForSpace && hasLogSpace()) {
             startSession();
-        } else if (state.isAccepted()) {
-            checkVerification();
+        } else if (state == State.INSTALLING_SNAPSHOT && needsSnapshot && isPrimaryDamaged()) {
+LOGGER.info("Continuing with the log instead of the snapshot: the primary has a damaged shard");
+needsSnapshot = false;
+startSession();
+} else if (state.isAccepted()) { checkVerification();
             boolean hasWithheldAck = state == State.STREAMING && getDurableMatchIndex() > acknowledgedIndex;
             if (hasWithheldAck || context.getNanoTime() - acknowledgedNanos >= ACK_INTERVAL_NANOS) {
                 sendAck(0);
@@ -325,7 +328,7 @@ final class FollowerSession {
                 LOGGER.warn("Not following beyond index={} until there is disk space", matchIndex);
                 isWaitingForSpace = true;
                 break;
-            } else if (control instanceof MoveInBegin begin && isCheckpointMissing(begin)) {
+            } else if (control instanceof MoveInBegin begin && isCheckpointMissing(begin) && !isPrimaryDamaged()) {
                 needsSnapshot = true;
                 startSession();
                 return;
@@ -350,7 +353,15 @@ final class FollowerSession {
         return !data.replicas().hasReplica(new StoreId(begin.shardId(), begin.moveId()), begin.sequence());
     }
 
-    private void submitLog() {
+    /**
+ * A snapshot of such a primary never completes if this member has the only intact copy of the damaged shard, because only
+ * the log can bring that copy up to date. The member then takes the log, and repairs the store of a missing checkpoint.
+ */
+private boolean isPrimaryDamaged() {
+return listener.getRepairs().getPeerReports().listRecentReports().stream().anyMatch(report -> report.nodeId().equals(primary.getRoute().primary().nodeId()) && !report.damagedShardIds().isEmpty());
+}
+
+private void submitLog() {
         if (state != State.CLOSED && !log.isWriting()) {
             log.submitBatch();
         }

@@ -46,6 +46,7 @@ public final class ReplicaSet {
     private @Nullable Runnable tailSpaceListener;
     private DamageListener damageListener = new DamageListener() {};
     private int nextReplicaId;
+private int runningDeletionCount;
     private long tailBytes;
     private long tailWriteCount;
     private long applyDelayNanos;
@@ -105,9 +106,8 @@ public final class ReplicaSet {
         return busyStoreIds.contains(storeId);
     }
 
-    public boolean hasBusyStore() {
-        return !busyStoreIds.isEmpty();
-    }
+    /** Ignores the deletions, because one waits for as long as a snapshot retains its store. */
+public boolean hasBusyStore() { return busyStoreIds.size() > runningDeletionCount; }
 
     public boolean isTailAbove(double fractionOfLimit) {
         return tailBytes > context.settings().tailBytes() * fractionOfLimit;
@@ -172,10 +172,12 @@ public final class ReplicaSet {
     }
 
     public void deleteReplica(StoreId storeId, Runnable callback) {
+runningDeletionCount++;
         closeReplica(
                 storeId,
                 () -> context.runBlocking(
                         WorkerLane.MAINTENANCE, () -> context.disk().deleteStore(storeId), () -> {
+runningDeletionCount--;
                             busyStoreIds.remove(storeId);
                             callback.run();
                         }));
