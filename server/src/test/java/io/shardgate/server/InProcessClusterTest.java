@@ -10,8 +10,12 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.Location;
+import io.shardgate.disk.DiskSettings;
+import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.transport.AdminClient;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
@@ -31,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +124,38 @@ class InProcessClusterTest {
             assertThat(client.incr("gold")).isEqualTo(101);
         }
         assertThat(storageProcesses.get(nodeId).getFailure()).isNotDone();
+    }
+
+    /** Every member meets the same defect, so a quarantine would leave the group without data. */
+    @Test
+    void brokenInvariantStopsTheProcessAndQuarantinesNothing() throws IOException {
+        GroupStatus group = getGroup();
+        storageProcesses
+                .values()
+                .forEach(process -> process.handleFailure(new IllegalStateException("skips the handover")));
+        // The followers stop first, so that no later term replaces the entry.
+        Stream.of(group.syncFollower(), group.asyncFollower(), group.primary())
+                .map(storageProcesses::get)
+                .forEach(StorageProcess::close);
+        try (FileDisk disk = FileDisk.openDisk(
+                new DiskSettings(directory.resolve(group.primary()), 32 << 20, group.primary(), "unused:1"))) {
+            // The entry has valid checksums, but its sequence does not continue the shard.
+            disk.openLog()
+                    .appendEntries(
+                            List.of(new LogEntry(group.term(), new ShardWrite(0, 1_000, List.of()).encodePayload())));
+        }
+
+        STORAGE_IDS.forEach(this::startStorage);
+
+        assertThat(storageProcesses.get(group.primary()).getFailure())
+                .succeedsWithin(TIMEOUT, InstanceOfAssertFactories.THROWABLE)
+                .hasStackTraceContaining("sequence=1000");
+        for (String nodeId : STORAGE_IDS) {
+            assertThat(directory.resolve(nodeId)).isDirectoryNotContaining("glob:**/quarantine-*");
+            try (Stream<Path> stores = Files.list(directory.resolve(nodeId).resolve("live/stores"))) {
+                assertThat(stores).hasSize(2);
+            }
+        }
     }
 
     @Test

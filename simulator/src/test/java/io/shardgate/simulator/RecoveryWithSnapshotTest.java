@@ -1,6 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.simulator.runtime.Durations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
@@ -9,6 +8,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -115,63 +115,66 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
     }
 
     /** The blank member's snapshot cannot complete, and keeps the primary's store of the moved shard open. */
-@Test
-void primaryAnswersTheSurveyWhileASnapshotRetainsAMovedShard() {
-incrementCounter();
-asyncFollower.replaceImage(new DiskImage());
-discardLogNeededBy(asyncFollower);
-List<Fault> repairHolds = List.of(damage.damageShardAndHoldRepair(syncFollower, 0), damage.damageShardAndHoldRepair(primary, 0));
-repairHolds.forEach(Fault::endFault);
-asyncFollower.startProcess();
-scenario.runForMillis(2_000);
-scenario.completeMove(2, 1);
-scenario.runForMillis(2_000);
+    @Test
+    void primaryAnswersTheSurveyWhileASnapshotRetainsAMovedShard() {
+        incrementCounter();
+        asyncFollower.replaceImage(new DiskImage());
+        discardLogNeededBy(asyncFollower);
+        List<Fault> repairHolds =
+                List.of(damage.damageShardAndHoldRepair(syncFollower, 0), damage.damageShardAndHoldRepair(primary, 0));
+        repairHolds.forEach(Fault::endFault);
+        asyncFollower.startProcess();
+        scenario.runForMillis(2_000);
+        scenario.completeMove(2, 1);
+        scenario.runForMillis(2_000);
 
-long startNanos = scenario.context.scheduler().getNowNanos();
-assertThat(fetchPreview(0).listShardIdsWithoutCopy()).containsExactly(0);
-assertThat(scenario.context.scheduler().getNowNanos() - startNanos).isLessThan(Durations.SECOND);
-runRecovery(new RecoverGroup(0, List.of(), List.of(0)));
+        long startNanos = scenario.context.scheduler().getNowNanos();
+        assertThat(fetchPreview(0).listShardIdsWithoutCopy()).containsExactly(0);
+        assertThat(scenario.context.scheduler().getNowNanos() - startNanos).isLessThan(Durations.SECOND);
+        runRecovery(new RecoverGroup(0, List.of(), List.of(0)));
 
-assertThat(readValue(incrementCounter())).isEqualTo("1");
-scenario.checkRecovery();
-}
+        assertThat(readValue(incrementCounter())).isEqualTo("1");
+        scenario.checkRecovery();
+    }
 
-@Test
-void liveGroupRecoversAShardFromAMemberThatItsLogDoesNotContinue() {
-String token = incrementCounter();
-scenario.runForMillis(100);
-asyncFollower.killProcess();
-discardLogNeededBy(asyncFollower);
-List<Fault> repairHolds = List.of(damage.damageShardAndHoldRepair(syncFollower, 0), damage.damageShardAndHoldRepair(primary, 0));
-repairHolds.forEach(Fault::endFault);
-asyncFollower.startProcess();
-scenario.runForMillis(5_000);
+    @Test
+    void liveGroupRecoversAShardFromAMemberThatItsLogDoesNotContinue() {
+        String token = incrementCounter();
+        scenario.runForMillis(100);
+        asyncFollower.killProcess();
+        discardLogNeededBy(asyncFollower);
+        List<Fault> repairHolds =
+                List.of(damage.damageShardAndHoldRepair(syncFollower, 0), damage.damageShardAndHoldRepair(primary, 0));
+        repairHolds.forEach(Fault::endFault);
+        asyncFollower.startProcess();
+        scenario.runForMillis(5_000);
 
-runRecovery(new RecoverGroup(0));
+        runRecovery(new RecoverGroup(0));
 
-scenario.checkRecovery();
-assertThat(readValue(token)).isEqualTo("1");
-}
+        scenario.checkRecovery();
+        assertThat(readValue(token)).isEqualTo("1");
+    }
 
-/** The lagging member has lost the checkpoint of a move, but a snapshot would need its own copy of shard 0. */
-@Test
-void memberWithTheOnlyIntactCopyFollowsTheLogInsteadOfASnapshot() {
-incrementCounter();
-Fault lag = scenario.network.dropMessages(Scenario.hasReceiver(asyncFollower).and(Scenario.hasType(MoveInBegin.class)));
-scenario.completeMove(1, 0);
-String token = incrementCounter();
-scenario.cluster.getGroupHosts(0).forEach(Host::killProcess);
-asyncFollower.getImage().deleteStore(new StoreId(1, 1));
-primary.getImage().deleteStore(new StoreId(0, 0));
-syncFollower.replaceImage(new DiskImage());
-lag.endFault();
+    /** The lagging member has lost the checkpoint of a move, but a snapshot would need its own copy of shard 0. */
+    @Test
+    void memberWithTheOnlyIntactCopyFollowsTheLogInsteadOfASnapshot() {
+        incrementCounter();
+        Fault lag = scenario.network.dropMessages(
+                Scenario.hasReceiver(asyncFollower).and(Scenario.hasType(MoveInBegin.class)));
+        scenario.completeMove(1, 0);
+        String token = incrementCounter();
+        scenario.cluster.getGroupHosts(0).forEach(Host::killProcess);
+        asyncFollower.getImage().deleteStore(new StoreId(1, 1));
+        primary.getImage().deleteStore(new StoreId(0, 0));
+        syncFollower.replaceImage(new DiskImage());
+        lag.endFault();
 
-scenario.checkRecovery();
+        scenario.checkRecovery();
 
-assertThat(readValue(token)).isEqualTo("2");
-}
+        assertThat(readValue(token)).isEqualTo("2");
+    }
 
-/** Writes to the group's other shard until the primary's log no longer continues that of {@code stoppedHost}. */
+    /** Writes to the group's other shard until the primary's log no longer continues that of {@code stoppedHost}. */
     private void discardLogNeededBy(StorageHost stoppedHost) {
         for (int index = 0; index < 100; index++) {
             scenario.completeWrite(

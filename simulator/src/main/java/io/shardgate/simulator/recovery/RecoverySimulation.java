@@ -1,6 +1,5 @@
 package io.shardgate.simulator.recovery;
 
-import io.shardgate.storage.disk.StoreId;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -28,6 +27,7 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
@@ -61,8 +61,9 @@ public final class RecoverySimulation {
     private final SeededRandom random;
     private final SimulatedCluster cluster;
     private final LedgerWorkload workload;
-/** A group loses only one disk, and single stores on the other two. */
-private final boolean losesStores;
+    /** A group loses only one disk, and single stores on the other two. */
+    private final boolean losesStores;
+
     private final SurvivingData survivingData = new SurvivingData();
     private final Map<StorageHost, DiskImage> oldImagesByHost = new HashMap<>();
 
@@ -70,7 +71,7 @@ private final boolean losesStores;
         this.context = cluster.getContext();
         this.random = context.random();
         this.cluster = cluster;
-this.losesStores =  random.nextBoolean(0.3);
+        this.losesStores = random.nextBoolean(0.3);
         this.workload = new LedgerWorkload(cluster);
         cluster.getNetwork().addObserver(survivingData);
     }
@@ -143,10 +144,10 @@ this.losesStores =  random.nextBoolean(0.3);
 
         List<StorageHost> absentHosts = new ArrayList<>();
         if (losesStores) {
-survivors.forEach(this::loseDiskAndStores);
-} else {
-survivors.forEach(survivor -> loseDisks(survivor, absentHosts));
-}
+            survivors.forEach(this::loseDiskAndStores);
+        } else {
+            survivors.forEach(survivor -> loseDisks(survivor, absentHosts));
+        }
         moves.stopMoves();
         partitions.forEach(Fault::endFault);
         stopFaults(faults, absentHosts);
@@ -197,20 +198,22 @@ survivors.forEach(survivor -> loseDisks(survivor, absentHosts));
     }
 
     private void loseDiskAndStores(StorageHost survivor) {
-context.recordEvent("recovery.storesLost", survivor);
-List<StorageHost> members = cluster.getGroupHosts(survivor.getGroupId());
-random.chooseElement(members.stream().filter(host -> !host.equals(survivor)).toList()).replaceImage(new DiskImage());
-for (StorageHost host : members) {
-for (StoreId storeId : host.getImage().listStores()) {
-if (random.nextBoolean(0.4)) {
-host.cutPower();
-host.getImage().deleteStore(storeId);
-}
-}
-}
-}
+        context.recordEvent("recovery.storesLost", survivor);
+        List<StorageHost> members = cluster.getGroupHosts(survivor.getGroupId());
+        random.chooseElement(
+                        members.stream().filter(host -> !host.equals(survivor)).toList())
+                .replaceImage(new DiskImage());
+        for (StorageHost host : members) {
+            for (StoreId storeId : host.getImage().listStores()) {
+                if (random.nextBoolean(0.4)) {
+                    host.cutPower();
+                    host.getImage().deleteStore(storeId);
+                }
+            }
+        }
+    }
 
-private void recoverGroups(List<Integer> groupIds, List<StorageHost> absentHosts) {
+    private void recoverGroups(List<Integer> groupIds, List<StorageHost> absentHosts) {
         FaultInjector faults = startFaults(absentHosts);
         groupIds.forEach(groupId ->
                 cluster.getAdmin().sendCommand(createCommand(groupId, absentHosts, List.of()), 2 * SECOND, _ -> {}));
@@ -234,7 +237,9 @@ private void recoverGroups(List<Integer> groupIds, List<StorageHost> absentHosts
     }
 
     private static boolean canCommit(ClusterStatus status, GroupStatus group) {
-        return group.isServing() && !group.problem().contains("is repairing shard") && status.nodes().stream()
+        return group.isServing()
+                && !group.problem().contains("is repairing shard")
+                && status.nodes().stream()
                                 .filter(node ->
                                         node.groupId() == group.groupId() && node.isRunning() && node.isVerified())
                                 .count()

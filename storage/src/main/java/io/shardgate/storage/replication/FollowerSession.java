@@ -225,10 +225,11 @@ final class FollowerSession {
         } else if (isWaitingForSpace && hasLogSpace()) {
             startSession();
         } else if (state == State.INSTALLING_SNAPSHOT && needsSnapshot && isPrimaryDamaged()) {
-LOGGER.info("Continuing with the log instead of the snapshot: the primary has a damaged shard");
-needsSnapshot = false;
-startSession();
-} else if (state.isAccepted()) { checkVerification();
+            LOGGER.info("Continuing with the log instead of the snapshot: the primary has a damaged shard");
+            needsSnapshot = false;
+            startSession();
+        } else if (state.isAccepted()) {
+            checkVerification();
             boolean hasWithheldAck = state == State.STREAMING && getDurableMatchIndex() > acknowledgedIndex;
             if (hasWithheldAck || context.getNanoTime() - acknowledgedNanos >= ACK_INTERVAL_NANOS) {
                 sendAck(0);
@@ -354,14 +355,17 @@ startSession();
     }
 
     /**
- * A snapshot of such a primary never completes if this member has the only intact copy of the damaged shard, because only
- * the log can bring that copy up to date. The member then takes the log, and repairs the store of a missing checkpoint.
- */
-private boolean isPrimaryDamaged() {
-return listener.getRepairs().getPeerReports().listRecentReports().stream().anyMatch(report -> report.nodeId().equals(primary.getRoute().primary().nodeId()) && !report.damagedShardIds().isEmpty());
-}
+     * A snapshot of such a primary never completes if this member has the only intact copy of the damaged shard, because only
+     * the log can bring that copy up to date. The member then takes the log, and repairs the store of a missing checkpoint.
+     */
+    private boolean isPrimaryDamaged() {
+        return listener.getRepairs().getPeerReports().listRecentReports().stream()
+                .anyMatch(report ->
+                        report.nodeId().equals(primary.getRoute().primary().nodeId())
+                                && !report.damagedShardIds().isEmpty());
+    }
 
-private void submitLog() {
+    private void submitLog() {
         if (state != State.CLOSED && !log.isWriting()) {
             log.submitBatch();
         }

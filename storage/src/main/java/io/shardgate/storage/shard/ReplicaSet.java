@@ -46,7 +46,7 @@ public final class ReplicaSet {
     private @Nullable Runnable tailSpaceListener;
     private DamageListener damageListener = new DamageListener() {};
     private int nextReplicaId;
-private int runningDeletionCount;
+    private int runningDeletionCount;
     private long tailBytes;
     private long tailWriteCount;
     private long applyDelayNanos;
@@ -107,7 +107,9 @@ private int runningDeletionCount;
     }
 
     /** Ignores the deletions, because one waits for as long as a snapshot retains its store. */
-public boolean hasBusyStore() { return busyStoreIds.size() > runningDeletionCount; }
+    public boolean hasBusyStore() {
+        return busyStoreIds.size() > runningDeletionCount;
+    }
 
     public boolean isTailAbove(double fractionOfLimit) {
         return tailBytes > context.settings().tailBytes() * fractionOfLimit;
@@ -172,12 +174,12 @@ public boolean hasBusyStore() { return busyStoreIds.size() > runningDeletionCoun
     }
 
     public void deleteReplica(StoreId storeId, Runnable callback) {
-runningDeletionCount++;
+        runningDeletionCount++;
         closeReplica(
                 storeId,
                 () -> context.runBlocking(
                         WorkerLane.MAINTENANCE, () -> context.disk().deleteStore(storeId), () -> {
-runningDeletionCount--;
+                            runningDeletionCount--;
                             busyStoreIds.remove(storeId);
                             callback.run();
                         }));
