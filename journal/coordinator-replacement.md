@@ -27,6 +27,10 @@ Stopping and verifying a server takes 1 to 2 s of each gap; the cause was not fo
 The first real run hung, because the new coordinator's command line did not name the one that it replaced, which was the elected one.
 Members now pass on the addresses of their callers.
 
+In 1 of 16 runs under load, the elected coordinator never listed the new one, although both had sessions. Either Curator's cache had missed an
+event during the restart, or its latch had not repeated a failed creation; the run did not tell which. The elected coordinator now polls its
+local server for the candidates, and a latch without a node is replaced after 3 s. The next 16 runs passed.
+
 ## Learning the addresses
 
 The list travels in the coordinator's greeting, and a change closes its connections. A message would have needed a handler in three

@@ -12,14 +12,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +38,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private static final String ELECTION_PATH = "/shardgate/election";
     private static final String FORMAT_PATH = FencedSession.METADATA_PATH + "/" + FORMAT_KEY;
     private static final long POLL_INTERVAL_MILLIS = 100;
+    private static final int MAX_MISSING_NODE_SECONDS = 3;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private record Write(Map<String, byte[]> updates, List<String> deletedKeys, Runnable onDurable) {}
@@ -202,12 +208,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
     private void runClient(Listener listener) throws Exception {
         try (CuratorFramework client = ZooKeeperClients.createClient(settings);
-                CuratorCache candidates = CuratorCache.build(client, ELECTION_PATH);
                 CuratorCache formatEntry =
                         CuratorCache.build(client, FORMAT_PATH, CuratorCache.Options.SINGLE_NODE_CACHE);
                 AutoCloseable _ = this::clearInterrupt) {
             client.getConnectionStateListenable().addListener((_, state) -> isConnected = state.isConnected());
-            candidates.listenable().addListener((_, _, _) -> reportCandidates(candidates, listener));
+
             formatEntry
                     .listenable()
                     .addListener((_, _, _) -> formatEntry
@@ -215,7 +220,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                             .ifPresent(node -> postTask(() -> listener.handleFormatEntry(node.getData()))));
             client.start();
             client.blockUntilConnected();
-            candidates.start();
+
             formatEntry.start();
             while (!isClosed) {
                 try (LeaderLatch latch = new LeaderLatch(client, ELECTION_PATH, listener.getCandidateId())) {
@@ -228,19 +233,48 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         }
     }
 
-    private void reportCandidates(CuratorCache candidates, Listener listener) {
-        List<String> candidateIds = candidates.stream()
-                .filter(node -> !node.getPath().equals(ELECTION_PATH))
-                .map(node -> new String(node.getData(), UTF_8))
-                .sorted()
-                .toList();
-        postTask(() -> listener.handleCandidates(candidateIds));
+    /** Reports the candidates if their nodes differ from {@code reportedNames}, and returns the current names. */
+    private Set<String> reportCandidates(ZooKeeper handle, Set<String> reportedNames, Listener listener)
+            throws KeeperException, InterruptedException {
+        Set<String> names = Set.copyOf(handle.getChildren(ELECTION_PATH, false));
+        if (!names.equals(reportedNames) && !names.isEmpty()) {
+            List<String> candidateIds =
+                    handle
+                            .multi(names.stream()
+                                    .map(name -> Op.getData(ELECTION_PATH + "/" + name))
+                                    .toList())
+                            .stream()
+                            .filter(OpResult.GetDataResult.class::isInstance)
+                            .map(result -> new String(((OpResult.GetDataResult) result).getData(), UTF_8))
+                            .sorted()
+                            .toList();
+            postTask(() -> listener.handleCandidates(candidateIds));
+        }
+        return names;
+    }
+
+    /** Returns false if the latch stays without an election node, because Curator does not repeat a failed creation. */
+    private boolean awaitLeadership(CuratorFramework client, LeaderLatch latch) throws Exception {
+        int missingCount = 0;
+        while (!latch.await(1, TimeUnit.SECONDS)) {
+            String path = latch.getOurPath();
+            boolean isMissing =
+                    isConnected && (path == null || client.checkExists().forPath(path) == null);
+            missingCount = isMissing ? missingCount + 1 : 0;
+            if (missingCount == MAX_MISSING_NODE_SECONDS) {
+                LOGGER.warn("joining the election again: electionPath={} does not exist", path);
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns when the latch's election node no longer exists, or this process resigns. */
     private void serveElections(CuratorFramework client, LeaderLatch latch, Listener listener) throws Exception {
         while (!isClosed) {
-            latch.await();
+            if (!awaitLeadership(client, latch)) {
+                return;
+            }
             try {
                 serveWrites(client, latch, listener);
                 if (isResigning) {
@@ -262,8 +296,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             return;
         }
         Ensemble ensemble = supervisor == null ? null : supervisor.getEnsemble();
-        FencedSession session = new FencedSession(
-                client.getZookeeperClient().getZooKeeper(), ZooKeeperClients.getAcl(settings), electionPath);
+        ZooKeeper handle = client.getZookeeperClient().getZooKeeper();
+        FencedSession session = new FencedSession(handle, ZooKeeperClients.getAcl(settings), electionPath);
         Map<String, byte[]> contents = session.readAll();
         byte[] replacementEntry = contents.remove(MemberReplacer.ENTRY_KEY);
         if (replacementEntry != null && replacer != null && ensemble != null) {
@@ -275,6 +309,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             session.writeEntries(Map.of(), List.of(MemberReplacer.ENTRY_KEY));
         }
         isResigning = false;
+        Set<String> candidateNames = reportCandidates(handle, Set.of(), listener);
         BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
         postTask(() -> {
             writes = queue;
@@ -287,6 +322,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                     session.writeEntries(write.updates(), write.deletedKeys());
                     postTask(write.onDurable());
                 }
+                candidateNames = reportCandidates(handle, candidateNames, listener);
                 if (isResigning
                         || (replacer != null && ensemble != null && replacer.commitReplacement(ensemble, session))) {
                     return;
