@@ -214,7 +214,8 @@ class RebuildTest {
         submitDeposits(300);
 
         assertThat(member.isRunning()).isTrue();
-        assertThat(member.getVolumeSpace().freeBytes()).isBetween(1L, 50_000L);
+        // Half of the margin of 100,000 bytes stays free for the copies.
+        assertThat(member.getVolumeSpace().freeBytes()).isBetween(40_000L, 50_000L);
         member.setForeignBytes(0);
         copyStall.endFault();
         scenario.checkRecovery();

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced recovery gives up only the members and shards that the operator names. */
 class RecoveryConsentTest extends RecoveryFixture {
@@ -76,8 +78,10 @@ class RecoveryConsentTest extends RecoveryFixture {
         assertThat(survivor.getStatus().term()).isEqualTo(before.term());
     }
 
-    @Test
-    void recoveryWaitsForASurvivorThatStopsAfterTheCommandWasAccepted() {
+    /** A new coordinator has not seen the survivor's copies, so only the missing consent stops it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryWaitsForASurvivorThatStopsAfterTheCommandWasAccepted(boolean restartsCoordinators) {
         String token = incrementCounter();
         StorageHost survivor = scenario.getSyncFollower(0);
         scenario.runForMillis(100);
@@ -86,6 +90,10 @@ class RecoveryConsentTest extends RecoveryFixture {
         scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 100 * SECOND, results::add);
         scenario.runUntilSent(Scenario.hasType(Fence.class));
         survivor.killProcess();
+        if (restartsCoordinators) {
+            scenario.cluster.getCoordinators().forEach(Host::killProcess);
+            scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        }
 
         assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Failed.class);
         assertThat(scenario.cluster.findPrimary(0)).isNull();

@@ -69,7 +69,11 @@ class MemberReplacementTest extends EnsembleTestBase {
                     .until(() -> !current.readHistory().hasJoinedQuorum());
             try (EmbeddedZooKeeper _ = startServer(2, successor)) {
                 createAwait().until(() -> current.readHistory().hasJoinedQuorum());
-                assertThat(replaced.readHistory().hasJoinedQuorum()).isFalse();
+                // The replaced server needs time to find the new leader, which must refuse it too.
+                createAwait()
+                        .during(Duration.ofSeconds(3))
+                        .atMost(Duration.ofSeconds(15))
+                        .until(() -> !replaced.readHistory().hasJoinedQuorum());
             }
         }
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class IoErrorTest extends InterceptorTestBase {
@@ -29,6 +30,21 @@ class IoErrorTest extends InterceptorTestBase {
                     workload.runOperation(Operation.RESTART, interceptor, () -> {});
                 })
                 .checkCrashStates(CRASH_STATE_COUNT);
+    }
+
+    /** The sync with {@code syncIndex} is the first one after the operation's rename. */
+    @ParameterizedTest
+    @CsvSource({"WRITE_STATE_FILE,1", "DELETE_STORE,0"})
+    void startMakesAnUnsyncedRenameDurable(Operation operation, int syncIndex) throws IOException {
+        new RecordedRun(interceptor, directory.resolve("disk"), AllowedContent.createForEmptyDisk(), 1, workload -> {
+                    workload.fillDisk();
+                    Runnable faultInjector =
+                            () -> interceptor.failLaterCalls(syncIndex, 1, FileInterceptor.EIO, CallKind.SYNC);
+                    assertThat(workload.runOperation(operation, interceptor, faultInjector))
+                            .isTrue();
+                    workload.runOperation(Operation.RESTART, interceptor, () -> {});
+                })
+                .checkFinalSyncedState();
     }
 
     /** Returns false if there was no call with that index. */

@@ -69,17 +69,27 @@ final class RecordedRun {
     void checkCrashStates(int stateCount) throws IOException {
         Path image = Path.of(directory + "-crash");
         for (int i = 0; i < stateCount; i++) {
-            AllowedContent allowed = writeCrashState(image);
-            assertThatCode(() -> {
-                        try (FileDisk disk = openDisk(image)) {
-                            allowed.checkContent(DiskContent.readContent(
-                                    disk, disk.openLog(DiskContent.SEGMENT_SIZES), new HashMap<>()));
-                        }
-                    })
-                    .as("crash state %d in %s", i, image)
-                    .doesNotThrowAnyException();
-            deleteDirectory(image);
+            checkImage(image, writeCrashState(image), i);
         }
+    }
+
+    /** Checks the state after a power loss at the end of the run that drops every unsynced change. */
+    void checkFinalSyncedState() throws IOException {
+        Path image = Path.of(directory + "-crash");
+        model.writeImage(model.getEventCount(), () -> false, image);
+        checkImage(image, allowedByEventCount.lastEntry().getValue(), 0);
+    }
+
+    private static void checkImage(Path image, AllowedContent allowed, int stateIndex) throws IOException {
+        assertThatCode(() -> {
+                    try (FileDisk disk = openDisk(image)) {
+                        allowed.checkContent(DiskContent.readContent(
+                                disk, disk.openLog(DiskContent.SEGMENT_SIZES), new HashMap<>()));
+                    }
+                })
+                .as("crash state %d in %s", stateIndex, image)
+                .doesNotThrowAnyException();
+        deleteDirectory(image);
     }
 
     private static Map<Path, Integer> hashFiles(Path root) throws IOException {
