@@ -31,6 +31,8 @@ These runs had volumes of 300 MiB (tmpfs), 4 shards and random values of 4,000 b
   in the next, which had larger table files. One step could take 29 MB of input, with 23 MiB free. Steps are now 1/32 of a small volume.
 - **Crediting garbage.** Compactions were first allowed 7/8 of the free space plus the garbage that they would drop. Together with
   flushes they overflowed one volume twice in a run. The credit is gone.
+- **A fixed margin.** At 30 MB/s, level 0 grew to 15 files before the writes were refused. Its compaction then never fitted, and deletions
+  freed nothing. The margin now grows with the backlog.
 - RocksDB's Java binding reports a postponed manual compaction as `Undefined`, not by its text. That stopped a node until it was recognized.
 
 ## Results

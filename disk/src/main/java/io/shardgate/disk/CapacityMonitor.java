@@ -99,7 +99,12 @@ final class CapacityMonitor implements AutoCloseable {
     private VolumeSpace measureSpace(StoreCatalog.Usage usage) throws IOException {
         long reserveBytes = reserve.getSizeBytes() - usage.unflushedBytes();
         FileStore fileStore = reserve.getFileStore();
-        return new VolumeSpace(fileStore.getUsableSpace(), fileStore.getTotalSpace(), reserveBytes, usage.sizeBytes());
+        return new VolumeSpace(
+                fileStore.getUsableSpace(),
+                fileStore.getTotalSpace(),
+                reserveBytes,
+                usage.sizeBytes(),
+                usage.backlog());
     }
 
     private DescriptorUsage countDescriptors() {

@@ -75,6 +75,8 @@ class FullDiskTest {
     }
 
     private void checkVolumesFilledByAnotherProgram() {
+        // The margin must exceed the garbage that compactions can still free.
+        resizeVolumes(4 * VOLUME_BYTES);
         fillVolumes();
         writeUntilRefused();
         cluster.waitForStatus(status -> status.get("problems").toString().contains("group 0 is out of disk space"));
@@ -101,6 +103,7 @@ class FullDiskTest {
         for (Path mountPoint : mountPoints) {
             Files.delete(mountPoint.resolve("filler"));
         }
+        resizeVolumes(VOLUME_BYTES);
         writeKeysUpTo(firstIndex + VOLUME_BYTES / VALUE_BYTES);
         cluster.waitForStatus(
                 status -> status.get("shards").get(0).get("sizeBytes").asLong() > VOLUME_BYTES * 0.9);
@@ -108,6 +111,11 @@ class FullDiskTest {
         cluster.runCommand("group", "drain", "--group", 1).assertFailure("storage-0-0 needs", "of free disk space");
         cluster.runCommand("move", "--shard", 0, "--to-group", 0).assertFailure("of free disk space");
         assertMembersRun();
+    }
+
+    private void resizeVolumes(int sizeBytes) {
+        mountPoints.forEach(mountPoint -> runProgram("mount", "-o", "remount,size=" + sizeBytes, mountPoint)
+                .assertSuccess());
     }
 
     private void fillVolumes() {

@@ -55,7 +55,7 @@ public final class StoreCatalog implements AutoCloseable {
             Duration idleDelay) {}
 
     /** The open stores together. {@code sizeBytes} includes {@code unflushedBytes}. */
-    public record Usage(int storeCount, long sizeBytes, long unflushedBytes) {}
+    public record Usage(int storeCount, long sizeBytes, long unflushedBytes, int backlog) {}
 
     /** Deletes the directories of incomplete and replaced stores. */
     public StoreCatalog(Settings settings, FileDeleter deleter) throws IOException {
@@ -96,11 +96,13 @@ public final class StoreCatalog implements AutoCloseable {
     public Usage measureUsage() {
         long sizeBytes = 0;
         long unflushedBytes = 0;
+        int backlog = 0;
         for (RocksShardStore store : openStoresById.values()) {
             sizeBytes += store.getSizeBytes();
             unflushedBytes += store.getUnflushedBytes();
+            backlog = Math.max(backlog, store.getBacklog());
         }
-        return new Usage(openStoresById.size(), sizeBytes, unflushedBytes);
+        return new Usage(openStoresById.size(), sizeBytes, unflushedBytes, backlog);
     }
 
     /** Returns the file descriptors that the listed stores hold once they are open. */

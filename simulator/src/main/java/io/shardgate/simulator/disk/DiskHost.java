@@ -103,7 +103,7 @@ public abstract class DiskHost extends Host {
         }
         long freeBytes = volumeBytes - foreignBytes - image.getUsedBytes();
         return new VolumeSpace(
-                Math.max(0, freeBytes), volumeBytes, Math.clamp(reserveBytes + freeBytes, 0, reserveBytes), 0);
+                Math.max(0, freeBytes), volumeBytes, Math.clamp(reserveBytes + freeBytes, 0, reserveBytes), 0, 0);
     }
 
     public final void setDescriptorLimit(long limit) {

@@ -63,7 +63,7 @@ public final class SimulatedDisk implements Disk {
             }
             VolumeSpace space = host.getVolumeSpace();
             measuredSpace =
-                    new VolumeSpace(space.freeBytes(), space.totalBytes(), space.reserveBytes() - unflushedBytes, 0);
+                    new VolumeSpace(space.freeBytes(), space.totalBytes(), space.reserveBytes() - unflushedBytes, 0, 0);
             measuredNanos = process.getNanoTime();
         }
         return measuredSpace;
