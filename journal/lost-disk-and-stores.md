@@ -18,6 +18,8 @@ The last one also broke a promise without any recovery: the primary took a damag
 follower's store, and acknowledged writes that had no usable second copy.
 
 With the first three fixes, 10 of 600 runs failed. With the fourth, 1 of 2,400 failed, and showed the fifth.
+One of 3,000 further runs lost a write: a recovery deleted its old copy of a shard whose owner was serving, but had lost that shard on every
+member. The recovery now waits for such an owner too.
 
 ## A handoff that format 1 lost
 

@@ -274,8 +274,10 @@ final class GroupRecovery {
                     state.shards.get(shardId).sequence));
         }
         List<String> waitReasons = new ArrayList<>(describeUnadmittedMembers());
-        plan.awaitedGroupIds.forEach(groupId -> waitReasons.add("group " + groupId
-                + " shares a shard with this group and has no primary; start its members, or recover it too"));
+        plan.awaitedGroupIds.forEach(
+                groupId -> waitReasons.add(
+                        "group " + groupId
+                                + " shares a shard with this group and has no primary or no intact copy of it; start its members, or recover it too"));
         listMissingCopies(plan)
                 .forEach(copy -> waitReasons.add("shard " + copy.shardId() + " must be copied from "
                         + copy.holder().node().getId()));

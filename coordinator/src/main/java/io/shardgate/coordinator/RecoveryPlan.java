@@ -140,6 +140,9 @@ final class RecoveryPlan {
         boolean isOwnerRecovering = owner != null && isRecovering(owner);
         moves.stream().filter(move -> isOwnerRecovering || involvesGroup(move)).forEach(this::planMove);
         if (owner == null || !(isOwnerRecovering || isHandoffUnactivated(route, owner, moves))) {
+            if (owner != null && hasCopy && !hasIntactStore(owner.group(), shard.id)) {
+                awaitedGroupIds.add(route.groupId());
+            }
             return;
         }
         ShardCopy copy = ShardCopy.findBestCopy(shard.id, primary, answers);
@@ -155,6 +158,12 @@ final class RecoveryPlan {
         if (newRoute.groupId() == group.id) {
             keptShards.add(new KeptShard(newRoute, copy, false));
         }
+    }
+
+    private boolean hasIntactStore(Group owner, int shardId) {
+        return answers.stream()
+                .anyMatch(answer -> answer.group().equals(owner)
+                        && !answer.listStores(shardId).isEmpty());
     }
 
     private void planMove(MovePlan move) {

@@ -17,6 +17,7 @@ import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -31,6 +32,27 @@ import org.junit.jupiter.api.Test;
 class RecoveryDuringMoveTest extends RecoveryFixture {
     RecoveryDuringMoveTest() {
         super(3, 3);
+    }
+
+    @Test
+    void sourceKeepsItsCopyForAServingOwnerThatHasNoIntactOne() {
+        String token = incrementCounter();
+        Fault noticeLoss = scenario.network.dropMessages(Scenario.hasType(ActivationNotice.class));
+        scenario.startMove(0, 1);
+        scenario.runForMillis(2_000);
+        DamageScenario damage = new DamageScenario(scenario);
+        scenario.cluster.getGroupHosts(1).stream()
+                .map(host -> damage.damageShardAndHoldRepair(host, 0))
+                .toList()
+                .forEach(Fault::endFault);
+        loseOtherDisks(scenario.getAsyncFollower(0), noticeLoss);
+
+        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * Durations.SECOND, _ -> {});
+        scenario.runForMillis(5_000);
+        runRecovery(new RecoverGroup(1));
+
+        scenario.checkRecovery();
+        assertThat(readValue(token)).isEqualTo("1");
     }
 
     @Test
