@@ -32,7 +32,8 @@ These runs had volumes of 300 MiB (tmpfs), 4 shards and random values of 4,000 b
 - **Crediting garbage.** Compactions were first allowed 7/8 of the free space plus the garbage that they would drop. Together with
   flushes they overflowed one volume twice in a run. The credit is gone.
 - **A fixed margin.** At 30 MB/s, level 0 grew to 15 files before the writes were refused. Its compaction then never fitted, and deletions
-  freed nothing. The margin now grows with the backlog.
+  freed nothing. The margin now grows with the backlog. One follower still filled up behind two members with space, and exited, so a
+  follower with a backlog now pauses at its margin.
 - RocksDB's Java binding reports a postponed manual compaction as `Undefined`, not by its text. That stopped a node until it was recognized.
 
 ## Results
@@ -40,6 +41,7 @@ These runs had volumes of 300 MiB (tmpfs), 4 shards and random values of 4,000 b
 | Case | Result |
 |---|---|
 | Filling the volumes | `NOSPACE` at about 210 MiB of values; no exit |
+| Deleting a tenth of the keys, three times | Writes resume after 0.9 to 2.1 s |
 | `dd` fills the primary's volume under load | 18,600 writes without an error; the slowest pipeline took 0.27 s |
 | `dd` fills all three, and again during their restart | Reads and deletions work, and the drain of 175 MiB takes 7.7 s |
 | A program keeps taking every free byte of one volume | That member exits 0.74 s after its first failed write; 18,700 writes without an error |

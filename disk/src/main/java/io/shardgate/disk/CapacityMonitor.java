@@ -44,6 +44,7 @@ final class CapacityMonitor implements AutoCloseable {
         this.stores = stores;
         space = measureSpace(stores.measureUsage());
         descriptors = countDescriptors();
+        stores.adaptToSpace(space);
         reserve.setReleaseListener(thread::requestRun);
     }
 

@@ -101,6 +101,8 @@ public final class SpaceGuard {
         long minAvailableBytes = space.getMinAvailableBytes();
         appendBudgetBytes = availableBytes - minAvailableBytes / 2;
         canAppendWrites = availableBytes >= minAvailableBytes / (canAppendWrites ? 2 : 1);
+        // Following the growth of two members with space would leave none for the compactions that are already behind.
+        canAppendWrites &= space.backlog() == 0 || level == SpaceLevel.NORMAL || groupLevel != SpaceLevel.NORMAL;
         SpaceLevel newLevel = SpaceLevel.NORMAL;
         if (availableBytes < addHysteresis(minAvailableBytes, SpaceLevel.FULL)) {
             newLevel = SpaceLevel.FULL;
