@@ -43,5 +43,7 @@ A reply has each member's round trip time, and an alert its duration, so the sam
 
 - After an election, the first router to subscribe is "one of one". I made a single router wait 5 s, but tested that time at the end of the survey,
   whose router count is from its start. The simulator switched over for one router of three.
-- I expected 1.5 s for 2 of 20 routers. The survey starts at the first alert and may not sample the second router, so this case can take a
-  further round. It stays within 3 s.
+- I expected 1.5 s for 2 of 20 routers. The survey starts at the first alert and may not sample the second router, so this case took a
+  further round, as did 2 of 200. The second router to alert now joins the running survey, and both cases stay within 1.5 s in the simulator.
+- A sampled answer was always weighted, so one faulty router of 30 counted as two. While other routers alerted about delays of 400 ms, it
+  caused a switchover. A single answer now counts as one router.

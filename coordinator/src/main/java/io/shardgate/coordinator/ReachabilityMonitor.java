@@ -7,12 +7,10 @@ import io.shardgate.core.message.SurveyMessage.SurveyReply;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.message.SurveyMessage.SuspectedPrimary;
 import io.shardgate.core.runtime.Peer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,7 +51,7 @@ final class ReachabilityMonitor {
         private long backoffMillis;
     }
 
-    private record RunningSurvey(RouterSurvey survey, Consumer<RouterSurvey> callback) {}
+    private record RunningSurvey(int groupId, RouterSurvey survey, Consumer<RouterSurvey> callback) {}
 
     private final CoordinatorContext context;
     private final ClusterState state;
@@ -82,6 +80,9 @@ final class ReachabilityMonitor {
             Group group = state.groups.get(suspect.groupId());
             if (routerId != null && group != null && suspect.term() == group.getAllocatedTerm()) {
                 getHistory(group).alertsByRouterId.put(routerId, new Alert(router, context.getMillis()));
+                surveysById.values().stream()
+                        .filter(running -> running.groupId() == group.id)
+                        .forEach(running -> running.survey().recordAlert(routerId, router));
                 surveyIfDue(group);
             }
         }
@@ -211,17 +212,17 @@ final class ReachabilityMonitor {
         // Each event loop of a router has its own connection. The one that sent the alert represents its process.
         Map<String, Peer> otherRoutersById = new LinkedHashMap<>();
         routerIdsByPeer.forEach((router, routerId) -> otherRoutersById.put(routerId, router));
-        List<Peer> alertingRouters = new ArrayList<>();
+        Map<String, Peer> alertingRoutersById = new LinkedHashMap<>();
         alertsByRouterId.forEach((routerId, alert) -> {
             if (routerIdsByPeer.containsKey(alert.router())) {
                 otherRoutersById.remove(routerId);
-                alertingRouters.add(alert.router());
+                alertingRoutersById.put(routerId, alert.router());
             }
         });
         SurveyRequest request =
                 new SurveyRequest(context.createRandomId(), group.id, RouterSurvey.PROBE_TIMEOUT_MILLIS);
-        RouterSurvey survey = new RouterSurvey(context, request, alertingRouters, otherRoutersById.values());
-        surveysById.put(request.surveyId(), new RunningSurvey(survey, callback));
+        RouterSurvey survey = new RouterSurvey(context, request, alertingRoutersById, otherRoutersById);
+        surveysById.put(request.surveyId(), new RunningSurvey(group.id, survey, callback));
         context.scheduleTask(SURVEY_TIMEOUT_MILLIS, () -> finishSurvey(request.surveyId()));
     }
 

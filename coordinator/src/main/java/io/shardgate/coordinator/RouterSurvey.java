@@ -1,14 +1,17 @@
 package io.shardgate.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.message.SurveyMessage.MemberLatency;
 import io.shardgate.core.message.SurveyMessage.SurveyReply;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.runtime.Peer;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One comparison of a group's members from the routers' side. It asks a random sample of the routers that have sent an
@@ -22,36 +25,55 @@ final class RouterSurvey {
 
     private static final int SAMPLE_SIZE = 16;
 
-    /** @param routerCount the routers that this answer represents */
-    private record Answer(double routerCount, List<MemberLatency> members) {
+    /** The routers that have sent an alert, or the others. Each sampled one represents an equal share of them. */
+    private static final class Stratum {
+        private int routerCount;
+        private int sampleSize;
+    }
+
+    private record Answer(Stratum stratum, List<MemberLatency> members) {
         boolean hasReached(String nodeId) {
             return members.stream().anyMatch(member -> member.nodeId().equals(nodeId));
         }
     }
 
-    private final Map<Peer, Double> weightsByPendingRouter = new HashMap<>();
+    private final SurveyRequest request;
+    private final Stratum alertingStratum = new Stratum();
+    private final Stratum otherStratum = new Stratum();
+    private final Set<String> unsampledOtherIds;
+    private final Map<Peer, Stratum> strataByPendingRouter = new HashMap<>();
     private final List<Answer> answers = new ArrayList<>();
     private final int routerCount;
 
     RouterSurvey(
             CoordinatorContext context,
             SurveyRequest request,
-            Collection<Peer> alertingRouters,
-            Collection<Peer> otherRouters) {
-        routerCount = alertingRouters.size() + otherRouters.size();
-        sendToSample(context, request, alertingRouters);
-        sendToSample(context, request, otherRouters);
+            Map<String, Peer> alertingRoutersById,
+            Map<String, Peer> otherRoutersById) {
+        this.request = request;
+        routerCount = alertingRoutersById.size() + otherRoutersById.size();
+        sendToSample(context, alertingStratum, alertingRoutersById);
+        unsampledOtherIds = sendToSample(context, otherStratum, otherRoutersById);
+    }
+
+    /** Adds the second alerting router if the sample missed it. The first alert starts the survey, but a verdict needs two. */
+    void recordAlert(String routerId, Peer router) {
+        if (alertingStratum.routerCount == 1 && unsampledOtherIds.contains(routerId)) {
+            otherStratum.routerCount--;
+            alertingStratum.routerCount++;
+            sendRequest(router, alertingStratum);
+        }
     }
 
     void recordReply(Peer router, SurveyReply reply) {
-        Double weight = weightsByPendingRouter.remove(router);
-        if (weight != null) {
-            answers.add(new Answer(weight, reply.members()));
+        Stratum stratum = strataByPendingRouter.remove(router);
+        if (stratum != null) {
+            answers.add(new Answer(stratum, reply.members()));
         }
     }
 
     boolean isComplete() {
-        return weightsByPendingRouter.isEmpty();
+        return strataByPendingRouter.isEmpty();
     }
 
     int getRouterCount() {
@@ -60,10 +82,12 @@ final class RouterSurvey {
 
     /** Estimates the number of routers that reach {@code reachedId} and do not reach {@code unreachedId}. */
     int countRouters(String reachedId, String unreachedId) {
-        return (int) Math.round(answers.stream()
+        DoubleSummaryStatistics weights = answers.stream()
                 .filter(answer -> answer.hasReached(reachedId) && !answer.hasReached(unreachedId))
-                .mapToDouble(Answer::routerCount)
-                .sum());
+                .mapToDouble(answer -> (double) answer.stratum().routerCount / answer.stratum().sampleSize)
+                .summaryStatistics();
+        // A single answer may come from the only faulty router, so it is not extrapolated to its stratum.
+        return weights.getCount() == 1 ? 1 : (int) Math.round(weights.getSum());
     }
 
     /** Returns whether enough routers would gain from {@code candidateId} as the primary, and far fewer would lose. */
@@ -74,15 +98,22 @@ final class RouterSurvey {
         return gainCount >= requiredCount && gainCount >= 2 * lossCount;
     }
 
-    private void sendToSample(CoordinatorContext context, SurveyRequest request, Collection<Peer> routers) {
-        List<Peer> remainingRouters = new ArrayList<>(routers);
-        int sampleSize = Math.min(SAMPLE_SIZE, routers.size());
-        for (int i = 0; i < sampleSize; i++) {
-            Peer router = remainingRouters.remove((int) (context.createRandomId() % remainingRouters.size()));
-            weightsByPendingRouter.put(router, (double) routers.size() / sampleSize);
-            if (router.isWritable()) {
-                router.sendMessage(request);
-            }
+    /** Returns the IDs of the routers outside the sample. */
+    private Set<String> sendToSample(CoordinatorContext context, Stratum stratum, Map<String, Peer> routersById) {
+        stratum.routerCount = routersById.size();
+        List<String> remainingIds = new ArrayList<>(routersById.keySet());
+        while (stratum.sampleSize < SAMPLE_SIZE && !remainingIds.isEmpty()) {
+            String routerId = remainingIds.remove((int) (context.createRandomId() % remainingIds.size()));
+            sendRequest(requireNonNull(routersById.get(routerId)), stratum);
+        }
+        return Set.copyOf(remainingIds);
+    }
+
+    private void sendRequest(Peer router, Stratum stratum) {
+        stratum.sampleSize++;
+        strataByPendingRouter.put(router, stratum);
+        if (router.isWritable()) {
+            router.sendMessage(request);
         }
     }
 }

@@ -28,7 +28,7 @@ class UnreachablePrimaryTest {
     private long acknowledgedWriteCount;
 
     @ParameterizedTest
-    @CsvSource({"1, 1, 1000", "2, 2, 1000", "2, 1, 1500", "3, 2, 1000", "20, 2, 3000", "200, 200, 1000"})
+    @CsvSource({"1, 1, 1000", "2, 2, 1000", "2, 1, 1500", "3, 2, 1000", "20, 2, 1500", "200, 2, 1500", "200, 200, 1000"})
     void writesResumeAfterASwitchover(int routerCount, int cutCount, long maxOutageMillis) {
         startCluster(routerCount);
         cutLinks(primary, routers.subList(0, cutCount));
@@ -67,6 +67,25 @@ class UnreachablePrimaryTest {
         cutLinks(primary, routers.subList(0, 1));
         runWrites(routers.subList(0, 1), 10_000);
         assertThat(getTerm()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 29})
+    void oneRouterCausesNoSwitchoverWhileOthersAlertBriefly(int alertingCount) {
+        startCluster(30);
+        cutLinks(primary, routers.subList(0, 1));
+        List<RouterHost> alertingRouters = routers.subList(1, 1 + alertingCount);
+
+        for (int round = 0; round < 20; round++) {
+            Fault replyHold = scenario.network.holdMessages(
+                    envelope -> envelope.sender().equals(primary) && alertingRouters.contains(envelope.receiver()));
+            runWrites(alertingCount == 1 ? alertingRouters : routers, 400);
+            replyHold.endFault();
+            scenario.runForMillis(2_000);
+        }
+
+        assertThat(surveyMessages).anyMatch(Scenario.hasType(SurveyMessage.SurveyRequest.class));
+        assertThat(getTerm()).as("%s", scenario.cluster.fetchStatus().termChanges()).isEqualTo(1);
     }
 
     @Test
