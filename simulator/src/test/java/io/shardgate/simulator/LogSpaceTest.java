@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.topology.MoveProgress;
@@ -69,6 +70,34 @@ class LogSpaceTest {
     }
 
     @Test
+    void repairWhoseCopyIsDelayedDoesNotFillTheVolumeWithLog() {
+        limitVolumes(List.of(follower));
+        writeDistinctKeys(40);
+        Fault repairHold = new DamageScenario(scenario).damageShardAndHoldRepair(follower, 0);
+        writeBytes(3 * VOLUME_BYTES);
+
+        repairHold.endFault();
+
+        scenario.cluster.waitUntilHealthy();
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void damagedMemberFreesItsFullLogOnceBothPeersReportIntactStores() {
+        limitVolumes(List.of(follower));
+        writeDistinctKeys(40);
+        Fault reportLoss = scenario.network.holdMessages(Scenario.hasReceiver(follower).and(Scenario.hasType(StoreReport.class)));
+        Fault repairHold = new DamageScenario(scenario).damageShardAndHoldRepair(follower, 0);
+        writeBytes(3 * VOLUME_BYTES);
+
+        reportLoss.endFault();
+        repairHold.endFault();
+
+        scenario.cluster.waitUntilHealthy();
+        scenario.checkRecovery();
+    }
+
+    @Test
     void moveAbortsBeforeItsPinFillsTheVolume() {
         limitVolumes(members);
         Fault copyStall = scenario.getPrimary(1).stallCopies();
@@ -125,6 +154,12 @@ class LogSpaceTest {
     private void flushStores(StorageHost host) {
         host.requestFlush();
         scenario.runUntil(host::isFlushComplete);
+    }
+
+    private void writeDistinctKeys(int keyCount) {
+        for (int index = 0; index < keyCount; index++) {
+            assertThat(scenario.runCommand("SET", key + index, VALUE).getText()).isEqualTo("OK");
+        }
     }
 
     /** Overwrites one key at about 300 KB/s, so that only the log grows. No write may fail. */

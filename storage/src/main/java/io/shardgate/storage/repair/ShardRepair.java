@@ -25,12 +25,12 @@ final class ShardRepair {
     private final MemberData data;
     private final ShardState shard;
     private final ShardReplica damagedReplica;
-    private final StoreFetcher.Target target;
     private final StoreFetcher fetcher;
     private final LogCursor cursor;
     private final Runnable stepRequester;
     private final long startNanos;
-    private final long firstIndex;
+    private StoreFetcher.Target target;
+    private long firstIndex;
     private long nextIndex;
     private boolean hasInstalledCopy;
 
@@ -84,6 +84,7 @@ final class ShardRepair {
             fetcher.cancelFetch();
             replayLog(new StoreReplay(shard, replica));
         } else if (!data.replicas().isBusy(target.storeId())) {
+            advanceOutdatedTarget();
             CheckpointCopy copy = fetcher.pollCopy(target, bytesPerSecond);
             if (copy != null) {
                 nextIndex = firstIndex;
@@ -99,6 +100,17 @@ final class ShardRepair {
 
     void cancelCopy() {
         fetcher.cancelFetch();
+    }
+
+    /**
+     * Makes the next attempt ask for a later sequence. Otherwise failed attempts would retain the log until it has taken the
+     * disk space that the copy needs. A recent target stays, so that a peer which lags a little can reach it.
+     */
+    private void advanceOutdatedTarget() {
+        if (fetcher.isIdle() && data.log().getBytesFrom(firstIndex) > data.log().getBudget().getKeptBytes()) {
+            target = new StoreFetcher.Target(target.storeId(), shard.getSequence(), target.recoveryTerm());
+            firstIndex = data.state().getCommitIndex() + 1;
+        }
     }
 
     private void replayLog(StoreReplay replay) {

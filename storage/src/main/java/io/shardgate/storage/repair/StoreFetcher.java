@@ -92,6 +92,10 @@ public final class StoreFetcher {
         return copy == null ? 0 : copy.getCopiedBytes();
     }
 
+    boolean isIdle() {
+        return attempt == null;
+    }
+
     boolean isCopying() {
         return copy != null;
     }

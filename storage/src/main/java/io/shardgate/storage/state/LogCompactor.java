@@ -63,9 +63,12 @@ public final class LogCompactor {
         }
         boolean isLogLong =
                 state.getCommitIndex() > saved.index() && log.getBytesFrom(saved.index() + 1) > replayBytes / 8;
+        // A member that is short of space takes no entries, so nothing else would cause the save that frees its log.
+        boolean isLogReleased = state.hasDamagedShard()
+                && log.getBytesFrom(saved.replayIndex()) - log.getBytesFrom(replayIndex) > replayBytes / 8;
         boolean isRequestMet = saved.replayIndex() < requestedReplayIndex && requestedReplayIndex <= replayIndex;
         log.discardBefore(Math.min(findFirstKeptIndex(log, saved), Math.min(followerIndex, repairIndex)));
-        if (hasFlushed || isLogLong || isRequestMet || savedChangeCount != state.getChangeCount()) {
+        if (hasFlushed || isLogLong || isLogReleased || isRequestMet || savedChangeCount != state.getChangeCount()) {
             hasFlushed = false;
             savedChangeCount = state.getChangeCount();
             isSaving = true;
