@@ -45,6 +45,20 @@ class DiskSpaceTest {
     }
 
     @Test
+    void retryOfAnAcknowledgedLargeWriteGetsItsStoredReply() {
+        String[] command = {"SESSION", "NEW", "REQID", "large", "SET", getKey(0), "x".repeat(500_000)};
+        assertThat(scenario.runCommand(command).getElement(1).getText()).isEqualTo("OK");
+        scenario.runForMillis(2_000);
+        members.forEach(this::fillByOtherProgram);
+        scenario.runForMillis(2_000);
+        members.forEach(this::fillByOtherProgram);
+        scenario.runForMillis(500);
+
+        assertNoSpace(incrementCounter("during"));
+        assertThat(scenario.runCommand(command).getElement(1).getText()).isEqualTo("OK");
+    }
+
+    @Test
     void largeWritesAndMixedTransactionsLogNothing() {
         members.forEach(this::fillByOtherProgram);
         scenario.runForMillis(500);
