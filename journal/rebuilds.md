@@ -38,6 +38,30 @@ switches over to the damaged member whose log the lagging one needs.
 
 Every ordinary rebuild would also have raised the alerts for repaired damage.
 
+A repair retained the log from its first attempt. After a long delay that log filled the volume, and the copy was refused permanently for lack
+of space. A new attempt now asks for a later sequence, and the state is saved although no entry arrives.
+
+## Model check
+
+Both relaxations were added to the exhaustive model of one shard's repair: three members, two log entries. The group must be able to become
+healthy unless two faults followed the append of its last committed write. A late report stays usable for any time; in the code, for 3 s.
+
+| Rules | States | Result |
+|---|---|---|
+| Former rules | 469,118 | Pass |
+| Relaxed, exact reports | 499,235 | Pass |
+| Relaxed, late reports | 2,862,427 | Fails with case 1 |
+| The same, but a verified member keeps its stores while a peer's log continues its own (built) | 3,586,716 | Fails with case 2 |
+| The built rules, with case 2 counted as two faults | 3,579,529 | Pass |
+| Case 2 counted so, without keeping the stores | 2,844,527 | Fails with case 1 |
+
+1. A follower is damaged. The primary commits further writes, because a lagging member's store and that follower's log are the second copy. The
+   lagging member deletes that store on a report from before the damage, and damage on the primary then loses the shard. The simulator reproduced
+   the deletion. A log's first index does not depend on damage, so the added condition also holds with a late report.
+2. A follower loses its disk. The primary appends a write before it learns that the lagging member, on a late report, installs the state
+   without stores. That member's acknowledgement commits the write, and the primary's store is then damaged. This remains possible. Both usable
+   stores have failed, and the outcome equals that of a disk lost just after the installation. The former rule would not have acknowledged that write.
+
 ## Left open
 
 A partial copy does not survive a restart. Keeping its verified table files would need copies that are named by content.

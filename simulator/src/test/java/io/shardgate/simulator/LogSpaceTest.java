@@ -2,8 +2,8 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.simulator.cluster.Reply;
@@ -86,7 +86,8 @@ class LogSpaceTest {
     void damagedMemberFreesItsFullLogOnceBothPeersReportIntactStores() {
         limitVolumes(List.of(follower));
         writeDistinctKeys(40);
-        Fault reportLoss = scenario.network.holdMessages(Scenario.hasReceiver(follower).and(Scenario.hasType(StoreReport.class)));
+        Fault reportLoss =
+                scenario.network.holdMessages(Scenario.hasReceiver(follower).and(Scenario.hasType(StoreReport.class)));
         Fault repairHold = new DamageScenario(scenario).damageShardAndHoldRepair(follower, 0);
         writeBytes(3 * VOLUME_BYTES);
 

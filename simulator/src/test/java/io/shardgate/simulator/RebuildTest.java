@@ -6,6 +6,7 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.simulator.cluster.ClusterSettings;
@@ -154,6 +155,35 @@ class RebuildTest {
         repairHold.endFault();
         copyStall.endFault();
         scenario.checkRecovery();
+    }
+
+    @Test
+    void memberKeepsTheStoresThatAPeersLogContinuesAlthoughItsDamageIsReportedLate() {
+        submitDeposits(1);
+        Fault lag = damage.holdReplication(member);
+        // The first damage makes the follower retain the log that the primary discards.
+        Fault repairHold = damage.damageShardAndHoldRepair(follower, 1);
+        submitDeposits(100);
+        scenario.network.dropMessages(hasSender(follower)
+                .and(hasReceiver(member))
+                .and(envelope -> envelope.message() instanceof StoreReport report
+                        && report.damagedShardIds().contains(0)));
+        repairHold.endFault();
+        scenario.runUntilSent(hasSender(follower)
+                .and(hasReceiver(member))
+                .and(envelope -> envelope.message() instanceof StoreReport report
+                        && report.damagedShardIds().isEmpty()));
+        damage.damageShardAndHoldRepair(follower, 0);
+        assertThat(follower.getStatus().storeHealth().firstLogIndex())
+                .isLessThanOrEqualTo(member.getStatus().lastIndex() + 1);
+        scenario.submitDeposit();
+        member.stallCopies();
+
+        lag.endFault();
+        scenario.runForMillis(5_000);
+
+        assertThat(snapshotSessionIds).isNotEmpty();
+        assertThat(member.getImage().listStores()).hasSize(SHARD_COUNT);
     }
 
     @Test

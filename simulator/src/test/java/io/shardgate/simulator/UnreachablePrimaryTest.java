@@ -28,7 +28,8 @@ class UnreachablePrimaryTest {
     private long acknowledgedWriteCount;
 
     @ParameterizedTest
-    @CsvSource({"1, 1, 1000", "2, 2, 1000", "2, 1, 1500", "3, 2, 1000", "20, 2, 1500", "200, 2, 1500", "200, 200, 1000"})
+    @CsvSource({"1, 1, 1000", "2, 2, 1000", "2, 1, 1500", "3, 2, 1000", "20, 2, 1500", "200, 2, 1500", "200, 200, 1000"
+    })
     void writesResumeAfterASwitchover(int routerCount, int cutCount, long maxOutageMillis) {
         startCluster(routerCount);
         cutLinks(primary, routers.subList(0, cutCount));
@@ -85,7 +86,9 @@ class UnreachablePrimaryTest {
         }
 
         assertThat(surveyMessages).anyMatch(Scenario.hasType(SurveyMessage.SurveyRequest.class));
-        assertThat(getTerm()).as("%s", scenario.cluster.fetchStatus().termChanges()).isEqualTo(1);
+        assertThat(getTerm())
+                .as("%s", scenario.cluster.fetchStatus().termChanges())
+                .isEqualTo(1);
     }
 
     @Test

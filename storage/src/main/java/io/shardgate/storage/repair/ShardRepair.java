@@ -107,7 +107,8 @@ final class ShardRepair {
      * disk space that the copy needs. A recent target stays, so that a peer which lags a little can reach it.
      */
     private void advanceOutdatedTarget() {
-        if (fetcher.isIdle() && data.log().getBytesFrom(firstIndex) > data.log().getBudget().getKeptBytes()) {
+        if (fetcher.isIdle()
+                && data.log().getBytesFrom(firstIndex) > data.log().getBudget().getKeptBytes()) {
             target = new StoreFetcher.Target(target.storeId(), shard.getSequence(), target.recoveryTerm());
             firstIndex = data.state().getCommitIndex() + 1;
         }

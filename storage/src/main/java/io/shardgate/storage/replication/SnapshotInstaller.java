@@ -127,6 +127,13 @@ final class SnapshotInstaller {
 
     /** Otherwise this member's old stores and log, with a damaged peer's log, may be the only second copy of a shard. */
     private boolean canCopyLater() {
+        // A peer may have been damaged since its report. If its log continues this one, the primary then relies on
+        // both.
+        boolean isContinued = repairs.getPeerReports().listRecentReports().stream()
+                .anyMatch(report -> report.firstLogIndex() <= data.log().getLastIndex() + 1);
+        if (isContinued && !data.member().isBlank()) {
+            return false;
+        }
         return repairs.getPeerReports().findRedundantIndex(snapshot.recoveryTerm()) >= snapshot.index();
     }
 
