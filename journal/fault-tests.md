@@ -152,3 +152,12 @@ budget, map checksums and stall reports, and found no wrong answer. Only lookups
 thread, so `ConcurrentReadTest` and a case of `TailIndexTest` were added. They fail if the staged rows are dropped before
 RocksDB has them, or if a scan reads the tail lazily. No test fails without the comparison with the applied sequence in
 `TailIndex.findVersion`: that race needs a preemption between two adjacent loads, and was checked by reading only.
+
+## Two tests that the commit set made wrong
+
+Both failed in one run of the whole suite on a loaded machine, and the server logs showed that the product was right.
+
+| Test | Cause | Replacement |
+|---|---|---|
+| `ShardRepairTest` waited in vain for the primary's quarantine | It read the two followers with two `status` calls, and their roles swapped in between. It then paused the node that it had killed, and the rebuild copied from the intact follower | All roles come from one status. `PipelineFaultTest` had the same race |
+| `OperatorRecoveryTest` found its group serving before `group recover` | The first follower had been dead for 2.0 s and was excluded, so the verified survivor was appointed, without any loss | The survivor is restarted too, so that only a forced recovery can appoint it. Every assertion is unchanged |

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,9 +74,7 @@ class PipelineFaultTest {
     @Test
     void neitherProvokesAResendNorRunsAnAbandonedWriteOnAPausedGroup() throws IOException {
         int groupId = cluster.locateKey("b").get("group").asInt();
-        List<String> memberIds = Stream.of("primary", "syncFollower", "asyncFollower")
-                .map(role -> cluster.getMemberId(groupId, role))
-                .toList();
+        List<String> memberIds = cluster.listMemberIdsByRole(groupId);
         try (RespConnection connection = connectRouter(0)) {
             connection.sendLines("SET a 1000", "SET b 0");
             memberIds.forEach(cluster::pauseNode);

@@ -46,11 +46,16 @@ class OperatorRecoveryTest {
         try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 8);
                 BackgroundLoad load = BackgroundLoad.startWithMoves(cluster)) {
             load.waitForRecovery();
-            List<String> lostIds = List.of(cluster.getMemberId(0, "asyncFollower"), cluster.getMemberId(0, "primary"));
+            List<String> memberIds = cluster.listMemberIdsByRole(0);
+            List<String> lostIds = List.of(memberIds.get(2), memberIds.get(0));
             // Once the remaining follower acknowledges every write, the recovery has nothing to lose.
             cluster.killNode(lostIds.getFirst());
             load.waitForAnswers();
             cluster.killNode(lostIds.getLast());
+            // A survivor that stayed verified would be appointed unaided if the primary had excluded the other
+            // follower.
+            cluster.killNode(memberIds.get(1));
+            cluster.startNode(memberIds.get(1));
             lostIds.forEach(cluster::deleteNodeData);
             lostIds.forEach(cluster::startNode);
             JsonNode status = cluster.waitForStatus(current -> current.get("nodes")

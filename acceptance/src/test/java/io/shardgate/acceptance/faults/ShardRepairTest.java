@@ -19,9 +19,10 @@ class ShardRepairTest {
                 BackgroundLoad load = BackgroundLoad.startWithoutMoves(cluster)) {
             load.waitForRecovery();
             int groupId = moveFirstShard(cluster);
-            String primaryId = cluster.getMemberId(groupId, "primary");
-            String rebuiltId = cluster.getMemberId(groupId, "asyncFollower");
-            String intactId = cluster.getMemberId(groupId, "syncFollower");
+            List<String> memberIds = cluster.listMemberIdsByRole(groupId);
+            String primaryId = memberIds.get(0);
+            String rebuiltId = memberIds.get(2);
+            String intactId = memberIds.get(1);
 
             cluster.killNode(rebuiltId);
             cluster.deleteNodeData(rebuiltId);
