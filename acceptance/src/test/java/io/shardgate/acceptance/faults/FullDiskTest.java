@@ -87,11 +87,14 @@ class FullDiskTest {
         restartMembers();
 
         try (Pipeline pipeline = jedis.pipelined()) {
+            // The second deletion shares a batch with the refused write.
+            var earlierReplies = List.of(pipeline.del(getKey(firstIndex++)), pipeline.del(getKey(firstIndex++)));
             var writeReply = pipeline.set(getKey(nextIndex), new byte[1]);
-            var deletionReply = pipeline.del(getKey(firstIndex++));
+            var laterReply = pipeline.del(getKey(firstIndex));
             pipeline.sync();
             assertThatThrownBy(writeReply::get).hasMessageStartingWith("NOSPACE");
-            assertThat(deletionReply.get()).isOne();
+            assertThat(earlierReplies).allSatisfy(reply -> assertThat(reply.get()).isOne());
+            assertThatThrownBy(laterReply::get).hasMessageStartingWith("TRYAGAIN not executed");
         }
         cluster.moveShard(0, 1);
 

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Consecutive plain reads, plain writes or session writes that wait on one slot start together as one batch.
  *
- * <p>A write that ends in {@code TRYAGAIN} or {@code TIMEOUT} will be repeated, or may still be applied. The commands
- * behind it could overtake it, so they get {@code TRYAGAIN} instead.
+ * <p>A write that ends in {@code TRYAGAIN}, {@code TIMEOUT} or {@code NOSPACE} will be repeated, or may still be applied.
+ * The commands behind it could overtake it, so they get {@code TRYAGAIN} instead.
  */
 final class CommandPipeline {
     private static final int[] NO_SLOTS = {};
@@ -172,7 +172,7 @@ final class CommandPipeline {
             barrier = null;
         }
         boolean isRetryable = PipelineFailures.isRetryableError(reply);
-        command.hasFailed |= command.isWrite ? isRetryable : isAbandonedRead(command);
+        command.hasFailed |= command.isWrite ? PipelineFailures.isTemporaryWriteError(reply) : isAbandonedRead(command);
         if (command.hasFailed) {
             failures.refuseSlots(command.slots);
         }

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes it safe for a client to repeat a pipelined command after {@code TRYAGAIN} or {@code TIMEOUT}. Commands that it had
+ * Makes it safe for a client to repeat a pipelined command after a temporary error. Commands that it had
  * sent behind a failed write must not take effect before the repetition, and an applied write must not be repeated with it.
  */
 final class PipelineFailures {
@@ -23,6 +23,7 @@ final class PipelineFailures {
 
     private static final byte[] TRYAGAIN_PREFIX = "-TRYAGAIN".getBytes(ISO_8859_1);
     private static final byte[] TIMEOUT_PREFIX = "-TIMEOUT".getBytes(ISO_8859_1);
+    private static final byte[] NOSPACE_PREFIX = "-NOSPACE".getBytes(ISO_8859_1);
 
     /** This is enough to refuse the rest of a client library's pipeline, and spares most of a bulk load. */
     private static final long GROUP_REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -41,6 +42,11 @@ final class PipelineFailures {
 
     static boolean isRetryableError(byte[] reply) {
         return RespValues.hasPrefix(reply, TRYAGAIN_PREFIX) || RespValues.hasPrefix(reply, TIMEOUT_PREFIX);
+    }
+
+    /** Returns whether a write that got {@code reply} is expected to be repeated, so that no later command may overtake it. */
+    static boolean isTemporaryWriteError(byte[] reply) {
+        return isRetryableError(reply) || RespValues.hasPrefix(reply, NOSPACE_PREFIX);
     }
 
     /** Refuses the commands on {@code slots} in the input that the connection has not handled yet. */

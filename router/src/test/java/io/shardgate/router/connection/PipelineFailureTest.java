@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import static io.shardgate.core.message.DataMessage.RefusalReason.NO_SPACE;
 import static io.shardgate.core.message.DataMessage.RefusalReason.THROTTLED;
 import static io.shardgate.router.RouterFixture.formatCommand;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -79,6 +80,18 @@ class PipelineFailureTest {
 
         client.sendCommands("SET {b}:save 1", "DEL {b}:lock");
         assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET {b}:save 1");
+    }
+
+    /** A group that is short of space refuses the save, and would accept the deletion. */
+    @Test
+    void doesNotUnlockAfterASaveWithoutSpace() {
+        client.sendCommands("SET {b}:save 1", "DEL {b}:lock");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), NO_SPACE);
+        assertThat(client.takeOutput()).matches("-NOSPACE .*\r\n-TRYAGAIN .*\r\n");
+        assertThat(fixture.takeRequests()).isEmpty();
+
+        client.sendCommands("DEL {b}:lock");
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("DEL {b}:lock");
     }
 
     @Test
