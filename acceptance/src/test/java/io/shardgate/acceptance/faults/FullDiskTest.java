@@ -93,7 +93,8 @@ class FullDiskTest {
             var laterReply = pipeline.del(getKey(firstIndex));
             pipeline.sync();
             assertThatThrownBy(writeReply::get).hasMessageStartingWith("NOSPACE");
-            assertThat(earlierReplies).allSatisfy(reply -> assertThat(reply.get()).isOne());
+            assertThat(earlierReplies)
+                    .allSatisfy(reply -> assertThat(reply.get()).isOne());
             assertThatThrownBy(laterReply::get).hasMessageStartingWith("TRYAGAIN not executed");
         }
         cluster.moveShard(0, 1);
