@@ -33,7 +33,8 @@ class HostLimitsTest {
     void startUpAndDrainNameTheDescriptorLimit() {
         cluster.killNode("storage-1-1");
 
-        startNodeAfter("ulimit -n 300", "storage-1-1");
+        startNodeAfter("ulimit -n 300", "storage-1-1")
+                .assertFailure("64 shards need", "file descriptors, but the limit is 300");
         await().atMost(ClusterFixture.WAIT_TIMEOUT)
                 .until(() -> !ClusterFixture.isProcessRunning(cluster.getPid("storage-1-1")));
         assertThat(cluster.getDirectory().resolve("logs/storage-1-1.out"))
