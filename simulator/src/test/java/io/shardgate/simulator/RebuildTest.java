@@ -176,7 +176,6 @@ class RebuildTest {
         damage.damageShardAndHoldRepair(follower, 0);
         assertThat(follower.getStatus().storeHealth().firstLogIndex())
                 .isLessThanOrEqualTo(member.getStatus().lastIndex() + 1);
-        scenario.submitDeposit();
         member.stallCopies();
 
         lag.endFault();
