@@ -12,6 +12,9 @@ final class Call {
     final Consumer<CallResult> callback;
     final long startNanos;
     final boolean isWrite;
+    /** The client has sent no request ID, so a write has one that this router generated. */
+    final boolean hasOwnRequestId;
+
 
     /** Copies from the request, which spare the review of thousands of waiting calls a cache miss for each. */
     final long deadlineNanos;
@@ -72,6 +75,7 @@ final class Call {
         this.startNanos = startNanos;
         this.callback = callback;
         this.isWrite = requestId != null;
+        this.hasOwnRequestId = request.requestId() == null;
         this.deadlineNanos = request.deadlineNanos();
         this.shardId = request.shardId();
         this.isFreshRead = !isWrite && (request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE);

@@ -102,14 +102,13 @@ final class CallDispatcher {
             return;
         }
         placement.recordHints(node, getShard(call), reply.hints());
-        boolean hasOwnRequestId = call.request.requestId() == null;
         if (call.isWrite && RequestIdGenerator.isTimeRefusal(reply.reply())) {
             if (call.isOutcomeUnknown) {
                 // Another send may have been applied, so the client must not conclude that it can replace the ID.
                 completeCall(call, CallErrors.REFUSED_ID_TIME, nowNanos);
                 return;
             }
-            if (hasOwnRequestId && requestIds.replaceRequestId(call, getShard(call), reply.reply(), nowNanos)) {
+            if (call.hasOwnRequestId && requestIds.replaceRequestId(call, getShard(call), reply.reply(), nowNanos)) {
                 detachCall(call);
                 routeCall(call, nowNanos);
                 return;
@@ -130,7 +129,7 @@ final class CallDispatcher {
             }
         }
         // The original of a client's ID may predate this request, even if this router has retried it too.
-        Status status = reply.isDuplicate() && !hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;
+        Status status = reply.isDuplicate() && !call.hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;
         detachCall(call);
         call.isHeld = false;
         admitExcessWrites(node, nowNanos);

@@ -50,7 +50,7 @@ final class CallCursors {
         return RespValues.joinArray(elements);
     }
 
-    private static boolean hasScan(DataCommand command) {
+    static boolean hasScan(DataCommand command) {
         for (int i = 0; i < command.steps().size(); i++) {
             if (command.steps().get(i).type() == CommandType.SCAN) {
                 return true;

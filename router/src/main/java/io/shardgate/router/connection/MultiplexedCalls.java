@@ -10,6 +10,8 @@ import io.shardgate.router.CallResult;
 import io.shardgate.router.Router;
 import io.shardgate.router.ShardRequest;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@code CALL <call-id> <sequence> <fresh> <request-id> <command> [argument ...]}. Each call is answered as soon
@@ -80,18 +82,7 @@ final class MultiplexedCalls {
         int readCount = request.command().isWrite() ? 0 : 1;
         pendingCount++;
         pendingReadCount += readCount;
-        router.submitRequest(request, received -> {
-            CallResult result = memory.admitResult(received, readCount == 0);
-            pendingCount--;
-            pendingReadCount -= readCount;
-            memory.addBytes(-requestBytes);
-            memory.recordReplySize(received.reply().length);
-            if (!isClosed) {
-                byte[] reply = CallCursors.convertReply(request.command(), result.reply());
-                writeReply(callId, result.computeTokenEntry(request.tokenSequence()), reply);
-                progressListener.run();
-            }
-        });
+        router.submitRequest(request, new ResultHandler(callId, request, requestBytes, readCount));
     }
 
     /** Answers a call whose frame was discarded. Returns false if {@code callIdText} is not an integer. */
@@ -148,5 +139,39 @@ final class MultiplexedCalls {
                 .writeInteger(newSequence)
                 .toByteArray());
         channel.writeBytes(reply);
+    }
+
+    /**
+     * Writes the result of one call. It copies what it needs from the request, which has left the CPU cache by then. It is
+     * not a lambda, because the servers' trap limit of 0 makes the JVM allocate a capturing lambda through a native call.
+     */
+    private final class ResultHandler implements Consumer<CallResult> {
+        private final long callId;
+        private final long tokenSequence;
+        private final long requestBytes;
+        private final int readCount;
+        private final @Nullable DataCommand scanCommand;
+
+        ResultHandler(long callId, ShardRequest request, long requestBytes, int readCount) {
+            this.callId = callId;
+            this.tokenSequence = request.tokenSequence();
+            this.requestBytes = requestBytes;
+            this.readCount = readCount;
+            this.scanCommand = CallCursors.hasScan(request.command()) ? request.command() : null;
+        }
+
+        @Override
+        public void accept(CallResult received) {
+            CallResult result = memory.admitResult(received, readCount == 0);
+            pendingCount--;
+            pendingReadCount -= readCount;
+            memory.addBytes(-requestBytes);
+            memory.recordReplySize(received.reply().length);
+            if (!isClosed) {
+                byte[] reply = scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
+                writeReply(callId, result.computeTokenEntry(tokenSequence), reply);
+                progressListener.run();
+            }
+        }
     }
 }
