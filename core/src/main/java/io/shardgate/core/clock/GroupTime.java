@@ -1,5 +1,7 @@
 package io.shardgate.core.clock;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -31,12 +33,17 @@ public record GroupTime(
         int medianIndex = (readings.size() - 1) / 2;
         long timeMillis = sortTimes(readings, ClockReading::timeMillis)[medianIndex];
         long[] laterTimes = sortTimes(readings, ClockReading::getLaterMillis);
-        List<ClockReading> confirmed =
-                readings.stream().filter(ClockReading::isConfirmed).toList();
-        long agreeingCount = confirmed.stream()
-                .filter(reading -> reading.getEarlierMillis() >= timeMillis - MAX_AGREED_SKEW_MILLIS
-                        && reading.getLaterMillis() <= timeMillis + MAX_AGREED_SKEW_MILLIS)
-                .count();
+        List<ClockReading> confirmed = new ArrayList<>();
+        int agreeingCount = 0;
+        for (ClockReading reading : readings) {
+            if (reading.isConfirmed()) {
+                confirmed.add(reading);
+                if (reading.getEarlierMillis() >= timeMillis - MAX_AGREED_SKEW_MILLIS
+                        && reading.getLaterMillis() <= timeMillis + MAX_AGREED_SKEW_MILLIS) {
+                    agreeingCount++;
+                }
+            }
+        }
         return new GroupTime(
                 timeMillis,
                 laterTimes[medianIndex],
@@ -50,7 +57,13 @@ public record GroupTime(
                 readings.size());
     }
 
+    /** This runs every 10 ms on a primary's event loop, with a cold CPU cache, where a stream is slow. */
     private static long[] sortTimes(List<ClockReading> readings, ToLongFunction<ClockReading> timeGetter) {
-        return readings.stream().mapToLong(timeGetter).sorted().toArray();
+        long[] times = new long[readings.size()];
+        for (int i = 0; i < times.length; i++) {
+            times[i] = timeGetter.applyAsLong(readings.get(i));
+        }
+        Arrays.sort(times);
+        return times;
     }
 }
