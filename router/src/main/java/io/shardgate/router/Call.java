@@ -15,7 +15,6 @@ final class Call {
     /** The client has sent no request ID, so a write has one that this router generated. */
     final boolean hasOwnRequestId;
 
-
     /** Copies from the request, which spare the review of thousands of waiting calls a cache miss for each. */
     final long deadlineNanos;
 

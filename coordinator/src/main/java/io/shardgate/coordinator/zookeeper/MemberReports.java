@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -33,6 +34,10 @@ final class MemberReports implements AutoCloseable {
     private final Set<String> pendingAddresses = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("peer-reports").factory());
+    /** These are platform threads: a name lookup would block the carrier of a virtual thread, and with it the other queries. */
+    private final ExecutorService queryExecutor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("peer-query").factory());
+
     private final HistoryProbe probe;
 
     MemberReports(ZooKeeperSettings settings, Supplier<MemberReport> ownReport) throws IOException {
@@ -79,8 +84,7 @@ final class MemberReports implements AutoCloseable {
         answersByAddress.keySet().retainAll(addresses);
         for (String address : addresses) {
             if (pendingAddresses.add(address)) {
-                // A name lookup would block the carrier of a virtual thread, and with it the other queries.
-                Thread.ofPlatform().daemon().name("peer-query").start(() -> queryPeer(address));
+                queryExecutor.execute(() -> queryPeer(address));
             }
         }
     }
@@ -88,6 +92,7 @@ final class MemberReports implements AutoCloseable {
     @Override
     public void close() throws IOException {
         timer.shutdownNow();
+        queryExecutor.shutdown();
         probe.close();
     }
 

@@ -168,7 +168,8 @@ final class MultiplexedCalls {
             memory.addBytes(-requestBytes);
             memory.recordReplySize(received.reply().length);
             if (!isClosed) {
-                byte[] reply = scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
+                byte[] reply =
+                        scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
                 writeReply(callId, result.computeTokenEntry(tokenSequence), reply);
                 progressListener.run();
             }
