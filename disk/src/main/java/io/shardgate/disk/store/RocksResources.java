@@ -48,6 +48,7 @@ final class RocksResources implements AutoCloseable {
     private final WriteOptions writeOptions;
     private final FlushOptions flushOptions;
     private volatile Runnable errorListener = () -> {};
+    private volatile long compactionLimitBytes = UNREACHABLE_BYTES;
 
     /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 10 GB. */
     RocksResources(long memoryBytes, long volumeBytes) throws IOException {
@@ -97,8 +98,13 @@ final class RocksResources implements AutoCloseable {
      * would also fail flushes, so that limit is unreachable, and the buffer that only compactions must leave below it varies.
      */
     void setCompactionLimit(long byteCount) {
+        compactionLimitBytes = byteCount;
         fileManager.setCompactionBufferSize(Math.max(1, UNREACHABLE_BYTES - fileManager.getTotalSize() - byteCount));
         fileManager.setMaxAllowedSpaceUsage(UNREACHABLE_BYTES);
+    }
+
+    long getCompactionLimitBytes() {
+        return compactionLimitBytes;
     }
 
     /**

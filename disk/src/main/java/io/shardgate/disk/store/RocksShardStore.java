@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,7 @@ final class RocksShardStore implements ShardStore {
 
     private volatile int backlog;
     private volatile long estimatedSequence = -1;
-    private volatile boolean isCompacting;
+    private final AtomicInteger manualCompactionCount = new AtomicInteger();
 
     /** An error that background work found. The next write or flush throws it. */
     private volatile @Nullable RocksDBException backgroundFailure;
@@ -293,7 +294,7 @@ final class RocksShardStore implements ShardStore {
     public void closeStore() {
         if (guard.markClosed()) {
             // Aborting also waits for queued compactions, which closing the database would just remove.
-            if (isCompacting) {
+            if (manualCompactionCount.get() > 0) {
                 database.abortAllCompactions();
             }
             guard.waitForCalls();
@@ -390,6 +391,20 @@ final class RocksShardStore implements ShardStore {
         return garbageBytes.get();
     }
 
+    /** Compacts single files until the rest of level 0 fits into one compaction. */
+    void shrinkLevelZero() {
+        runBackgroundOperation(() -> {
+            manualCompactionCount.incrementAndGet();
+            try {
+                while (!guard.isClosed() && LevelZeroCompactor.compactNextFile(database, context.resources())) {
+                    updateSizes();
+                }
+            } finally {
+                manualCompactionCount.decrementAndGet();
+            }
+        });
+    }
+
     /** Returns false if a step of the compaction lacked space. */
     boolean compactStore() {
         runBackgroundOperation(this::compactAllFiles);
@@ -398,7 +413,7 @@ final class RocksShardStore implements ShardStore {
 
     private synchronized void compactAllFiles() throws RocksDBException {
         discardedRanges.clearRanges();
-        isCompacting = true;
+        manualCompactionCount.incrementAndGet();
         try (CompactRangeOptions options = new CompactRangeOptions()
                 .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
@@ -411,7 +426,7 @@ final class RocksShardStore implements ShardStore {
             }
             estimatedSequence = -1;
         } finally {
-            isCompacting = false;
+            manualCompactionCount.decrementAndGet();
         }
         updateSizes();
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class StoreMaintenance implements AutoCloseable {
     private static final Duration SIZE_UPDATE_DELAY = Duration.ofSeconds(1);
     private static final int CHECKS_PER_BUDGET = 16;
+    private static final Duration BACKLOG_CHECK_DELAY = Duration.ofMillis(500);
     private static final Duration LOW_SPACE_CLEANUP_DELAY = Duration.ofSeconds(2);
 
     private final Collection<RocksShardStore> openStores;
@@ -26,6 +27,7 @@ final class StoreMaintenance implements AutoCloseable {
     private final BackgroundThread cleanupThread = new BackgroundThread("store-cleanup", this::cleanIdleStores);
     private final BackgroundThread diagnosisThread = new BackgroundThread("store-diagnosis", this::diagnoseStores);
     private final BackgroundThread reclaimThread = new BackgroundThread("store-reclaim", this::reclaimSpace);
+    private final BackgroundThread backlogThread = new BackgroundThread("store-backlog", this::shrinkBacklogs);
 
     /** {@code openStores} is a thread-safe view. A store is idle after {@code idleDelay} without a write. */
     StoreMaintenance(
@@ -72,6 +74,9 @@ final class StoreMaintenance implements AutoCloseable {
 
     void adaptToSpace(VolumeSpace space) {
         limitCompactions(space.freeBytes());
+        if (space.backlog() > 0) {
+            backlogThread.requestDelayedRun(BACKLOG_CHECK_DELAY);
+        }
         if (space.freeBytes() < space.getMinFreeBytes() / 4 * 5) {
             reclaimThread.requestDelayedRun(LOW_SPACE_CLEANUP_DELAY);
             // The unflushed bytes count against the space, so a finished flush must be noticed at once.
@@ -81,6 +86,7 @@ final class StoreMaintenance implements AutoCloseable {
 
     @Override
     public void close() {
+        backlogThread.close();
         reclaimThread.close();
         memoryThread.close();
         cleanupThread.close();
@@ -99,6 +105,7 @@ final class StoreMaintenance implements AutoCloseable {
             if (garbageBytes > Math.max(RocksShardStore.MIN_GARBAGE_BYTES, store.getSizeBytes() / 32)) {
                 reserve.releaseForData(Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2));
                 limitCompactions(reserve.getFileStore().getUsableSpace());
+                store.shrinkLevelZero();
                 if (!store.compactStore()) {
                     releaseHalfOfReserve();
                 }
@@ -108,6 +115,10 @@ final class StoreMaintenance implements AutoCloseable {
                 releaseHalfOfReserve();
             }
         }
+    }
+
+    private void shrinkBacklogs() {
+        openStores.stream().filter(store -> store.getBacklog() > 0).forEach(RocksShardStore::shrinkLevelZero);
     }
 
     private void releaseHalfOfReserve() throws IOException {

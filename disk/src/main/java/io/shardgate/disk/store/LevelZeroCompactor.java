@@ -1,0 +1,52 @@
+package io.shardgate.disk.store;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.LevelMetaData;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.Status;
+
+/**
+ * Splits a compaction of level 0 that exceeds the free space. RocksDB compacts all of level 0 with all of the base level at
+ * once, and keeps picking that compaction while it is postponed, so its input would never shrink.
+ */
+final class LevelZeroCompactor {
+    private LevelZeroCompactor() {}
+
+    /** Compacts one file into the next level. Returns false if the remaining input fits, or if the step cannot run now. */
+    static boolean compactNextFile(RocksDB database, RocksResources resources) throws RocksDBException {
+        List<LevelMetaData> levels = database.getColumnFamilyMetaData().levels();
+        LevelMetaData levelZero = levels.getFirst();
+        LevelMetaData baseLevel = levels.get((int) database.getLongProperty("rocksdb.base-level"));
+        if (levelZero.files().isEmpty() || levelZero.size() + baseLevel.size() <= resources.getCompactionLimitBytes()) {
+            return false;
+        }
+        Options storeOptions = resources.getOpenOptions();
+        // A file of level 0 can overlap the whole base level, so an oversized base level must shrink first.
+        boolean isBaseOversized =
+                baseLevel.size() > storeOptions.maxBytesForLevelBase() && baseLevel.level() < levels.size() - 1;
+        SstFileMetaData oldestFile = Collections.min(
+                (isBaseOversized ? baseLevel : levelZero).files(),
+                Comparator.comparingLong(SstFileMetaData::largestSeqno));
+        int outputLevel = baseLevel.level() + (isBaseOversized ? 1 : 0);
+        try (CompactionOptions options = new CompactionOptions()
+                .setCompression(storeOptions.compressionType())
+                .setOutputFileSizeLimit(storeOptions.targetFileSizeBase())) {
+            database.compactFiles(options, List.of(oldestFile.fileName()), outputLevel, 0, null);
+            return true;
+        } catch (RocksDBException e) {
+            // The last two codes mean that a concurrent compaction holds an input file, or has deleted it.
+            if (RocksErrors.isCompactionTooLarge(e)
+                    || RocksErrors.hasCode(e, Status.Code.Aborted)
+                    || RocksErrors.hasCode(e, Status.Code.InvalidArgument)) {
+                return false;
+            }
+            throw e;
+        }
+    }
+}
