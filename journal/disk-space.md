@@ -48,3 +48,27 @@ These runs had volumes of 300 MiB (tmpfs), 4 shards and random values of 4,000 b
 
 A member whose volume is smaller than its group's data stops following, and cannot learn of deletions from the log. It needs a larger
 volume or a replacement.
+
+## A level 0 that no longer fits
+
+An independent test wrote random values of 4,000 bytes at up to 30 MB/s to volumes of 300 MiB until `NOSPACE`, deleted a tenth of the keys,
+and repeated both once. The load average was 34 to 72. With one shard, the growing margin was not enough. RocksDB compacts all of level 0
+with all of the base level, and picks that compaction again after each postponement, so members kept their backlog with up to 61 MiB free.
+
+`LevelZeroCompactor` now compacts one file at a time until the rest fits: first files of an oversized base level, then the oldest of level 0.
+That rewrites the base level more often, so it runs only while the whole compaction exceeds the limit. Two options were not built. A larger
+margin would have to cover RocksDB's 36 files, and a base level without a bound. Compacting into an empty level above the base level always
+fits, but only moves the wide overlap one level down.
+
+| Shards | Before | After |
+|---|---|---|
+| 1 | All 4 runs failed. In 2, writes were still refused 12 s after the deletions; in 2, a follower had stopped following. | In all 4 runs, writes resumed within 2.0 s, and no follower lagged at the end. |
+| 4 | Writes resumed within 1.9 s (1 run) | Within 2.0 s (1 run) |
+
+No process exited, and every sampled read and every deletion succeeded. The unit test first missed its mutant, because its volume was
+below the margin, where the compaction of garbage also shrinks level 0.
+
+## A limit of 1,024 descriptors
+
+With 128 shards on two groups, each node had about 420 descriptors open. `group drain` failed after 1.3 s with "storage-1-0 needs 1060 file
+descriptors, but its limit is 1024", and both groups stayed healthy. `cluster up` refused 128 shards for each group, which need 1,114.

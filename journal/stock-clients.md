@@ -68,6 +68,20 @@ Requests below 64 KiB were never refused, and memory was counted once in each it
 60 KB exhausted the heap. Memory is now counted after each read, and at the limit only 4 KiB are exempt. With a heap of 320 MiB,
 9,000 incomplete requests held 166 MB, and 9,000 behind a blocked command 141 MB. The buffers of TLS are not counted.
 
+An independent test repeated these cases on real processes, at a load average of 10 to 44 on 32 cores. No process exited, and every
+request got a reply.
+
+| Case | Router's heap | Result |
+|---|---|---|
+| `valkey-cli --pipe`, 800 hashes of 3,000 fields and 300 KB | Not recorded | No error; 9.6 s, and 26.9 s to overwrite them |
+| `valkey-benchmark -c 50 -P 1000 -t set,get,hset`, twice | Not recorded | Completes; the slowest request took 39 ms |
+| 9,800 connections with one `GET` each, 4,096 shards | 518 MiB | No error; peak RSS 768 MiB |
+| 9,000 connections with a `SET` of 60 KB each: whole, incomplete for 1 s, or in `MULTI` | 518 MiB | 4,144 to 4,572 succeed, and nearly all others get `TRYAGAIN`; peak RSS 906 MiB |
+| With TLS: whole, or with the last TLS record incomplete for 1 s | 512 MiB | 366 to 2,759 succeed. The others get `TRYAGAIN`, except for 4,655 `TIMEOUT` in the first burst. Peak RSS 1,123 MiB |
+| With TLS: in `MULTI`, or incomplete for 1 s | 384 MiB | 504 and 219 succeed; 2,885 `TIMEOUT` in the first burst; peak RSS 1,050 MiB |
+
+With TLS, the RSS thus exceeded `--memory`, which is twice the heap, by 10% and 37%. A container's limit needs that headroom.
+
 ## Cursors
 
 A cursor is the top 47 bits of a key's position, which leaves 6 bits below 2^53. Shortening it only in the router would repeat
