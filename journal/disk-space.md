@@ -62,7 +62,7 @@ fits, but only moves the wide overlap one level down.
 
 | Shards | Before | After |
 |---|---|---|
-| 1 | All 4 runs failed. In 2, writes were still refused 12 s after the deletions; in 2, a follower had stopped following. | In all 4 runs, writes resumed within 2.0 s, and no follower lagged at the end. |
+| 1 | All 4 runs failed. In 2, writes were still refused 12 s after the deletions; in 2, a follower had stopped following. | In all 5 runs, writes resumed within 2.9 s, and no follower lagged at the end. In one, a follower that had paused was rebuilt from a snapshot in 4.5 s. |
 | 4 | Writes resumed within 1.9 s (1 run) | Within 2.0 s (1 run) |
 
 No process exited, and every sampled read and every deletion succeeded. The unit test first missed its mutant, because its volume was
