@@ -86,7 +86,9 @@ final class NodeRegistry {
                 LOGGER.warn("refused a storage node: {}", reason);
             }
             node.refusedAtMillis = context.getMillis();
-            node.sendMessage(new JoinRefusal(node.heartbeat.incarnation(), reason));
+            // The reason may advise replacing a disk, which a deposed coordinator would base on an old member list.
+            JoinRefusal refusal = new JoinRefusal(node.heartbeat.incarnation(), reason);
+            context.writer.runWhenDurable(() -> node.sendMessage(refusal));
         }
     }
 
