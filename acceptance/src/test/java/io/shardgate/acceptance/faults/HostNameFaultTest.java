@@ -9,6 +9,7 @@ import io.shardgate.acceptance.faults.NamedHostCluster.StorageProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -63,8 +64,9 @@ class HostNameFaultTest {
 
     @Test
     void replacedProcessDoesNotCommitAWriteThatTheNextFailoverLoses() throws IOException {
-        StorageProcess former = cluster.getMember("asyncFollower");
-        StorageProcess otherFollower = cluster.getMember("syncFollower");
+        List<StorageProcess> followers = cluster.listFollowers();
+        StorageProcess former = followers.getLast();
+        StorageProcess otherFollower = followers.getFirst();
         sendSignal(former.command().getPid(), "STOP");
         for (int index = 0; index < 150; index++) {
             String key = "save:" + index;

@@ -95,6 +95,14 @@ final class NamedHostCluster implements AutoCloseable {
         return processesByNodeId.get(getGroupStatus().get(role).asString());
     }
 
+    /** Returns the semi-synchronous and the asynchronous follower from one status, since their roles can swap. */
+    List<StorageProcess> listFollowers() {
+        JsonNode group = getGroupStatus();
+        return Stream.of("syncFollower", "asyncFollower")
+                .map(role -> processesByNodeId.get(group.get(role).asString()))
+                .toList();
+    }
+
     boolean isHealthy() {
         return getGroupStatus().get("healthy").asBoolean();
     }
