@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 
-from .cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, Node
+from .cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, Node, wait_until
 
 MOVE_TIMEOUT_SECONDS = 180
 ENDED_PHASES = ("completed", "aborted")
@@ -132,7 +132,13 @@ class FaultDriver:
         if self.cluster.run_command(*arguments, f"{option}={generator.choice([200, 1000, 5000])}ms").returncode == 0:
             self.log_event("lag", f"{node.node_id} {option}")
         time.sleep(generator.uniform(3, 8))
-        self.cluster.run_command(*arguments, f"{option}=0s")
+
+        def clear_lag() -> bool:
+            is_replaced = all(node not in group for group in self.cluster.groups)
+            return is_replaced or self.cluster.run_command(*arguments, f"{option}=0s").returncode == 0
+
+        # A delay that outlasted a failed command would keep the node from ever becoming ready.
+        wait_until(clear_lag, f"{option} of {node.node_id} is cleared")
 
     def select_node(self, nodes: list[Node], generator: random.Random) -> Node:
         """Selects a group's primary in two of three calls."""

@@ -108,10 +108,11 @@ public final class RecoverySimulation {
                 .keySet()
                 .removeIf(shardId ->
                         shards.get(shardId).groupId() != absentHosts.getFirst().getGroupId());
-        BooleanSupplier hasAbsentHostLostWrite = workload.createLossDetector(absentSequences);
+        Map<Integer, BooleanSupplier> lossDetectorsByShardId = new HashMap<>();
+        absentSequences.forEach((shardId, sequence) -> lossDetectorsByShardId.put(shardId, workload.createLossDetector(Map.of(shardId, sequence))));
         recoverGroups(survivors.stream().map(StorageHost::getGroupId).toList(), absentHosts);
         workload.checkHistory();
-        absentHosts.forEach(host -> restartAbsentHost(host, hasAbsentHostLostWrite.getAsBoolean()));
+        absentHosts.forEach(host -> restartAbsentHost(host, lossDetectorsByShardId));
         cluster.waitUntilHealthy();
     }
 
@@ -277,13 +278,20 @@ public final class RecoverySimulation {
                 shardIds);
     }
 
-    private void restartAbsentHost(StorageHost host, boolean holdsLostWrite) {
+    private static boolean hasQuarantinedWrites(StorageHost host, int shardId) {
+        return host.getImage().listQuarantines().stream().anyMatch(quarantine -> quarantine.hasDifferentContent() && quarantine.storeId() != null && quarantine.storeId().shardId() == shardId);
+    }
+
+    /** A member that holds lost writes must stop, or else quarantine each store that has them. */
+    private void restartAbsentHost(StorageHost host, Map<Integer, BooleanSupplier> lossDetectorsByShardId) {
         int imageVersion = host.getImageVersion();
         host.startProcess();
         cluster.waitUntilResolved(() -> host.isRunning() && !host.isVerified()
                 ? Optional.of(host + " neither rejoins nor stops")
                 : Optional.empty());
-        if (host.getImageVersion() != imageVersion || (holdsLostWrite && host.isRunning())) {
+        BooleanSupplier keepsLostWrites = () -> !host.isRunning() || lossDetectorsByShardId.entrySet().stream().allMatch(entry -> !entry.getValue().getAsBoolean() || hasQuarantinedWrites(host, entry.getKey()));
+        context.scheduler().runUntil(keepsLostWrites, 5 * SECOND);
+        if (host.getImageVersion() != imageVersion || !keepsLostWrites.getAsBoolean()) {
             throw new InvariantViolation("ReturningMemberKeepsFiles", host + " has discarded its files");
         }
         if (!host.isRunning()) {
