@@ -592,6 +592,62 @@ The earlier reproductions of the disk, coordinator, pipeline, verifier and Java 
 | 100 writes of 40 KB, followed at once by a close | 8 ran, and 55 on Valkey. All of 5,000 small writes ran. |
 | A random UUID without hyphens | Stored permanently |
 
+## Final check of self-healing
+
+By a tester who had written none of the product before findings 1 and 2. All runs were on cloud virtual machines. The product code of
+ac4eaedb has both fixes; the runs of earlier commits preceded one or both.
+
+| Simulator | First seed | Seeds | Failed |
+|---|---|---|---|
+| 341d44da | 30,000,000 | 60,000 | 5: finding 1 |
+| 6c34d14f | 30,100,000 | 100,000 | 2: finding 2 |
+| ac4eaedb | 31,000,000 | 100,000 | 3: finding 3 (2), change 2 (1) |
+
+Each run of the independent checker took 5 minutes. `remote` had six servers of 2 cores, with power losses on one or all, two-way and
+one-way partitions, and pauses. It used the weaker rule of `--wrong-clocks`, although no clock was changed.
+
+| Faults and options | 6c34d14f: seed, attempts, moves | ac4eaedb: seed, attempts, moves |
+|---|---|---|
+| `random`, full disks, 6 shards | 1101; 264,587; 56 | 1201; 296,564; 70 |
+| `random`, TLS | 1102; 204,378; 40 | 1202; 157,420; 30 |
+| `random`, 128 shards, 2,000 cold players | 1103; 174,630; 37 | 1203; 187,866; 45 |
+| `handoffs`, 4 shards | 1104; 231,990; 280 | 1204; 220,555; 271 |
+| `identity`, 6 shards | 1105; 277,120; 62 | 1205; 242,479; 59 |
+| `damage`, 6 shards | 1106; 227,333; 64 | 1206; 300,466; 76. **Failed: change 3** |
+| `recovery`, 6 shards | 1107; 261,460; 85 | 1207; 236,192; 72 |
+| Upgrade from 9a8acca, 6 shards | 1108; 262,508; 74 | 1208; 266,447; 72 |
+| `remote` | 1109; 299,882; 89 | 1209; 257,331; 110 |
+
+No history had a violation, and every other run passed.
+
+### Findings
+
+1. **A pipeline continued behind a write that got `NOSPACE`** (seed 30002007). A group that is short of space accepts deletions, so "save,
+   then unlock" released the lock without the save. The later commands now get `TRYAGAIN`.
+2. **A deposed coordinator refused a member's current disk** (seeds 30147397 and 30185246). Its member list was old, and the node logged
+   advice to use another disk. A refusal now waits for a metadata write, as a grant does.
+3. **A move's source deletes the last copy of a shard** (seeds 31080463 and 31092803). **This is not fixed.** Within 5 ms of the
+   activation, the target lost one disk and that shard's store on the other two. The source had lost a disk too, and still held its copy
+   3 s later. It then completed the move, and the forced recovery had to abandon the shard. In 31092803 a primary without the store even
+   repeated the `ActivationNotice`. Requiring two intact copies for that repetition would probably fix that seed, but not a notice that was sent
+   before the loss, as in 31080463. That needs the source to keep its copy for some time.
+
+The fixes of findings 1 and 2 were each applied alone to the failing commit, and its seeds then passed.
+
+### Mutants
+
+Of the 261 mutants of bb83fa52, one did not compile and six survived. Their tests depended on chance, or another rule produced the
+expected result too. d08b7383 and 306f1cea corrected them. All 277 mutants of ac4eaedb are caught.
+
+### Changes of the tests, which need an independent review
+
+1. `FullDiskTest` had required the behavior of finding 1. It now requires that deletions before the refused write run, and later ones do not.
+2. The simulator required a returning member with lost writes to stop. In seed 31067283 it quarantined the abandoned shard and rejoined, as
+   the manual says. The check now accepts that if each shard with lost writes has such a quarantine.
+3. The fault driver ignored the result of the command that ends an injected delay. In seed 1206 no coordinator was elected at that time, and
+   the follower stayed 3 s behind in receiving and rightly not ready. The command's result was not logged, so its failure is inferred.
+   It is now repeated until it succeeds.
+
 ## Not covered
 
 The independent checker does not use RESP3 outside `MULTIPLEX`, and adds or removes no group under load. Its forced recoveries have

@@ -109,7 +109,8 @@ public final class RecoverySimulation {
                 .removeIf(shardId ->
                         shards.get(shardId).groupId() != absentHosts.getFirst().getGroupId());
         Map<Integer, BooleanSupplier> lossDetectorsByShardId = new HashMap<>();
-        absentSequences.forEach((shardId, sequence) -> lossDetectorsByShardId.put(shardId, workload.createLossDetector(Map.of(shardId, sequence))));
+        absentSequences.forEach((shardId, sequence) ->
+                lossDetectorsByShardId.put(shardId, workload.createLossDetector(Map.of(shardId, sequence))));
         recoverGroups(survivors.stream().map(StorageHost::getGroupId).toList(), absentHosts);
         workload.checkHistory();
         absentHosts.forEach(host -> restartAbsentHost(host, lossDetectorsByShardId));
@@ -279,7 +280,10 @@ public final class RecoverySimulation {
     }
 
     private static boolean hasQuarantinedWrites(StorageHost host, int shardId) {
-        return host.getImage().listQuarantines().stream().anyMatch(quarantine -> quarantine.hasDifferentContent() && quarantine.storeId() != null && quarantine.storeId().shardId() == shardId);
+        return host.getImage().listQuarantines().stream()
+                .anyMatch(quarantine -> quarantine.hasDifferentContent()
+                        && quarantine.storeId() != null
+                        && quarantine.storeId().shardId() == shardId);
     }
 
     /** A member that holds lost writes must stop, or else quarantine each store that has them. */
@@ -289,7 +293,10 @@ public final class RecoverySimulation {
         cluster.waitUntilResolved(() -> host.isRunning() && !host.isVerified()
                 ? Optional.of(host + " neither rejoins nor stops")
                 : Optional.empty());
-        BooleanSupplier keepsLostWrites = () -> !host.isRunning() || lossDetectorsByShardId.entrySet().stream().allMatch(entry -> !entry.getValue().getAsBoolean() || hasQuarantinedWrites(host, entry.getKey()));
+        BooleanSupplier keepsLostWrites = () -> !host.isRunning()
+                || lossDetectorsByShardId.entrySet().stream()
+                        .allMatch(entry ->
+                                !entry.getValue().getAsBoolean() || hasQuarantinedWrites(host, entry.getKey()));
         context.scheduler().runUntil(keepsLostWrites, 5 * SECOND);
         if (host.getImageVersion() != imageVersion || !keepsLostWrites.getAsBoolean()) {
             throw new InvariantViolation("ReturningMemberKeepsFiles", host + " has discarded its files");
