@@ -646,7 +646,8 @@ expected result too. d08b7383 and 306f1cea corrected them. All 277 mutants of ac
    the manual says. The check now accepts that if each shard with lost writes has such a quarantine.
 3. The fault driver ignored the result of the command that ends an injected delay. In seed 1206 no coordinator was elected at that time, and
    the follower stayed 3 s behind in receiving and rightly not ready. The command's result was not logged, so its failure is inferred.
-   It is now repeated until it succeeds.
+   It is now repeated until it succeeds. With that driver, seed 1206 (272,265 attempts) and a `random` seed 1210 (288,932) passed on
+   ac4eaedb. A first start of both was stopped, unchecked, for a missing import.
 
 ## Not covered
 
