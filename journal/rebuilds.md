@@ -65,3 +65,12 @@ healthy unless two faults followed the append of its last committed write. A lat
 ## Left open
 
 A partial copy does not survive a restart. Keeping its verified table files would need copies that are named by content.
+
+## Both followers lose a move's checkpoint
+
+Three of 100,000 seeds (31153641, 31163565 and 31164606 at ad09abcb) stopped a move's target for good. Both followers had lost the checkpoint
+of an uncommitted `MoveInBegin` and asked for a snapshot, which the primary sends only after that entry has committed.
+
+A follower whose request stays unanswered for 2 s of contact now appends the entry, and repairs the store like any missing one. No handoff
+can precede that commit, and none happens while a target member is damaged. Doing so at once, and deleting the snapshot request, would be
+simpler; it was not tried.

@@ -104,6 +104,25 @@ class DamagedMoveTest {
         checkGold();
     }
 
+    @Test
+    void targetCommitsAlthoughBothFollowersLostTheirCheckpoints() {
+        List<StorageHost> followers = List.of(scenario.getSyncFollower(1), scenario.getAsyncFollower(1));
+        Fault entryLoss = scenario.network.dropMessages(hasType(ControlEntry.MoveInBegin.class));
+        List<Envelope> entries = scenario.recordMessages(hasType(ControlEntry.MoveInBegin.class));
+        long moveId = scenario.startMove(0, 1);
+        scenario.awaitFirst(entries);
+
+        for (StorageHost follower : followers) {
+            follower.killProcess();
+            follower.getImage().deleteStore(findStoreId(follower, 0));
+            follower.startProcess();
+        }
+        entryLoss.endFault();
+
+        assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.COMPLETED);
+        checkGold();
+    }
+
     private void assertAborted(long moveId, String expectedReason) {
         MoveStatus move = scenario.awaitMove(moveId);
         assertThat(move.phase()).isEqualTo(Phase.ABORTED);

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class FollowerSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowerSession.class);
     private static final long SESSION_TIMEOUT_NANOS = 250 * MILLISECOND;
+    private static final long SNAPSHOT_REPLY_TIMEOUT_NANOS = 2_000 * MILLISECOND;
     private static final long ACK_INTERVAL_NANOS = 180 * MILLISECOND;
 
     private enum State {
@@ -75,6 +76,10 @@ final class FollowerSession {
 
     private List<RecoveryPoint> recoveries;
     private boolean needsSnapshot;
+    private long snapshotRequestNanos;
+
+    /** The index of a {@link MoveInBegin} that the member appends although it lacks the checkpoint, or 0. */
+    private long exemptBeginIndex;
 
     /** The session has dropped a write for lack of disk space, and ignores all later entries. */
     private boolean isWaitingForSpace;
@@ -220,7 +225,15 @@ final class FollowerSession {
     }
 
     void handleTick() {
-        if (state == State.REQUESTING) {
+        if (state == State.REQUESTING
+                && needsSnapshot
+                && primary.getContactNanos() - snapshotRequestNanos > SNAPSHOT_REPLY_TIMEOUT_NANOS) {
+            // The primary answers only after the entry has committed, which may need this member's acknowledgement.
+            LOGGER.info("Continuing with the log instead of a snapshot: index={} does not commit", matchIndex + 1);
+            exemptBeginIndex = matchIndex + 1;
+            needsSnapshot = false;
+            startSession();
+        } else if (state == State.REQUESTING) {
             sendFollowRequest();
         } else if (isWaitingForSpace && hasLogSpace()) {
             startSession();
@@ -329,8 +342,12 @@ final class FollowerSession {
                 LOGGER.warn("Not following beyond index={} until there is disk space", matchIndex);
                 isWaitingForSpace = true;
                 break;
-            } else if (control instanceof MoveInBegin begin && isCheckpointMissing(begin) && !isPrimaryDamaged()) {
+            } else if (control instanceof MoveInBegin begin
+                    && isCheckpointMissing(begin)
+                    && !isPrimaryDamaged()
+                    && matchIndex + 1 != exemptBeginIndex) {
                 needsSnapshot = true;
+                snapshotRequestNanos = context.getNanoTime();
                 startSession();
                 return;
             } else if (control instanceof CommitSetChange change) {
