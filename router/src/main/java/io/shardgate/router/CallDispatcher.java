@@ -108,6 +108,10 @@ final class CallDispatcher {
                 completeCall(call, CallErrors.REFUSED_ID_TIME, nowNanos);
                 return;
             }
+            if (call.node == null || reply.callId() != call.lastCallId) {
+                // This repeats an earlier refusal. Replacing the ID again could execute the write under both new IDs.
+                return;
+            }
             if (call.hasOwnRequestId && requestIds.replaceRequestId(call, getShard(call), reply.reply(), nowNanos)) {
                 detachCall(call);
                 routeCall(call, nowNanos);

@@ -180,6 +180,21 @@ class WriteRoutingTest {
     }
 
     @Test
+    void replacesItsOwnRequestIdOnceForADuplicatedRefusal() {
+        String refusal = "-REQIDEXPIRED too old; generate new IDs with time=5000\r\n";
+        fixture.submitCommand("INCR b");
+        var refusedRequest = fixture.takeOnlyRequest();
+        fixture.sendReply(refusedRequest, refusal, 9);
+        var repeatedRequest = fixture.takeOnlyRequest();
+
+        fixture.sendReply(refusedRequest, refusal, 9);
+
+        assertThat(fixture.takeRequests()).isEmpty();
+        fixture.sendReply(repeatedRequest, ":1\r\n", 10);
+        assertThat(fixture.listStatuses()).containsExactly(Status.EXECUTED);
+    }
+
+    @Test
     void followsHintsAboutTermsAndMoves() {
         fixture.submitCommand("INCR b");
         fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1, false, new RoutingHints(1, 1, 1, false, 0, 1));
