@@ -71,6 +71,8 @@ A partial copy does not survive a restart. Keeping its verified table files woul
 Three of 100,000 seeds (31153641, 31163565 and 31164606 at ad09abcb) stopped a move's target for good. Both followers had lost the checkpoint
 of an uncommitted `MoveInBegin` and asked for a snapshot, which the primary sends only after that entry has committed.
 
-A follower whose request stays unanswered for 2 s of contact now appends the entry, and repairs the store like any missing one. No handoff
-can precede that commit, and none happens while a target member is damaged. Doing so at once, and deleting the snapshot request, would be
-simpler; it was not tried.
+A follower whose request stays unanswered for 2 s of contact now appends the entry, and repairs the store like any missing one.
+
+The first version did that for any `MoveInBegin`, on the guess that no handoff can precede its commit. Seed 32000833 refuted it: a new
+primary does not know what has committed, so a target without any store activated the shard, and the source deleted the last copy. The
+rule now applies only to an entry of the current term.

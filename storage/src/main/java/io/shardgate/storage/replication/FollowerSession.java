@@ -78,6 +78,12 @@ final class FollowerSession {
     private boolean needsSnapshot;
     private long snapshotRequestNanos;
 
+    /**
+     * The entry that needs the snapshot is of this term. One of an earlier term may have committed and been followed by a
+     * handoff, and an activation without a store would then make the source delete the last copy.
+     */
+    private boolean isBeginOfThisTerm;
+
     /** The index of a {@link MoveInBegin} that the member appends although it lacks the checkpoint, or 0. */
     private long exemptBeginIndex;
 
@@ -227,6 +233,7 @@ final class FollowerSession {
     void handleTick() {
         if (state == State.REQUESTING
                 && needsSnapshot
+                && isBeginOfThisTerm
                 && primary.getContactNanos() - snapshotRequestNanos > SNAPSHOT_REPLY_TIMEOUT_NANOS) {
             // The primary answers only after the entry has committed, which may need this member's acknowledgement.
             LOGGER.info("Continuing with the log instead of a snapshot: index={} does not commit", matchIndex + 1);
@@ -347,6 +354,7 @@ final class FollowerSession {
                     && !isPrimaryDamaged()
                     && matchIndex + 1 != exemptBeginIndex) {
                 needsSnapshot = true;
+                isBeginOfThisTerm = entry.term() == term;
                 snapshotRequestNanos = context.getNanoTime();
                 startSession();
                 return;
