@@ -5,10 +5,13 @@ import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.MoveStatus;
+import io.shardgate.core.message.MoveMessage.ActivationNotice;
+import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.storage.ScrubSettings;
@@ -121,6 +124,30 @@ class DamagedMoveTest {
 
         assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.COMPLETED);
         checkGold();
+    }
+
+    @Test
+    void targetWhoseFollowersLostTheirDisksActivatesNoShardWithoutAStore() {
+        StorageHost primary = scenario.getPrimary(1);
+        StorageHost outdatedFollower = scenario.getSyncFollower(1);
+        StorageHost blankFollower = scenario.getAsyncFollower(1);
+        DiskImage oldImage = outdatedFollower.getImage().createCopy();
+        Fault noticeLoss = scenario.network.dropMessages(hasType(HandoffNotice.class));
+        List<Envelope> notices = scenario.recordMessages(hasType(HandoffNotice.class));
+        List<Envelope> activations = scenario.recordMessages(hasType(ActivationNotice.class));
+        scenario.startMove(0, 1);
+        scenario.awaitFirst(notices);
+
+        primary.killProcess();
+        primary.getImage().deleteStore(findStoreId(primary, 0));
+        outdatedFollower.replaceImage(oldImage);
+        blankFollower.replaceImage(new DiskImage());
+        scenario.cluster.getGroupHosts(1).forEach(StorageHost::startProcess);
+        noticeLoss.endFault();
+        scenario.runForMillis(15_000);
+
+        assertThat(activations).isEmpty();
+        assertThat(scenario.getPrimary(0).getImage().listStores()).hasSize(1);
     }
 
     private void assertAborted(long moveId, String expectedReason) {
