@@ -602,6 +602,9 @@ ac4eaedb has both fixes; the runs of earlier commits preceded one or both.
 | 341d44da | 30,000,000 | 60,000 | 5: finding 1 |
 | 6c34d14f | 30,100,000 | 100,000 | 2: finding 2 |
 | ac4eaedb | 31,000,000 | 100,000 | 3: finding 3 (2), change 2 (1) |
+| ad09abcb | 31,100,000 | 100,000 | 5: finding 3 (1), finding 4 (1), finding 5 (3) |
+| ad09abcb with the fix of finding 4 | 31,200,000 | 100,000 | 0 |
+| 452bdfe3 | 31,300,000 | 100,000 | 7: finding 3 |
 
 Each run of the independent checker took 5 minutes. `remote` had six servers of 2 cores, with power losses on one or all, two-way and
 one-way partitions, and pauses. It used the weaker rule of `--wrong-clocks`, although no clock was changed.
@@ -631,8 +634,15 @@ No history had a violation, and every other run passed.
    3 s later. It then completed the move, and the forced recovery had to abandon the shard. In 31092803 a primary without the store even
    repeated the `ActivationNotice`. Requiring two intact copies for that repetition would probably fix that seed, but not a notice that was sent
    before the loss, as in 31080463. That needs the source to keep its copy for some time.
+4. **A plain write ran twice** (seed 31175851). A duplicated `REQIDEXPIRED` reply made the router replace its own request ID twice. Only the
+   refusal of the last send now counts.
+5. **Both followers of a move's target waited for a snapshot forever**; see [rebuilds](rebuilds.md).
 
-The fixes of findings 1 and 2 were each applied alone to the failing commit, and its seeds then passed.
+The fixes of findings 1, 2 and 4 were each applied alone to the failing commit, and its seeds then passed. All runs of the independent checker,
+and the run of all mutants, preceded the fixes of findings 4 and 5.
+
+The first fix of finding 5, 46d2ddee, seems to make finding 3 more frequent. Seeds 31312803, 31323233, 31349613, 31359783, 31366253 and 31388663
+pass without it, and 31325933 does not. In five of the seven, the `ActivationNotice` was sent after the loss of the stores.
 
 ### Mutants
 
