@@ -643,6 +643,7 @@ and the run of all mutants, preceded the fixes of findings 4 and 5.
 
 The first fix of finding 5, 46d2ddee, seems to make finding 3 more frequent. Seeds 31312803, 31323233, 31349613, 31359783, 31366253 and 31388663
 pass without it, and 31325933 does not. In five of the seven, the `ActivationNotice` was sent after the loss of the stores.
+Those six also pass with its correction, 0af5ff91, and 31325933 still fails. This check ran no batch on that commit.
 
 ### Mutants
 
