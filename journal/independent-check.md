@@ -669,3 +669,6 @@ large values and no TLS.
 It also does not check latency, the freeze budget, error-free maintenance, connection limits, the Java client, `MGET` and
 `EXISTS` across shards, or the restoration of a backup. The runs on separate machines had no full disk, and those of format 2
 no old or empty one.
+
+A fifth batch, seeds 33,000,000 to 33,099,999 on 8bd2fcea, includes both deadlock fixes. Seed 33023073 failed `SurvivingWriteIsKept`, and
+has not been traced.
