@@ -50,3 +50,8 @@ ZooKeeper elects by the log alone, and answers votes on a thread that needs no d
 | Stop the server while the others report a quorum with working disks | Built. ZooKeeper's shutdown waits for its log first, so the election and the followers are closed from another thread. |
 
 The threshold is 2 s. At load averages of 25 to 30, another coordinator was elected 0.6 to 2.4 s after the withdrawal, in six cases.
+
+## A router's stop report
+
+`CoordinatorFaultTest` failed once because `status` called a router down after SIGTERM. From reading: the router posted its stop report to
+its event loop, and with no client to drain could close that loop first. It now waits until the loop has run for 100 ms after the report.
