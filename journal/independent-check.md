@@ -629,7 +629,7 @@ No history had a violation, and every other run passed.
    then unlock" released the lock without the save. The later commands now get `TRYAGAIN`.
 2. **A deposed coordinator refused a member's current disk** (seeds 30147397 and 30185246). Its member list was old, and the node logged
    advice to use another disk. A refusal now waits for a metadata write, as a grant does.
-3. **A move's source deletes the last copy of a shard** (seeds 31080463 and 31092803). **This is not fixed.** Within 5 ms of the
+3. **A move's source deletes the last copy of a shard** (seeds 31080463 and 31092803). Within 5 ms of the
    activation, the target lost one disk and that shard's store on the other two. The source had lost a disk too, and still held its copy
    3 s later. It then completed the move, and the forced recovery had to abandon the shard. In 31092803 a primary without the store even
    repeated the `ActivationNotice`. Requiring two intact copies for that repetition would probably fix that seed, but not a notice that was sent
@@ -671,4 +671,4 @@ It also does not check latency, the freeze budget, error-free maintenance, conne
 no old or empty one.
 
 A fifth batch, seeds 33,000,000 to 33,099,999 on 8bd2fcea, includes both deadlock fixes. Seed 33023073 failed `SurvivingWriteIsKept`, and
-has not been traced.
+had the cause of finding 3. [Unused stores](unused-stores.md) has the fix.

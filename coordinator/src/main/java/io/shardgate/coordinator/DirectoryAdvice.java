@@ -1,10 +1,13 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.core.message.ControlMessage.DeletionGrant;
+import io.shardgate.core.message.ControlMessage.DeletionRequest;
+import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
 import java.util.Objects;
 
-/** The only source of advice to erase a data directory. */
+/** The only source of advice to erase a data directory, and of grants to delete a store. */
 final class DirectoryAdvice {
     private static final int MAX_LISTED_SHARD_COUNT = 16;
 
@@ -31,6 +34,16 @@ final class DirectoryAdvice {
         return "keep the directory, because no live group is known to own " + unownedShardIds.size()
                 + " of its shards, including "
                 + unownedShardIds.stream().limit(MAX_LISTED_SHARD_COUNT).toList();
+    }
+
+    /** Sends no reply if nothing may be deleted, because the node repeats its request. */
+    static void handleDeletionRequest(ClusterState state, Peer sender, DeletionRequest request) {
+        List<Integer> shardIds = request.shardIds().stream()
+                .filter(shardId -> hasLiveOwner(state, shardId))
+                .toList();
+        if (request.clusterId() == state.getClusterId() && !shardIds.isEmpty()) {
+            sender.sendMessage(new DeletionGrant(request.incarnation(), request.requestNanos(), shardIds));
+        }
     }
 
     private static boolean hasLiveOwner(ClusterState state, int shardId) {

@@ -2,6 +2,7 @@ package io.shardgate.coordinator;
 
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.ControlMessage.DeletionRequest;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.FenceRefusal;
 import io.shardgate.core.message.ControlMessage.FenceReply;
@@ -95,6 +96,7 @@ final class ElectedCoordinator {
                 findSupervisor(refusal.nodeId()).ifPresent(group -> group.handleFenceRefusal(refusal));
             case SwitchoverReady ready ->
                 findSupervisor(ready.nodeId()).ifPresent(group -> group.handleSwitchoverReady(ready));
+            case DeletionRequest request -> DirectoryAdvice.handleDeletionRequest(state, sender, request);
             case Holdings holdings -> recoveries.handleHoldings(holdings);
             case FaultReply reply -> handleFaultReply(sender, reply);
             case LinkFaultReport report -> linkFaults.handleReport(sender, report);

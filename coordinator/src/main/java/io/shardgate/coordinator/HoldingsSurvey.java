@@ -82,7 +82,7 @@ final class HoldingsSurvey {
             // These members may have to read much of their log, and no plan is possible without them.
             boolean isCandidate = each.equals(group) || !each.isServing();
             for (Node node : each.listNodes(member -> member.isActive() && findAnswer(member.getId()) == null)) {
-                isComplete &= hasTimedOut && !isCandidate;
+                isComplete &= hasTimedOut && !isCandidate && !holdsShardOfGroup(node);
                 if (isResendDue) {
                     sentAtMillis = context.getMillis();
                     node.sendMessage(new HoldingsRequest(
@@ -93,6 +93,14 @@ final class HoldingsSurvey {
             }
         }
         return isComplete;
+    }
+
+    /** Such a node may have the only copy, for example as the source of a completed move. */
+    private boolean holdsShardOfGroup(Node node) {
+        return node.storedShardIds != null
+                && node.storedShardIds.stream()
+                        .flatMap(shardId -> Stream.ofNullable(state.findShard(shardId)))
+                        .anyMatch(shard -> shard.route.groupId() == group.id);
     }
 
     /** Returns the answer of the process that now runs as {@code nodeId}. */

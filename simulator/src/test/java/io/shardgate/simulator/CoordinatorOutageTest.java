@@ -42,8 +42,10 @@ class CoordinatorOutageTest {
                 .isFalse();
         assertThat(scenario.readGold(scenario.player)).isEqualTo(300);
         assertThat(scenario.cluster.getGroupHosts(0))
-                .allMatch(host -> host.getImage().listStores().isEmpty());
+                .allMatch(host -> host.getImage().listStores().size() == 1);
         scenario.checkRecovery();
+        assertThat(scenario.cluster.getGroupHosts(0))
+                .allMatch(host -> host.getImage().listStores().isEmpty());
         assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.COMPLETED);
     }
 

@@ -157,6 +157,7 @@ class ForcedRecoveryTest extends RecoveryFixture {
         DiskImage imageBeforeMove = survivor.getImage().createCopy();
         incrementCounter();
         scenario.completeMove(0, 1);
+        waitUntilStoresAreDeleted(0);
         String lostToken = incrementCounter();
         survivor.replaceImage(imageBeforeMove);
         loseOtherDisks(survivor, () -> {});
@@ -200,11 +201,9 @@ class ForcedRecoveryTest extends RecoveryFixture {
         }
         loseOtherDisks(survivor, () -> {});
 
-        // Only in this case has the source deleted the last copy.
-        boolean isShardLost = step == MoveStep.CLEAN_UP && groupId == 1 && isSurvivorBehind;
-        runRecovery(new RecoverGroup(groupId, List.of(), isShardLost ? List.of(0) : List.of()));
+        runRecovery(new RecoverGroup(groupId));
 
-        assertThat(readCounter(keptToken).isError()).isEqualTo(isShardLost);
+        assertThat(readCounter(keptToken).isError()).isFalse();
 
         scenario.checkRecovery();
         assertThat(getSequence(incrementCounter())).isGreaterThan(getSequence(keptToken));

@@ -61,6 +61,7 @@ class Format1RecoveryTest extends RecoveryFixture {
     void targetKeepsTheOnlyCopyOfAShardThatTheSourceDoesNotKnow() throws IOException {
         List<DiskImage> images = copyImages(1);
         scenario.completeMove(0, 1);
+        waitUntilStoresAreDeleted(0);
         String token = incrementCounter();
         Fault noticeLoss = handOffWithoutActivation(0);
 

@@ -66,6 +66,11 @@ abstract class RecoveryFixture {
         runRecovery(new RecoverGroup(survivor.getGroupId()));
     }
 
+    final void waitUntilStoresAreDeleted(int groupId) {
+        scenario.runUntil(() -> scenario.cluster.getGroupHosts(groupId).stream()
+                .allMatch(host -> host.getImage().listStores().isEmpty()));
+    }
+
     final void runRecovery(RecoverGroup command) {
         scenario.cluster.runCommand(command, AdminResult.Done.class);
         scenario.runForMillis(500);

@@ -3,6 +3,7 @@ package io.shardgate.storage;
 import static io.shardgate.storage.NodeContext.SECOND;
 
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import java.util.function.Function;
@@ -39,6 +40,13 @@ final class CoordinatorLink {
         }
         elected = sender;
         heardNanos = context.getNanoTime();
+    }
+
+    /** Drops {@code message} while no coordinator is known to be elected. */
+    void sendMessage(Message message) {
+        if (elected != null) {
+            elected.sendMessage(message);
+        }
     }
 
     void handleDisconnect(Peer peer) {

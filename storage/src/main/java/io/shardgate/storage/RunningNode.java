@@ -5,6 +5,7 @@ import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.AbortMove;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.CommitProbe;
+import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FormatNotice;
@@ -53,6 +54,7 @@ import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.LogCompactor;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
+import io.shardgate.storage.state.UnusedStores;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +75,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final CoordinatorLink coordinator;
     private final RepairService repairs;
     private final Scrubber scrubber;
+    private final UnusedStores unusedStores;
     private final RecoveryService recovery;
     private final StatusReporter reporter;
     private final MoveMetrics moveMetrics;
@@ -98,6 +101,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.coordinator = new CoordinatorLink(context, this::createHeartbeat);
         this.repairs = new RepairService(context, data, () -> coordinator.requestHeartbeat(false));
         this.scrubber = new Scrubber(context, data, repairs.getPeerReports());
+        this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
         this.recovery = new RecoveryService(context, data, roles);
         this.reporter = new StatusReporter(context, data, roles);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
@@ -201,6 +205,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                     coordinator.requestHeartbeat(true);
                 }
             }
+            case DeletionGrant grant -> unusedStores.handleGrant(grant);
             case CommitProbe probe -> appendCommitProbe(probe);
             case MembershipUpdate update -> roles.handleMembershipUpdate(update);
             case JoinOffer offer -> {
@@ -304,6 +309,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                 .compactLog(
                         role instanceof Primary primary ? primary.getRetainedIndex() : Long.MAX_VALUE,
                         repairs.getRetainedIndex());
+        unusedStores.handleTick();
         coordinator.requestHeartbeat(false);
         if (role == null || !role.isSettled() || !isReady() || isShuttingDown || hasRunningMoves()) {
             ticks.recordActivity();

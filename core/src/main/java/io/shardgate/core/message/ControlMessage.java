@@ -240,6 +240,25 @@ public sealed interface ControlMessage extends Message {
     @Tag(315)
     record CommitProbe(@Tag(1) long term, @Tag(2) long index) implements ControlMessage {}
 
+    /**
+     * A node asks whether it may delete its unused stores of these shards.
+     *
+     * @param requestNanos the node's monotonic time
+     */
+    @Tag(316)
+    record DeletionRequest(
+            @Tag(1) long clusterId,
+            @Tag(2) long incarnation,
+            @Tag(3) long requestNanos,
+            @Tag(4) List<Integer> shardIds) implements ControlMessage {}
+
+    /** Names those shards of a {@link DeletionRequest} that are intact on two members of their owner. */
+    @Tag(317)
+    record DeletionGrant(
+            @Tag(1) long incarnation,
+            @Tag(2) long requestNanos,
+            @Tag(3) List<Integer> shardIds) implements ControlMessage {}
+
     /** Sets injected delays; 0 clears one. The node answers with {@link FaultReply}. */
     @Tag(84)
     record InjectLag(

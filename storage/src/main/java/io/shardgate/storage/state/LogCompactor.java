@@ -2,39 +2,35 @@ package io.shardgate.storage.state;
 
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.LogBudget;
 import io.shardgate.storage.log.ReplicatedLog;
-import io.shardgate.storage.shard.ReplicaSet;
-import io.shardgate.storage.shard.ShardReplica;
-import java.util.HashMap;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Bounds a member's disk use. It flushes the stores that hold back the log, saves the group state, and then deletes the
- * log entries and stores that the saved state no longer needs.
+ * log entries that the saved state no longer needs.
  */
 public final class LogCompactor {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogCompactor.class);
 
     private final NodeContext context;
     private final ReplicatedLog log;
-    private final ReplicaSet replicas;
+
     private final GroupState state;
     private GroupSnapshot saved;
     private long savedChangeCount = -1;
     private long requestedReplayIndex;
+    private long saveCount;
     private boolean hasFlushed;
     private boolean isSaving;
     private boolean isLogFull;
     private boolean isSuspended;
 
-    LogCompactor(NodeContext context, ReplicatedLog log, ReplicaSet replicas, GroupState state, GroupSnapshot saved) {
+    LogCompactor(NodeContext context, ReplicatedLog log, GroupState state, GroupSnapshot saved) {
         this.context = context;
         this.log = log;
-        this.replicas = replicas;
+
         this.state = state;
         this.saved = saved;
     }
@@ -73,7 +69,7 @@ public final class LogCompactor {
             savedChangeCount = state.getChangeCount();
             isSaving = true;
             GroupSnapshot snapshot = state.createSnapshot(Math.max(replayIndex, saved.replayIndex()));
-            log.syncLog(() -> saveSnapshot(snapshot, WorkerLane.MAINTENANCE, this::deleteUnusedStores));
+            log.syncLog(() -> saveSnapshot(snapshot, WorkerLane.MAINTENANCE, () -> saveCount++));
         }
     }
 
@@ -100,6 +96,15 @@ public final class LogCompactor {
 
     public boolean isSaving() {
         return isSaving;
+    }
+
+    /** Returns the number of states that {@link #compactLog} has saved. Each of them can leave stores unused. */
+    long getSaveCount() {
+        return saveCount;
+    }
+
+    GroupSnapshot getSavedSnapshot() {
+        return saved;
     }
 
     /** Writes the state file. No other save is running. */
@@ -152,51 +157,5 @@ public final class LogCompactor {
             }
         }
         return index;
-    }
-
-    /** A store of a later move, or of a later forced recovery, belongs to an entry that has yet to take effect here. */
-    private void deleteUnusedStores() {
-        if (isSuspended || state.isChangingStores()) {
-            requestSave();
-            return;
-        }
-        Map<Integer, GroupSnapshot.Shard> savedShards = new HashMap<>();
-        saved.shards().forEach(shard -> savedShards.put(shard.route().shardId(), shard));
-        for (ShardReplica replica : replicas.listReplicas()) {
-            StoreId storeId = replica.getStoreId();
-            GroupSnapshot.Shard shard = savedShards.get(storeId.shardId());
-            ShardState current = state.findShard(storeId.shardId());
-            if (shard != null
-                    && current != null
-                    && storeId.moveId() <= shard.highestMoveId()
-                    && -storeId.moveId() <= saved.recoveryTerm()
-                    && !isUsed(storeId, shard)
-                    && !isUsed(storeId, current.createSnapshot())) {
-                deleteUnlessLost(replica, current);
-            } else if (current == null && precedesRecovery(storeId)) {
-                // The recovered history does not know the shard, which belongs to another group.
-
-                replicas.deleteReplica(storeId);
-            }
-        }
-    }
-
-    /** A member that was absent from a forced recovery may have the only copy of the writes that were given up. */
-    private void deleteUnlessLost(ShardReplica replica, ShardState shard) {
-        if (shard.isSequenceSkipped(replica.getCommittedSequence())) {
-            replica.quarantineLostWrites(() -> {});
-        } else {
-            replicas.deleteReplica(replica.getStoreId());
-        }
-    }
-
-    private boolean precedesRecovery(StoreId storeId) {
-        return saved.recoveries().stream()
-                .anyMatch(recovery ->
-                        storeId.moveId() <= recovery.highestMoveId() && -storeId.moveId() <= recovery.term());
-    }
-
-    private static boolean isUsed(StoreId storeId, GroupSnapshot.Shard shard) {
-        return shard.phase() != ShardPhase.ABSENT && shard.getStoreId().equals(storeId);
     }
 }

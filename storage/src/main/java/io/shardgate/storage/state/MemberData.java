@@ -59,7 +59,7 @@ public record MemberData(
                 new StoreReplay(shard, shard.getReplica()).finishReplay(saved.index() + 1);
             }
         }
-        return new MemberData(member, log, replicas, state, new LogCompactor(context, log, replicas, state, saved));
+        return new MemberData(member, log, replicas, state, new LogCompactor(context, log, state, saved));
     }
 
     private static LogStore openLog(Disk disk, GroupSnapshot saved) {
