@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.shardgate</groupId>
-      <artifactId>shardgate-protocol</artifactId>
+      <artifactId>shardgate-core</artifactId>
     </dependency>
     <dependency>
       <groupId>net.jqwik</groupId>

@@ -1,6 +1,8 @@
 package io.shardgate.commands;
 
 import io.shardgate.commands.RequestAdmission.Lookup;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowReader;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.CommandException;

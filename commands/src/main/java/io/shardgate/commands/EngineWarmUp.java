@@ -2,6 +2,9 @@ package io.shardgate.commands;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.protocol.RequestIds;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,11 @@
 package io.shardgate.commands;
 
-import io.shardgate.commands.RowChange.Kind;
+import io.shardgate.core.row.LostHistory;
+import io.shardgate.core.row.MergingVisitor;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowChange.Kind;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import io.shardgate.core.row.RowReader;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.ScanCursors;
 import java.nio.ByteBuffer;

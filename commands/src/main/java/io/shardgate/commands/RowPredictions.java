@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandTable;
 import java.util.Arrays;

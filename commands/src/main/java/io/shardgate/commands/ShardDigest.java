@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import io.shardgate.core.row.RowReader;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -1,5 +1,9 @@
 package io.shardgate.commands;
 
+import io.shardgate.core.row.LostHistory;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.command.DataCommand;
 import java.nio.ByteBuffer;

@@ -1,6 +1,7 @@
 package io.shardgate.commands;
 
 import io.shardgate.commands.RowKeys.ObjectId;
+import io.shardgate.core.row.RowReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;

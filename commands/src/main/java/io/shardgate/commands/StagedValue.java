@@ -3,6 +3,8 @@ package io.shardgate.commands;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.RowKeys.ObjectId;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import io.shardgate.core.row.RowChange;
 import java.util.List;
 
 /**

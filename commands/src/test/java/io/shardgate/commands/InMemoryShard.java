@@ -3,6 +3,9 @@ package io.shardgate.commands;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
 import java.util.ArrayList;

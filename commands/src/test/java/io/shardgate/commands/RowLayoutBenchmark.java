@@ -5,6 +5,9 @@ import static io.shardgate.commands.InMemoryShard.START_MILLIS;
 import static io.shardgate.commands.InMemoryShard.createTxn;
 import static io.shardgate.commands.InMemoryShard.encodeArguments;
 
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.protocol.RequestIds;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;

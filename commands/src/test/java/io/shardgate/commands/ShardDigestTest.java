@@ -3,6 +3,8 @@ package io.shardgate.commands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -5,6 +5,7 @@ import static io.shardgate.commands.InMemoryShard.encodeArguments;
 import static io.shardgate.commands.InMemoryShard.formatReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.Limits;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -3,11 +3,11 @@ package io.shardgate.disk;
 import static io.shardgate.core.runtime.ByteSizes.formatSize;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.shardgate.core.disk.DescriptorUsage;
+import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.disk.file.BackgroundThread;
 import io.shardgate.disk.file.SpaceReserve;
 import io.shardgate.disk.store.StoreCatalog;
-import io.shardgate.storage.disk.DescriptorUsage;
-import io.shardgate.storage.disk.VolumeSpace;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;

@@ -1,5 +1,13 @@
 package io.shardgate.disk;
 
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.DescriptorUsage;
+import io.shardgate.core.disk.Disk;
+import io.shardgate.core.disk.LogStore;
+import io.shardgate.core.disk.Quarantine;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.topology.CheckpointLocation;
@@ -17,14 +25,6 @@ import io.shardgate.disk.store.ReadHangs;
 import io.shardgate.disk.store.StoreCatalog;
 import io.shardgate.disk.transfer.IncomingCopy;
 import io.shardgate.disk.transfer.TransferService;
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.DescriptorUsage;
-import io.shardgate.storage.disk.Disk;
-import io.shardgate.storage.disk.LogStore;
-import io.shardgate.storage.disk.Quarantine;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreId;
-import io.shardgate.storage.disk.VolumeSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.shardgate.commands.RowChange;
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.row.RowChange;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

@@ -10,12 +10,12 @@ import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardgate.core.disk.CorruptionException;
+import io.shardgate.core.disk.Quarantine;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.file.FileEnvelope;
-import io.shardgate.storage.disk.CorruptionException;
-import io.shardgate.storage.disk.Quarantine;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

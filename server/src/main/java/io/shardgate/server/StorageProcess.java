@@ -1,11 +1,11 @@
 package io.shardgate.server;
 
 import io.shardgate.commands.EngineWarmUp;
+import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.disk.DiskSettings;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.StorageNode;
-import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.Service;
 import io.shardgate.transport.StallReporter;

@@ -1,7 +1,7 @@
 package io.shardgate.server;
 
-import io.shardgate.storage.ScrubSettings;
-import io.shardgate.storage.StorageSettings;
+import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.storage.runtime.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.coordinator.PlacementSettings;
 import io.shardgate.core.topology.Location;
-import io.shardgate.storage.StorageSettings;
+import io.shardgate.storage.runtime.StorageSettings;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
 import io.shardgate.transport.security.Secret;

@@ -3,12 +3,12 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.disk.Quarantine;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.storage.disk.Quarantine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

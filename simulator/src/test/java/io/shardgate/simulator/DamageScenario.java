@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.topology.StoreHealth;
@@ -12,8 +13,7 @@ import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.TimingSettings;
-import io.shardgate.storage.ScrubSettings;
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
 import java.util.Optional;
 

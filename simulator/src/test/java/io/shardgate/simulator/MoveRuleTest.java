@@ -6,6 +6,7 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.Message;
@@ -18,7 +19,6 @@ import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;

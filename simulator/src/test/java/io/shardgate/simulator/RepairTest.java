@@ -23,7 +23,7 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.workload.Player;
-import io.shardgate.storage.ScrubSettings;
+import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

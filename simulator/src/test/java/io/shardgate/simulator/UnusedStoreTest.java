@@ -9,7 +9,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.MoveMessage.ActivationNotice;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.storage.ScrubSettings;
+import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

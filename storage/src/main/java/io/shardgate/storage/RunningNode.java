@@ -48,6 +48,8 @@ import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.request.RequestHandler;
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.runtime.TickTimer;
 import io.shardgate.storage.scrub.Scrubber;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.LocalMember;

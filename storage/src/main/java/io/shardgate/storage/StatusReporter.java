@@ -1,19 +1,20 @@
 package io.shardgate.storage;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.disk.DescriptorUsage;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.core.topology.StoreHealth;
-import io.shardgate.storage.disk.DescriptorUsage;
 import io.shardgate.storage.move.MoveManager;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;

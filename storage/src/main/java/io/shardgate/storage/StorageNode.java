@@ -4,13 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.clock.ProcessClock;
+import io.shardgate.core.disk.Disk;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
-import io.shardgate.storage.disk.Disk;
-import io.shardgate.storage.disk.SpaceGuard;
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.runtime.SpaceGuard;
+import io.shardgate.storage.runtime.StorageSettings;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of a storage node. */

@@ -3,7 +3,7 @@ package io.shardgate.cli.process;
 import io.shardgate.cli.text.Units;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.StorageProcessSettings;
-import io.shardgate.storage.ScrubSettings;
+import io.shardgate.storage.runtime.ScrubSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Option;

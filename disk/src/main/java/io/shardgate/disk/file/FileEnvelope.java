@@ -1,6 +1,6 @@
 package io.shardgate.disk.file;
 
-import io.shardgate.storage.disk.CorruptionException;
+import io.shardgate.core.disk.CorruptionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

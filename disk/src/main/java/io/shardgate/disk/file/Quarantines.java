@@ -2,8 +2,8 @@ package io.shardgate.disk.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shardgate.storage.disk.Quarantine;
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.core.disk.Quarantine;
+import io.shardgate.core.disk.StoreId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -1,7 +1,7 @@
 package io.shardgate.disk.log;
 
+import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.disk.file.DirectIo;
-import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;

@@ -1,9 +1,9 @@
 package io.shardgate.disk.log;
 
+import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.FileEnvelope;
 import io.shardgate.disk.log.LogIndex.Extent;
-import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,5 +1,7 @@
 package io.shardgate.disk.log;
 
+import io.shardgate.core.disk.CorruptionException;
+import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.file.CloseGuard;
 import io.shardgate.disk.file.DirectIo;
@@ -7,8 +9,6 @@ import io.shardgate.disk.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.FileTask;
 import io.shardgate.disk.log.LogIndex.Extent;
-import io.shardgate.storage.disk.CorruptionException;
-import io.shardgate.storage.disk.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;

@@ -1,8 +1,8 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.commands.RowReader;
-import io.shardgate.commands.RowVisitor;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;

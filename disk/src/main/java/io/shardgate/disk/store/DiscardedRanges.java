@@ -1,6 +1,6 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.commands.RowChange;
+import io.shardgate.core.row.RowChange;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;

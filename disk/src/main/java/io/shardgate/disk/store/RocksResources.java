@@ -1,6 +1,6 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.commands.RowReader;
+import io.shardgate.core.row.RowReader;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
 import java.util.ArrayDeque;

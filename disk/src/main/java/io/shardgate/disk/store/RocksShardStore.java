@@ -1,15 +1,15 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.commands.MergingVisitor;
-import io.shardgate.commands.RowChange;
-import io.shardgate.commands.RowVisitor;
+import io.shardgate.core.disk.CheckpointFailedException;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.row.MergingVisitor;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.CloseGuard;
 import io.shardgate.disk.file.SpaceReserve;
-import io.shardgate.storage.disk.CheckpointFailedException;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreId;
-import io.shardgate.storage.disk.StoreSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

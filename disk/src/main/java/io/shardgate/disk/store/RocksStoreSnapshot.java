@@ -1,7 +1,7 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.commands.RowVisitor;
-import io.shardgate.storage.disk.StoreSnapshot;
+import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.row.RowVisitor;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

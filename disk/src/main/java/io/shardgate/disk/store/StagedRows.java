@@ -1,9 +1,9 @@
 package io.shardgate.disk.store;
 
 import io.shardgate.commands.CommandEngine;
-import io.shardgate.commands.RowChange;
-import io.shardgate.commands.RowReader;
-import io.shardgate.storage.shard.RowKey;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowReader;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;

@@ -1,13 +1,13 @@
 package io.shardgate.disk.store;
 
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreDamageException;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.SpaceReserve;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreDamageException;
-import io.shardgate.storage.disk.StoreId;
-import io.shardgate.storage.disk.VolumeSpace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.shardgate.disk.store;
 
+import io.shardgate.core.disk.StoreDamageException;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.file.DirectIo;
-import io.shardgate.storage.disk.StoreDamageException;
-import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -89,7 +89,7 @@ final class StoreIntegrity {
         throwIfDamaged();
     }
 
-    /** Implements {@link io.shardgate.storage.disk.ShardStore#verifyNextFiles}. A pass covers the files at its start. */
+    /** Implements {@link io.shardgate.core.disk.ShardStore#verifyNextFiles}. A pass covers the files at its start. */
     long verifyNextFiles(long maxBytes) throws IOException, RocksDBException {
         synchronized (unverifiedFiles) {
             if (unverifiedFiles.isEmpty()) {

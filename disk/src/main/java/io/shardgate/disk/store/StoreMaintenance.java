@@ -1,8 +1,8 @@
 package io.shardgate.disk.store;
 
+import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.disk.file.BackgroundThread;
 import io.shardgate.disk.file.SpaceReserve;
-import io.shardgate.storage.disk.VolumeSpace;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,6 +1,6 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.commands.RowChange;
+import io.shardgate.core.row.RowChange;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;

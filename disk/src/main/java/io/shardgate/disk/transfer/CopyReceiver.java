@@ -1,5 +1,6 @@
 package io.shardgate.disk.transfer;
 
+import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.message.TransferMessage;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.message.TransferMessage.ChunkReply;
@@ -16,7 +17,6 @@ import io.shardgate.disk.file.FileTask;
 import io.shardgate.disk.store.Checkpoints;
 import io.shardgate.disk.store.DamagedFileException;
 import io.shardgate.disk.store.StoreDirectory;
-import io.shardgate.storage.disk.CheckpointCopy;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;

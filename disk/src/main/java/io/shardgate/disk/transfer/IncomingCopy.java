@@ -2,8 +2,8 @@ package io.shardgate.disk.transfer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.CheckpointCopy.State;
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.CheckpointCopy.State;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;

@@ -2,9 +2,9 @@ package io.shardgate.disk.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.disk.fault.DiskContent.LogContent;
 import io.shardgate.disk.fault.DiskContent.StoreContent;
-import io.shardgate.storage.disk.StoreId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -7,13 +7,13 @@ import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.openDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.disk.CorruptionException;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.disk.fault.DiskContent.LogContent;
 import io.shardgate.disk.fault.DiskContent.RowSet;
-import io.shardgate.storage.disk.CorruptionException;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreDamageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

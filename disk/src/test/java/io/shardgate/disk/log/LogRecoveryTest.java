@@ -7,9 +7,9 @@ import static io.shardgate.disk.log.LogFixture.readDigests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.log.LogFixture.EntryDigest;
-import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

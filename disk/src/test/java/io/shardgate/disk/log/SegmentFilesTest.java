@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.file.DirectIo;
-import io.shardgate.storage.disk.CorruptionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

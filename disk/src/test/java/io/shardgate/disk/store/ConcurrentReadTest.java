@@ -4,9 +4,9 @@ import static io.shardgate.disk.DiskFixtures.createPut;
 import static io.shardgate.disk.store.FieldKeys.createFieldKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.commands.RowChange;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.row.RowChange;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.commands.RowReader;
+import io.shardgate.core.row.RowReader;
 import java.nio.ByteBuffer;
 
 /** Keys of the field table. Those of one object share a scan prefix. */

@@ -8,10 +8,10 @@ import static io.shardgate.disk.DiskFixtures.listKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.shardgate.commands.RowChange;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreId;
-import io.shardgate.storage.disk.VolumeSpace;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.disk.VolumeSpace;
+import io.shardgate.core.row.RowChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -17,12 +17,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.shardgate.commands.RowChange;
-import io.shardgate.commands.RowChange.Kind;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreDamageException;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowChange.Kind;
 import io.shardgate.core.topology.CheckpointLocation;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreDamageException;
-import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -8,14 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreDamageException;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.fault.FileInterceptor;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.fault.InterceptorTestBase;
 import io.shardgate.disk.file.DirectIo;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreDamageException;
-import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,13 +12,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import io.shardgate.commands.RowChange;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreDamageException;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.disk.file.DirectIo;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreDamageException;
-import io.shardgate.storage.disk.StoreId;
-import io.shardgate.storage.disk.StoreSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -7,10 +7,10 @@ import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.topology.CheckpointLocation;
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,7 +11,7 @@ import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.simulator.disk.DiskHost;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.storage.StorageNode;
-import io.shardgate.storage.StorageSettings;
+import io.shardgate.storage.runtime.StorageSettings;
 import java.util.function.Consumer;
 
 /** A machine that runs a StorageNode, and is or was a member of one group. */

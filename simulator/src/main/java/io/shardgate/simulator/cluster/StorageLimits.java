@@ -2,7 +2,7 @@ package io.shardgate.simulator.cluster;
 
 import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.simulator.runtime.SeededRandom;
-import io.shardgate.storage.ScrubSettings;
+import io.shardgate.storage.runtime.ScrubSettings;
 
 /** The components of StorageSettings that all nodes share. */
 public record StorageLimits(

@@ -2,15 +2,15 @@ package io.shardgate.simulator.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.CorruptionException;
+import io.shardgate.core.disk.DescriptorUsage;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulatedProcess;
-import io.shardgate.storage.disk.CorruptionException;
-import io.shardgate.storage.disk.DescriptorUsage;
-import io.shardgate.storage.disk.StoreId;
-import io.shardgate.storage.disk.VolumeSpace;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,9 +2,9 @@ package io.shardgate.simulator.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.Quarantine;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
-import io.shardgate.storage.disk.Quarantine;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.shardgate.simulator.disk;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.storage.disk.StoreId;
 
 /** Sees the effects of disk calls, for checks and for faults that follow a given call. */
 public interface DiskObserver {

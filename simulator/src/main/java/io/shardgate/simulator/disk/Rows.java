@@ -1,8 +1,8 @@
 package io.shardgate.simulator.disk;
 
-import io.shardgate.commands.RowChange;
-import io.shardgate.commands.RowReader;
-import io.shardgate.commands.RowVisitor;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.ValueFormatter;
 import java.util.ArrayList;

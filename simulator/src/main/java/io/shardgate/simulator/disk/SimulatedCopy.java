@@ -4,9 +4,9 @@ import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.CheckpointCopy.State;
 import io.shardgate.core.topology.CheckpointLocation;
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.CheckpointCopy.State;
 import org.jspecify.annotations.Nullable;
 
 /** A checkpoint copy that advances in steps, each of which needs the source to be reachable and to hold the files. */

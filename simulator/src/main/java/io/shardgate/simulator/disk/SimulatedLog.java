@@ -1,7 +1,7 @@
 package io.shardgate.simulator.disk;
 
+import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
-import io.shardgate.storage.disk.LogStore;
 import io.shardgate.storage.log.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;

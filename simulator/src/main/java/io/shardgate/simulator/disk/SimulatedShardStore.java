@@ -2,15 +2,15 @@ package io.shardgate.simulator.disk;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shardgate.commands.RowChange;
-import io.shardgate.commands.RowVisitor;
+import io.shardgate.core.disk.CheckpointFailedException;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreDamageException;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.simulator.runtime.SeededRandom;
-import io.shardgate.storage.disk.CheckpointFailedException;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreDamageException;
-import io.shardgate.storage.disk.StoreId;
-import io.shardgate.storage.disk.StoreSnapshot;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package io.shardgate.simulator.fault;
 
+import io.shardgate.core.disk.Quarantine;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskObserver;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
-import io.shardgate.storage.disk.Quarantine;
-import io.shardgate.storage.disk.StoreId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

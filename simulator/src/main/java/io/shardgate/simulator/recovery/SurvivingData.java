@@ -2,13 +2,13 @@ package io.shardgate.simulator.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.NetworkObserver;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.MoveInAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;

@@ -4,13 +4,13 @@ import static io.shardgate.simulator.runtime.Durations.MICROSECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.codec.UnsupportedFormatException;
+import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Location;
-import io.shardgate.storage.disk.CorruptionException;
 import io.shardgate.storage.replication.DiscardedHistoryException;
 import io.shardgate.storage.state.SupersededException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package io.shardgate.storage.log;
 
 import io.shardgate.core.runtime.CoalescedTask;
-import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 

@@ -1,7 +1,7 @@
 package io.shardgate.storage.log;
 
-import io.shardgate.storage.StorageSettings;
-import io.shardgate.storage.disk.VolumeSpace;
+import io.shardgate.core.disk.VolumeSpace;
+import io.shardgate.storage.runtime.StorageSettings;
 
 /**
  * The limits on a member's log. They follow the space that the log could take on its volume, which is the free space plus

@@ -1,6 +1,6 @@
 package io.shardgate.storage.log;
 
-import io.shardgate.storage.disk.LogStore;
+import io.shardgate.core.disk.LogStore;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -2,11 +2,11 @@ package io.shardgate.storage.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.TermStart;
 import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.LogStore;
+import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,9 +2,9 @@ package io.shardgate.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.shardgate.commands.RowChange;
 import io.shardgate.core.codec.Varints;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.row.RowChange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

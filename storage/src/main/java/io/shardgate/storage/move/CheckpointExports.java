@@ -1,12 +1,12 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.ExportRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.MoveIdentity;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;

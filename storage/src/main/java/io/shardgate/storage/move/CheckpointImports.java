@@ -1,17 +1,17 @@
 package io.shardgate.storage.move;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.MoveIdentity;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.CacheWarmer;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;

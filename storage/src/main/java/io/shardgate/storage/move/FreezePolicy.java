@@ -1,6 +1,6 @@
 package io.shardgate.storage.move;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 /**
  * Decides when a freeze fits its budget. It times one write after another from its append on the source to its commit on

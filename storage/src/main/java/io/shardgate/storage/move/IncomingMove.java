@@ -1,6 +1,6 @@
 package io.shardgate.storage.move;
 
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage;

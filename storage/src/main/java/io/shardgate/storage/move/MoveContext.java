@@ -3,9 +3,9 @@ package io.shardgate.storage.move;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Member;
-import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.request.RequestHandler;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.MemberData;
 
 /** What the moves of one primary's term need. {@code self} delivers messages to this node. */

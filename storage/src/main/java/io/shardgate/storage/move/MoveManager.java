@@ -1,6 +1,6 @@
 package io.shardgate.storage.move;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
@@ -19,7 +19,6 @@ import io.shardgate.core.topology.MoveIdentity;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.MoveState;
-import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.MoveInPrepare;
 import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
@@ -28,6 +27,7 @@ import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.request.RequestHandler;
 import io.shardgate.storage.request.ShardAccess;
 import io.shardgate.storage.request.WriteGate;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;

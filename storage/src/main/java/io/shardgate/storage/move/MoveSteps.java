@@ -1,10 +1,10 @@
 package io.shardgate.storage.move;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.topology.MovePlan;
-import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;

@@ -1,6 +1,6 @@
 package io.shardgate.storage.move;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.runtime.Peer;

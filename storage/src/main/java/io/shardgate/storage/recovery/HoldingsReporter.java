@@ -1,5 +1,6 @@
 package io.shardgate.storage.recovery;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.RecoveryMessage.HoldingsRequest;
 import io.shardgate.core.message.RecoveryMessage.MoveRole;
@@ -7,7 +8,6 @@ import io.shardgate.core.message.RecoveryMessage.ShardView;
 import io.shardgate.core.message.RecoveryMessage.StoreView;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.LogPosition;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.shard.ShardReplica;

@@ -1,5 +1,7 @@
 package io.shardgate.storage.recovery;
 
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RecoveryMessage;
 import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
 import io.shardgate.core.message.RecoveryMessage.FetchStore;
@@ -7,11 +9,9 @@ import io.shardgate.core.message.RecoveryMessage.HoldingsRequest;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.Peer;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.repair.StoreFetcher;
 import io.shardgate.storage.replication.RoleManager;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.MemberData;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.shardgate.storage.repair;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 /** Raises the rate of a member's copies while the group's commits stay fast, and lowers it when they suffer. */
 final class CopyRateController {

@@ -1,6 +1,6 @@
 package io.shardgate.storage.repair;
 
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreSize;
@@ -8,7 +8,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.SpaceLevel;
-import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.PeerDamage;

@@ -1,14 +1,14 @@
 package io.shardgate.storage.repair;
 
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.disk.Disk;
+import io.shardgate.core.disk.Quarantine;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.StoreHealth.QuarantinedFiles;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.Disk;
-import io.shardgate.storage.disk.Quarantine;
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.shardgate.storage.repair;
 
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreSize;

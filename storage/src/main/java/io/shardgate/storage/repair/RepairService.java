@@ -1,8 +1,9 @@
 package io.shardgate.storage.repair;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.RepairMessage.StoreRelease;
 import io.shardgate.core.message.RepairMessage.StoreReply;
@@ -13,8 +14,7 @@ import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.core.topology.StoreHealth.DamagedStore;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;

@@ -1,12 +1,12 @@
 package io.shardgate.storage.repair;
 
+import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.CheckpointCopy;
 import io.shardgate.storage.log.LogCursor;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;

@@ -1,14 +1,14 @@
 package io.shardgate.storage.repair;
 
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.Membership;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import java.util.List;

@@ -1,16 +1,16 @@
 package io.shardgate.storage.repair;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreRelease;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Member;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.LocalMember;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,6 +1,6 @@
 package io.shardgate.storage.replication;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 /** Times one batch after another from its submission to its commit. Moves predict their freeze from the result. */
 final class CommitLatency {

@@ -1,6 +1,6 @@
 package io.shardgate.storage.replication;
 
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.log.ControlEntry;

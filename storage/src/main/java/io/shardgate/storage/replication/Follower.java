@@ -1,6 +1,6 @@
 package io.shardgate.storage.replication;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage;
@@ -13,7 +13,7 @@ import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
 import io.shardgate.core.message.ReplicationMessage.ReadLoadReport;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
-import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.MemberData;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.shardgate.storage.replication;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.ReplicationMessage;
@@ -17,10 +17,10 @@ import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
-import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.log.LogBudget;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.TermHistory;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.MemberData;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.shardgate.storage.replication;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
-import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.LocalMember;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,7 +1,8 @@
 package io.shardgate.storage.replication;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
@@ -13,14 +14,13 @@ import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.RecoveryPoint;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.log.DelayInjector;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.GroupSnapshot;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;

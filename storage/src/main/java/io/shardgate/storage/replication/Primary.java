@@ -1,6 +1,6 @@
 package io.shardgate.storage.replication;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -14,11 +14,11 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
-import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.NoOperation;
 import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;

@@ -8,8 +8,8 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.TickTimer;
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.runtime.TickTimer;
 import io.shardgate.storage.state.LocalMember;
 
 /** A follower's connection to its primary: when it last heard from it, and the roles that it has announced. */

@@ -1,6 +1,6 @@
 package io.shardgate.storage.replication;
 
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -16,7 +16,7 @@ import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
-import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;
 import org.jspecify.annotations.Nullable;

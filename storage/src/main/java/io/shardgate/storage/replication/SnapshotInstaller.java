@@ -1,16 +1,16 @@
 package io.shardgate.storage.replication;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.repair.RepairService;
 import io.shardgate.storage.repair.StoreFetcher;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.GroupSnapshot;

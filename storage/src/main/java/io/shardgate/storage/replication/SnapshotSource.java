@@ -1,6 +1,6 @@
 package io.shardgate.storage.replication;
 
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.GroupSnapshot;
 import io.shardgate.storage.state.GroupState;

@@ -1,6 +1,6 @@
 package io.shardgate.storage.request;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;

@@ -1,8 +1,8 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.commands.RowReader;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.row.RowReader;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.shard.AppendedReader;
 import io.shardgate.storage.shard.PrefetchedRows;

@@ -1,12 +1,12 @@
 package io.shardgate.storage.request;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
-import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.GroupState;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.shardgate.storage.request;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.message.DataMessage.DataRequest;
@@ -8,11 +8,11 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.core.topology.SpaceLevel;
-import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.CachePrefetcher;
 import io.shardgate.storage.shard.PrefetchedRows;
 import io.shardgate.storage.state.MemberData;

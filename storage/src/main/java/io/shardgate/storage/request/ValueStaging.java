@@ -1,9 +1,9 @@
 package io.shardgate.storage.request;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.StagedValue;
-import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.PrefetchedRows;
 import java.util.LinkedHashSet;
 import java.util.List;

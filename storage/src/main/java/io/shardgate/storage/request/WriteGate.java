@@ -2,7 +2,7 @@ package io.shardgate.storage.request;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
-import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 

@@ -1,7 +1,7 @@
 package io.shardgate.storage.request;
 
 import io.shardgate.commands.CommandEngine;
-import io.shardgate.commands.RowChange;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.protocol.RequestIds;
 import java.util.function.LongConsumer;

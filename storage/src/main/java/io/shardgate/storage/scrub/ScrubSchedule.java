@@ -1,8 +1,8 @@
 package io.shardgate.storage.scrub;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
-import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;

@@ -2,12 +2,12 @@ package io.shardgate.storage.scrub;
 
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.runtime.Metrics;
-import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.log.ControlEntry.ScrubBegin;
 import io.shardgate.storage.log.ControlEntry.ScrubEnd;
 import io.shardgate.storage.log.ControlEntry.ScrubEntry;
 import io.shardgate.storage.repair.PeerReports;
 import io.shardgate.storage.replication.Primary;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;

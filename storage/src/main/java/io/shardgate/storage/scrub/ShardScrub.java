@@ -1,12 +1,12 @@
 package io.shardgate.storage.scrub;
 
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.commands.ShardDigest;
+import io.shardgate.core.disk.Quarantine;
+import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.Quarantine;
-import io.shardgate.storage.disk.StoreSnapshot;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreHandle;

@@ -1,6 +1,6 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.commands.RowChange;
+import io.shardgate.core.row.RowChange;
 import java.util.List;
 
 /** The changes of consecutive committed writes of one shard, in order, that are applied to its store together. */

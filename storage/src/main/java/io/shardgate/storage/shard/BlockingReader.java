@@ -1,10 +1,11 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.commands.LostHistory;
-import io.shardgate.commands.RowChange;
-import io.shardgate.commands.RowReader;
-import io.shardgate.commands.RowVisitor;
-import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.row.LostHistory;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

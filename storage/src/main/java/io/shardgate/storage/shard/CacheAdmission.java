@@ -1,5 +1,7 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.core.row.RowKey;
+
 /**
  * Decides whether an absent row enters the {@link RowCache}, so that rows which are used once do not evict rows which
  * are used often. A row is admitted if it was offered recently too, or against a credit that hits earn. So a cache that

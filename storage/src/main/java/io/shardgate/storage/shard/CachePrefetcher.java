@@ -1,6 +1,7 @@
 package io.shardgate.storage.shard;
 
 import io.shardgate.commands.RowPredictions;
+import io.shardgate.core.row.RowKey;
 import java.util.function.Consumer;
 
 /**

@@ -1,9 +1,10 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.commands.LostHistory;
-import io.shardgate.commands.RowReader;
-import io.shardgate.commands.RowVisitor;
-import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.row.LostHistory;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

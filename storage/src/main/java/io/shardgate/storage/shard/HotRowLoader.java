@@ -1,7 +1,7 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.commands.RowChange;
 import io.shardgate.commands.RowPredictions;
+import io.shardgate.core.row.RowChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;

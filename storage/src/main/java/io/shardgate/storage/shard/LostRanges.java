@@ -1,7 +1,7 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.commands.LostHistory;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.row.LostHistory;
 import java.util.List;
 
 /** The sequences that the forced recoveries of a shard have skipped, oldest first. */

@@ -1,7 +1,8 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.commands.RowChange;
-import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
 import io.shardgate.storage.shard.CacheAdmission.Source;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,13 +2,13 @@ package io.shardgate.storage.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreDamageException;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreDamageException;
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.commands.RowChange;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
 import io.shardgate.storage.shard.CacheAdmission.Source;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

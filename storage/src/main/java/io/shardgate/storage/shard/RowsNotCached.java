@@ -1,6 +1,6 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.commands.RowReader;
+import io.shardgate.core.row.RowReader;
 import org.jspecify.annotations.Nullable;
 
 /** Cancels a command on the event loop, because it needs the disk or is too large to run there. */

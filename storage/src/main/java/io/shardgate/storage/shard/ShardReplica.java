@@ -1,18 +1,18 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.commands.LostHistory;
-import io.shardgate.commands.RowChange;
-import io.shardgate.commands.RowReader;
+import io.shardgate.core.disk.Quarantine;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreDamageException;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.row.LostHistory;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowReader;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.Quarantine;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreDamageException;
-import io.shardgate.storage.disk.StoreId;
-import io.shardgate.storage.disk.StoreSnapshot;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.CacheAdmission.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.commands.RowChange;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.Arrays;
 import java.util.List;

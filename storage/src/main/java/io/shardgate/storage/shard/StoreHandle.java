@@ -2,12 +2,12 @@ package io.shardgate.storage.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.CheckpointFailedException;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.CheckpointFailedException;
-import io.shardgate.storage.disk.ShardStore;
-import io.shardgate.storage.disk.StoreDamageException;
+import io.shardgate.storage.runtime.NodeContext;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -3,10 +3,11 @@ package io.shardgate.storage.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.CommandEngine;
-import io.shardgate.commands.MergingVisitor;
-import io.shardgate.commands.RowChange;
-import io.shardgate.commands.RowVisitor;
-import io.shardgate.storage.disk.ShardStore;
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.row.MergingVisitor;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayList;
 import java.util.Arrays;

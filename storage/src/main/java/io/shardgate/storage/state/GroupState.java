@@ -3,12 +3,12 @@ package io.shardgate.storage.state;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.Quarantine;
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.RecoveryPoint;
-import io.shardgate.storage.disk.CheckpointCopy;
-import io.shardgate.storage.disk.Quarantine;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ControlEntry.FormatLevelRaise;

@@ -9,7 +9,7 @@ import io.shardgate.core.message.ControlMessage.JoinOffer;
 import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
-import io.shardgate.storage.NodeContext;
+import io.shardgate.storage.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /** This process as a member of its group: the durable identity and term, and what this incarnation has established. */

@@ -1,9 +1,9 @@
 package io.shardgate.storage.state;
 
 import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.storage.NodeContext;
 import io.shardgate.storage.log.LogBudget;
 import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.runtime.NodeContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

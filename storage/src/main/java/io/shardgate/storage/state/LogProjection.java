@@ -2,8 +2,8 @@ package io.shardgate.storage.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.MoveInAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;

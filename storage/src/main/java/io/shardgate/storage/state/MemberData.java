@@ -1,13 +1,13 @@
 package io.shardgate.storage.state;
 
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.disk.CorruptionException;
+import io.shardgate.core.disk.Disk;
+import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.CorruptionException;
-import io.shardgate.storage.disk.Disk;
-import io.shardgate.storage.disk.LogStore;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.shardgate.storage.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.ShardRoute;
-import io.shardgate.storage.disk.StoreId;
 import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ShardReplica;
 import java.util.ArrayList;

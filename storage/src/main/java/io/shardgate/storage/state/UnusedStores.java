@@ -1,12 +1,12 @@
 package io.shardgate.storage.state;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
-import io.shardgate.storage.NodeContext;
-import io.shardgate.storage.disk.StoreId;
+import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ShardReplica;
 import java.util.HashMap;
 import java.util.List;

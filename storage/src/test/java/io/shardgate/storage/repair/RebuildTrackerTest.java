@@ -1,7 +1,7 @@
 package io.shardgate.storage.repair;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
-import static io.shardgate.storage.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.RepairMessage.StoreReport;

@@ -1,9 +1,9 @@
 package io.shardgate.storage.request;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
 import static io.shardgate.storage.request.AdmissionQueue.MAX_BURST_NANOS;
 import static io.shardgate.storage.request.AdmissionQueue.MAX_SIZE;
 import static io.shardgate.storage.request.AdmissionQueue.MIN_SHEDDING_SIZE;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -3,6 +3,7 @@ package io.shardgate.storage.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.row.RowKey;
 import io.shardgate.storage.shard.CacheAdmission.Source;
 import java.util.Arrays;
 import java.util.Random;

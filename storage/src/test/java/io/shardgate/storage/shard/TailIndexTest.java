@@ -2,7 +2,7 @@ package io.shardgate.storage.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.commands.RowChange;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayList;
 import java.util.List;

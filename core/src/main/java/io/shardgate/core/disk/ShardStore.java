@@ -1,7 +1,7 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
-import io.shardgate.commands.RowChange;
-import io.shardgate.commands.RowVisitor;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.core.topology.CheckpointLocation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
 /** A running copy of a checkpoint. No method blocks. A restart deletes the files of a copy that is not installed. */
 public interface CheckpointCopy {

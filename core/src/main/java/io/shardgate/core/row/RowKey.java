@@ -1,4 +1,4 @@
-package io.shardgate.storage.shard;
+package io.shardgate.core.row;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -11,11 +11,11 @@ public record RowKey(byte[] bytes, long hash) implements Comparable<RowKey> {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    RowKey(byte[] bytes) {
+    public RowKey(byte[] bytes) {
         this(bytes, computeHash(bytes));
     }
 
-    static long mixHash(long hash, long value) {
+    public static long mixHash(long hash, long value) {
         long mixed = hash ^ value;
         return (mixed * MULTIPLIER) ^ Math.unsignedMultiplyHigh(mixed, MULTIPLIER);
     }

@@ -1,6 +1,6 @@
-package io.shardgate.storage;
+package io.shardgate.storage.runtime;
 
-import static io.shardgate.storage.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.runtime.Environment;
 
@@ -10,14 +10,14 @@ import io.shardgate.core.runtime.Environment;
  */
 public final class TickTimer {
     /** The number of 100 ms steps in a second. */
-    static final int STEPS_PER_SECOND = 10;
+    public static final int STEPS_PER_SECOND = 10;
 
     private static final long STEP_NANOS = 100 * MILLISECOND;
     private static final int STEPS_PER_IDLE_TICK = 3;
 
     public static final long IDLE_INTERVAL_NANOS = STEPS_PER_IDLE_TICK * STEP_NANOS;
 
-    interface Listener {
+    public interface Listener {
         /** Runs at each tick, once for every step since the last one. {@code step} counts from 0 in each second. */
         void handleStep(int step);
 
@@ -34,18 +34,18 @@ public final class TickTimer {
     /** Identifies the one timer that is still valid; {@link Environment} cannot cancel timers. */
     private long timerId;
 
-    TickTimer(Environment environment, Listener listener) {
+    public TickTimer(Environment environment, Listener listener) {
         this.environment = environment;
         this.listener = listener;
     }
 
     /** Runs the first tick. */
-    void startTimer() {
+    public void startTimer() {
         runTick(1);
     }
 
     /** Ensures a tick every 100 ms for the next second. */
-    void recordActivity() {
+    public void recordActivity() {
         remainingActiveTickCount = STEPS_PER_SECOND;
         if (isIdle) {
             isIdle = false;

@@ -1,11 +1,10 @@
-package io.shardgate.storage;
+package io.shardgate.storage.runtime;
 
 import io.shardgate.core.clock.ProcessClock;
+import io.shardgate.core.disk.Disk;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.storage.disk.Disk;
-import io.shardgate.storage.disk.SpaceGuard;
 
 /** What every part of a storage node needs. */
 public record NodeContext(

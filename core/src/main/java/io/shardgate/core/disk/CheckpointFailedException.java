@@ -1,4 +1,4 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
 /** A checkpoint could not be created, for example because hard links are refused. Its store stays usable. */
 public final class CheckpointFailedException extends RuntimeException {

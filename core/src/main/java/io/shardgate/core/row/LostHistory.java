@@ -1,4 +1,4 @@
-package io.shardgate.commands;
+package io.shardgate.core.row;
 
 /** What forced recoveries have removed from a shard. Clients may still hold sequences and key versions from it. */
 public interface LostHistory {

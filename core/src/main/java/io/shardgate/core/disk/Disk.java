@@ -1,4 +1,4 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
 import io.shardgate.core.topology.CheckpointLocation;
 import java.util.List;

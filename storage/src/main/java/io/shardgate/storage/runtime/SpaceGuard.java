@@ -1,5 +1,9 @@
-package io.shardgate.storage.disk;
+package io.shardgate.storage.runtime;
 
+import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.DescriptorUsage;
+import io.shardgate.core.disk.Disk;
+import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.NodeCapacity;

@@ -1,4 +1,4 @@
-package io.shardgate.commands;
+package io.shardgate.core.row;
 
 /** Receives the rows of a scan. */
 @FunctionalInterface

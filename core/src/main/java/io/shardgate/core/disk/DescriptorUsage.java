@@ -1,4 +1,4 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
 /** The open file descriptors of the process, sockets included, and their limit. */
 public record DescriptorUsage(long openCount, long limit) {}

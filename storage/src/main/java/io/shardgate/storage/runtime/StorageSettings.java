@@ -1,4 +1,4 @@
-package io.shardgate.storage;
+package io.shardgate.storage.runtime;
 
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package io.shardgate.commands;
+package io.shardgate.core.row;
 
 import java.util.Arrays;
 import java.util.Iterator;

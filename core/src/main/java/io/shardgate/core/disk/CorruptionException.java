@@ -1,4 +1,4 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
 /** The log or a state file is damaged. The process quarantines its files and restarts as a blank member. */
 public final class CorruptionException extends RuntimeException {

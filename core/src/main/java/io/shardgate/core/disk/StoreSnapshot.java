@@ -1,6 +1,6 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
-import io.shardgate.commands.RowReader;
+import io.shardgate.core.row.RowReader;
 
 /**
  * The rows of a store after one batch, without those of discarded ranges. So all snapshots of a shard at one sequence have

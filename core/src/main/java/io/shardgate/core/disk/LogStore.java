@@ -1,4 +1,4 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
 import org.jspecify.annotations.Nullable;
 

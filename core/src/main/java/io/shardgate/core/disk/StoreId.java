@@ -1,4 +1,4 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
 /**
  * Names the files that move {@code moveId} brought to a node. A shard created in its group has move ID 0, and one

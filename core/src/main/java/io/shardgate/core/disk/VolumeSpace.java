@@ -1,4 +1,4 @@
-package io.shardgate.storage.disk;
+package io.shardgate.core.disk;
 
 /**
  * The space of the file system that holds a data directory. journal/disk-space.md explains the thresholds.
