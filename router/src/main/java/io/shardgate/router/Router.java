@@ -19,6 +19,18 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.Slots;
+import io.shardgate.router.dispatch.CallDispatcher;
+import io.shardgate.router.dispatch.CallMonitor;
+import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.ReachabilityReporter;
+import io.shardgate.router.dispatch.ResponseHandler;
+import io.shardgate.router.dispatch.RouterSettings;
+import io.shardgate.router.dispatch.ShardRequest;
+import io.shardgate.router.routing.ClusterContact;
+import io.shardgate.router.routing.Group;
+import io.shardgate.router.routing.MapSubscription;
+import io.shardgate.router.routing.Node;
+import io.shardgate.router.routing.RoutingTable;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +58,8 @@ public final class Router implements StateMachine {
     private final ClusterContact contact;
     private final ReachabilityReporter reachability;
     private final CallDispatcher dispatcher;
+    private final ResponseHandler responses;
+    private final CallMonitor monitor;
     private final StallDetector stallDetector = new StallDetector();
     private final PipelineWindow pipelineWindow = new PipelineWindow();
     private final SequenceFloors sequenceFloors = new SequenceFloors();
@@ -61,6 +75,8 @@ public final class Router implements StateMachine {
         contact = new ClusterContact(environment, routes, subscription);
         reachability = new ReachabilityReporter(environment, routes, subscription, stallDetector);
         dispatcher = new CallDispatcher(environment, settings, routes, stallDetector, reachability);
+        responses = new ResponseHandler(settings, routes, dispatcher);
+        monitor = new CallMonitor(environment, routes, dispatcher);
     }
 
     @Override
@@ -76,7 +92,7 @@ public final class Router implements StateMachine {
 
     /** Returns whether the router has a shard map, and reaches a coordinator or a storage group of its cluster. */
     public boolean canServe() {
-        return isReady() && !contact.isLost();
+        return isReady() && !contact.isUnreachable();
     }
 
     /** Valid once {@link #isReady}; it never changes afterwards. */
@@ -128,6 +144,7 @@ public final class Router implements StateMachine {
     /** Routes {@code request}, and calls {@code callback} exactly once, possibly before returning. */
     public void submitRequest(ShardRequest request, Consumer<CallResult> callback) {
         dispatcher.submitRequest(request, callback);
+        monitor.scheduleTimeoutCheck();
     }
 
     /** Runs {@code task}, which would occupy the event loop for too long, on a worker thread. */
@@ -163,13 +180,13 @@ public final class Router implements StateMachine {
         switch (message) {
             case DataReply reply -> {
                 node.recordUtilization(reply.hints());
-                dispatcher.handleReply(node, reply, nowNanos);
+                responses.handleReply(node, reply, nowNanos);
                 followHints(node, reply.hints(), nowNanos);
             }
             case DataRefusal refusal -> {
                 node.recordUtilization(refusal.hints());
                 learnRoutes(refusal.shardRoute(), refusal.groupRoute(), false);
-                dispatcher.handleRefusal(node, refusal, nowNanos);
+                responses.handleRefusal(node, refusal, nowNanos);
                 followHints(node, refusal.hints(), nowNanos);
             }
             case RouteReply reply
@@ -181,7 +198,7 @@ public final class Router implements StateMachine {
                 return;
             }
         }
-        dispatcher.markResponsive(node, nowNanos);
+        monitor.markResponsive(node, nowNanos);
     }
 
     @Override
@@ -189,7 +206,7 @@ public final class Router implements StateMachine {
         subscription.handleDisconnect(peer);
         Node node = routes.findNode(peer);
         if (node != null) {
-            dispatcher.handleDisconnect(node);
+            monitor.handleDisconnect(node);
         }
     }
 
@@ -233,10 +250,10 @@ public final class Router implements StateMachine {
 
     private void learnRoutes(@Nullable ShardRoute shardRoute, @Nullable GroupRoute groupRoute, boolean isPublished) {
         if (shardRoute != null && routes.updateShard(shardRoute, isPublished)) {
-            dispatcher.scheduleHeldCallRetry();
+            monitor.handleShardRouteChange();
         }
         if (groupRoute != null && routes.updateGroup(groupRoute, isPublished)) {
-            dispatcher.scheduleCallReview();
+            monitor.handleGroupRouteChange();
         }
     }
 

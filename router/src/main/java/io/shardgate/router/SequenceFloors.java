@@ -1,6 +1,7 @@
 package io.shardgate.router;
 
 import io.shardgate.protocol.Slots;
+import io.shardgate.router.dispatch.CallResult;
 
 /**
  * The highest sequence that a router's ordered connections have been shown in each slot.

@@ -12,6 +12,7 @@ import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.topology.MapChecksums;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.router.FakeEnvironment.SentMessage;
+import io.shardgate.router.dispatch.RouterSettings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

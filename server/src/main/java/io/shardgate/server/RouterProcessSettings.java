@@ -1,6 +1,6 @@
 package io.shardgate.server;
 
-import io.shardgate.router.RouterSettings;
+import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.SecuritySettings;
 import java.time.Duration;

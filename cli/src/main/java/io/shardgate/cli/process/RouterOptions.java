@@ -25,7 +25,7 @@ public final class RouterOptions {
                     + " after a lost connection then applies it twice.")
     boolean arePlainIncrementsAllowed;
 
-    /** See {@link io.shardgate.router.RouterSettings}. */
+    /** See {@link io.shardgate.router.dispatch.RouterSettings}. */
     @Option(names = "--simple-read-policy", hidden = true)
     boolean isSimpleReadPolicyEnabled;
 

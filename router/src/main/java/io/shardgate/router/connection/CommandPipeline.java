@@ -5,7 +5,6 @@ import io.shardgate.protocol.RespValues;
 import io.shardgate.router.Router;
 import io.shardgate.router.connection.StallGuard.Decision;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +31,6 @@ final class CommandPipeline {
 
     /** A connection sends more only while its commands take less than the request timeout divided by this. */
     private static final int LATENCY_LIMIT_DIVISOR = 10;
-
-    private static final int MAX_BATCH_REQUEST_BYTES = 256 << 10;
 
     /** After a larger reply, the next command on the key starts alone, because its reply may be as large. */
     private static final int MAX_BATCHED_REPLY_BYTES = 16 << 10;
@@ -198,23 +195,12 @@ final class CommandPipeline {
     }
 
     /**
-     * Returns {@code first}, which is starting, and the waiting commands that start with it. The caller must complete
-     * them in order, or call {@link #cancelBatch}.
+     * Starts the waiting {@code command} together with its predecessor. The caller must complete the commands of a batch in
+     * order, or call {@link #cancelBatch}.
      */
-    List<PendingCommand> collectBatch(PendingCommand first) {
-        List<PendingCommand> batch = new ArrayList<>();
-        batch.add(first);
-        long requestBytes = first.bufferedBytes;
-        for (PendingCommand next = first.findBatchableSuccessor(); next != null; next = next.findBatchableSuccessor()) {
-            requestBytes += next.bufferedBytes;
-            if (requestBytes > MAX_BATCH_REQUEST_BYTES) {
-                break;
-            }
-            next.isBatched = true;
-            waitingCount--;
-            batch.add(next);
-        }
-        return batch;
+    void markBatched(PendingCommand command) {
+        command.isBatched = true;
+        waitingCount--;
     }
 
     /** Makes the commands of a batch that changed nothing wait again, to start one at a time. */

@@ -1,6 +1,6 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.router.CallResult;
+import io.shardgate.router.dispatch.CallResult;
 
 /** Counts the request and reply bytes that one connection holds, and predicts the size of its outstanding replies. */
 public final class ConnectionMemory {

@@ -9,14 +9,11 @@ import io.shardgate.protocol.SessionToken;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
-import io.shardgate.protocol.command.InternalCommands;
-import io.shardgate.router.CallResult;
 import io.shardgate.router.Router;
 import io.shardgate.router.SequenceFloors;
-import io.shardgate.router.ShardRequest;
-import java.nio.charset.StandardCharsets;
+import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.ShardRequest;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -24,25 +21,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the data commands of one connection, plain or inside {@code SESSION}, through its pipeline. */
 final class DataCommands {
     private static final byte[] REPLY_TOO_LARGE = RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR);
 
-    /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
-    private static final List<byte[]> UNBATCH_PREFIXES = Stream.of("-TOOLARGE", "-UNBATCH", "-REQIDEXPIRED", "-NOSPACE")
-            .map(prefix -> prefix.getBytes(StandardCharsets.US_ASCII))
-            .toList();
-
-    private static final int MAX_BATCHED_STEP_COUNT = 64;
-
     private final Router router;
     private final CommandPipeline pipeline;
     private final ConnectionMemory memory;
     private final SequenceFloors floors;
     private final BooleanSupplier isClientClosed;
+    private final CommandBatcher batcher;
 
     /** Until a command has completed, no read has to follow one. */
     private boolean needsFloors;
@@ -53,6 +43,7 @@ final class DataCommands {
         this.memory = memory;
         floors = router.getSequenceFloors();
         isClientClosed = pipeline.getStallGuard()::isClientClosed;
+        batcher = new CommandBatcher(router, pipeline, memory, (result, slot) -> recordFloor(slot, result));
     }
 
     /** Throws {@code TRYAGAIN} unless the router has a shard map. */
@@ -145,14 +136,15 @@ final class DataCommands {
         List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getShardCount());
         long requestBytes = ConnectionMemory.estimateBytes(command.arguments());
         PendingCommand added = new PendingCommand(command.listSlots(), command.isWrite(), isResp3);
-        added.batchableCommand = (session == null || command.isWrite()) && isBatchable(command) ? command : null;
+        added.batchableCommand =
+                (session == null || command.isWrite()) && CommandBatcher.isBatchable(command) ? command : null;
         if (session != null) {
             added.session = session;
             added.tokenSequence = session.token().getSequence(parts.getFirst().shardId());
         }
         pipeline.addCommand(added, requestBytes, pending -> {
-            if (pending.findBatchableSuccessor() != null) {
-                sendBatch(pipeline.collectBatch(pending), parts.getFirst().shardId());
+            if (CommandBatcher.findBatchableSuccessor(pending) != null) {
+                batcher.sendBatch(pending, parts.getFirst().shardId());
                 return;
             }
             sendParts(
@@ -160,100 +152,9 @@ final class DataCommands {
                     parts,
                     results -> pipeline.completeCommand(
                             pending,
-                            session == null ? null : encodeTokenPrefix(session.token(), parts, results),
+                            session == null ? null : SessionReplies.encodeTokenPrefix(session.token(), parts, results),
                             results.length == 1 ? results[0].reply() : combineReplies(command, parts, results)));
         });
-    }
-
-    /** The writes of a batch share one key version, so a write that reports a version is not batched. */
-    private static boolean isBatchable(DataCommand command) {
-        return command.steps().isEmpty()
-                ? command.getKeys().size() == 1
-                : command.findFirstKey() != null
-                        && command.steps().size() <= MAX_BATCHED_STEP_COUNT
-                        && command.steps().stream().noneMatch(step -> step.type() == CommandType.KEYVERSION);
-    }
-
-    /** Sends the commands as one {@code EXEC}, in which each succeeds or fails by itself. */
-    private void sendBatch(List<PendingCommand> batch, int shardId) {
-        PendingCommand first = batch.getFirst();
-        batch.forEach(pending -> pending.isSubmitted = true);
-        DataCommand exec = createExec(batch);
-        // A batch of reads is fresh, so no batch needs a floor.
-        long sequence = first.session == null ? NO_SEQUENCE : first.tokenSequence;
-        ShardRequest request = new ShardRequest(
-                shardId,
-                exec,
-                sequence,
-                NO_SEQUENCE,
-                false,
-                null,
-                first.deadlineNanos,
-                true,
-                first.isPlainWrite() ? isClientClosed : null);
-        router.submitRequest(request, received -> {
-            CallResult result = memory.admitResult(received, exec.isWrite());
-            recordFloor(exec.slot(), result);
-            if (UNBATCH_PREFIXES.stream().anyMatch(prefix -> RespValues.hasPrefix(result.reply(), prefix))) {
-                pipeline.cancelBatch(batch);
-                return;
-            }
-            List<byte[]> replies = result.isError()
-                    ? Collections.nCopies(batch.size(), result.reply())
-                    : RespValues.splitArray(result.reply());
-            for (int i = 0; i < batch.size(); i++) {
-                PendingCommand pending = batch.get(i);
-                byte[] reply = replies.get(i);
-                memory.recordReplySize(reply.length);
-                SessionOptions session = pending.session;
-                byte[] prefix = session == null || reply[0] == '-'
-                        ? null
-                        : encodeTokenPrefix(
-                                session.token(), List.of(new ShardCommand(shardId, exec)), new CallResult[] {result});
-                pipeline.completeCommand(
-                        pending, prefix, reply[0] == '-' ? appendToken(session, shardId, result, reply) : reply);
-            }
-        });
-    }
-
-    private static DataCommand createExec(List<PendingCommand> batch) {
-        List<DataCommand> commands = new ArrayList<>();
-        List<byte[]> requestIds = new ArrayList<>();
-        for (PendingCommand pending : batch) {
-            commands.add(Objects.requireNonNull(pending.batchableCommand));
-            if (pending.session != null) {
-                requestIds.add(Objects.requireNonNull(pending.session.requestId()));
-            }
-        }
-        return requestIds.isEmpty()
-                ? InternalCommands.createExec(List.of(), commands)
-                : InternalCommands.createBatch(requestIds, commands);
-    }
-
-    private static byte[] encodeTokenPrefix(SessionToken token, List<ShardCommand> parts, CallResult[] results) {
-        SessionToken newToken = token;
-        for (int i = 0; i < results.length; i++) {
-            int shardId = parts.get(i).shardId();
-            newToken = newToken.raiseEntry(shardId, results[i].computeTokenEntry(token.getSequence(shardId)));
-        }
-        byte[] text = newToken.encodeText();
-        return new RespWriter(text.length + 32)
-                .writeArrayHeader(2)
-                .writeBulkString(text)
-                .toByteArray();
-    }
-
-    /** Appends the session's new token to a node's {@code error}, which may reveal a state that the old token does not cover. */
-    private static byte[] appendToken(@Nullable SessionOptions session, int shardId, CallResult result, byte[] error) {
-        long entry = session == null ? NO_SEQUENCE : session.token().getSequence(shardId);
-        if (session == null || entry == NO_SEQUENCE || result.computeTokenEntry(entry) <= entry) {
-            return error;
-        }
-        SessionToken token = session.token().raiseEntry(shardId, result.computeTokenEntry(entry));
-        return new RespWriter()
-                .writeEncoded(error, 0, error.length - 2)
-                .writeEncoded((" token=" + token + "\r\n").getBytes(StandardCharsets.US_ASCII))
-                .toByteArray();
     }
 
     /** Combines the replies of an {@code EXISTS} or {@code MGET} that spans shards. */
@@ -299,7 +200,8 @@ final class DataCommands {
 
         void addResult(int partIndex, CallResult result) {
             if (error == null && result.isError()) {
-                error = appendToken(pending.session, parts.get(partIndex).shardId(), result, result.reply());
+                error = SessionReplies.appendToken(
+                        pending.session, parts.get(partIndex).shardId(), result, result.reply());
             } else if (error == null
                     && results.length > 1
                     && replyBytes + result.reply().length > Limits.MAX_REPLY_BYTES) {

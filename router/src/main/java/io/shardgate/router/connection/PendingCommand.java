@@ -83,21 +83,4 @@ final class PendingCommand {
     List<PendingCommand> getSuccessors() {
         return successors == null ? List.of() : successors;
     }
-
-    /** Returns the next command on this one's slot, if both are batchable and of the same kind. */
-    @Nullable
-    PendingCommand findBatchableSuccessor() {
-        if (batchableCommand == null || successors == null) {
-            return null;
-        }
-        PendingCommand next = successors.getFirst();
-        return next.batchableCommand != null
-                        && next.batchableCommand.isWrite() == batchableCommand.isWrite()
-                        && (next.session == null) == (session == null)
-                        && next.tokenSequence == tokenSequence
-                        && next.predecessorCount == 1
-                        && !next.hasFailed
-                ? next
-                : null;
-    }
 }

@@ -10,7 +10,7 @@ import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.FakeEnvironment;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
-import io.shardgate.router.RouterSettings;
+import io.shardgate.router.dispatch.RouterSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.router.Router;
-import io.shardgate.router.RouterSettings;
+import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.ProcessIdentity;

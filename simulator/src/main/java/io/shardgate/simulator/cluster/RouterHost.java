@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.router.Router;
-import io.shardgate.router.RouterSettings;
+import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulatedProcess;

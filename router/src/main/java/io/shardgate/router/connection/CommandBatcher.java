@@ -1,0 +1,145 @@
+package io.shardgate.router.connection;
+
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+
+import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.InternalCommands;
+import io.shardgate.router.Router;
+import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.ShardRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends consecutive commands of one connection that wait on the same slot in one round trip. */
+final class CommandBatcher {
+    /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
+    private static final List<byte[]> UNBATCH_PREFIXES = Stream.of("-TOOLARGE", "-UNBATCH", "-REQIDEXPIRED", "-NOSPACE")
+            .map(prefix -> prefix.getBytes(StandardCharsets.US_ASCII))
+            .toList();
+
+    private static final int MAX_BATCHED_STEP_COUNT = 64;
+    private static final int MAX_BATCH_REQUEST_BYTES = 256 << 10;
+
+    private final Router router;
+    private final CommandPipeline pipeline;
+    private final ConnectionMemory memory;
+    private final ObjIntConsumer<CallResult> resultListener;
+
+    /** {@code resultListener} gets the result and the slot of each batch, before its commands complete. */
+    CommandBatcher(
+            Router router,
+            CommandPipeline pipeline,
+            ConnectionMemory memory,
+            ObjIntConsumer<CallResult> resultListener) {
+        this.router = router;
+        this.pipeline = pipeline;
+        this.memory = memory;
+        this.resultListener = resultListener;
+    }
+
+    /** The writes of a batch share one key version, so a write that reports a version is not batched. */
+    static boolean isBatchable(DataCommand command) {
+        return command.steps().isEmpty()
+                ? command.getKeys().size() == 1
+                : command.findFirstKey() != null
+                        && command.steps().size() <= MAX_BATCHED_STEP_COUNT
+                        && command.steps().stream().noneMatch(step -> step.type() == CommandType.KEYVERSION);
+    }
+
+    /** Returns the next command on the slot of {@code command}, if both are batchable and of the same kind. */
+    static @Nullable PendingCommand findBatchableSuccessor(PendingCommand command) {
+        if (command.batchableCommand == null || command.getSuccessors().isEmpty()) {
+            return null;
+        }
+        PendingCommand next = command.getSuccessors().getFirst();
+        return next.batchableCommand != null
+                        && next.batchableCommand.isWrite() == command.batchableCommand.isWrite()
+                        && (next.session == null) == (command.session == null)
+                        && next.tokenSequence == command.tokenSequence
+                        && next.predecessorCount == 1
+                        && !next.hasFailed
+                ? next
+                : null;
+    }
+
+    /** Sends {@code first} and its batchable successors as one {@code EXEC}, in which each succeeds or fails by itself. */
+    void sendBatch(PendingCommand first, int shardId) {
+        List<PendingCommand> batch = collectBatch(first);
+        batch.forEach(pending -> pending.isSubmitted = true);
+        DataCommand exec = createExec(batch);
+        // A batch of reads is fresh, so no batch needs a floor.
+        long sequence = first.session == null ? NO_SEQUENCE : first.tokenSequence;
+        ShardRequest request = new ShardRequest(
+                shardId,
+                exec,
+                sequence,
+                NO_SEQUENCE,
+                false,
+                null,
+                first.deadlineNanos,
+                true,
+                first.isPlainWrite() ? pipeline.getStallGuard()::isClientClosed : null);
+        router.submitRequest(request, received -> {
+            CallResult result = memory.admitResult(received, exec.isWrite());
+            resultListener.accept(result, exec.slot());
+            if (UNBATCH_PREFIXES.stream().anyMatch(prefix -> RespValues.hasPrefix(result.reply(), prefix))) {
+                pipeline.cancelBatch(batch);
+                return;
+            }
+            List<byte[]> replies = result.isError()
+                    ? Collections.nCopies(batch.size(), result.reply())
+                    : RespValues.splitArray(result.reply());
+            for (int i = 0; i < batch.size(); i++) {
+                PendingCommand pending = batch.get(i);
+                byte[] reply = replies.get(i);
+                memory.recordReplySize(reply.length);
+                SessionOptions session = pending.session;
+                byte[] prefix = session == null || reply[0] == '-'
+                        ? null
+                        : SessionReplies.encodeTokenPrefix(
+                                session.token(), List.of(new ShardCommand(shardId, exec)), new CallResult[] {result});
+                pipeline.completeCommand(
+                        pending,
+                        prefix,
+                        reply[0] == '-' ? SessionReplies.appendToken(session, shardId, result, reply) : reply);
+            }
+        });
+    }
+
+    private List<PendingCommand> collectBatch(PendingCommand first) {
+        List<PendingCommand> batch = new ArrayList<>();
+        batch.add(first);
+        long requestBytes = first.bufferedBytes;
+        for (PendingCommand next = findBatchableSuccessor(first); next != null; next = findBatchableSuccessor(next)) {
+            requestBytes += next.bufferedBytes;
+            if (requestBytes > MAX_BATCH_REQUEST_BYTES) {
+                break;
+            }
+            pipeline.markBatched(next);
+            batch.add(next);
+        }
+        return batch;
+    }
+
+    private static DataCommand createExec(List<PendingCommand> batch) {
+        List<DataCommand> commands = new ArrayList<>();
+        List<byte[]> requestIds = new ArrayList<>();
+        for (PendingCommand pending : batch) {
+            commands.add(Objects.requireNonNull(pending.batchableCommand));
+            if (pending.session != null) {
+                requestIds.add(Objects.requireNonNull(pending.session.requestId()));
+            }
+        }
+        return requestIds.isEmpty()
+                ? InternalCommands.createExec(List.of(), commands)
+                : InternalCommands.createBatch(requestIds, commands);
+    }
+}

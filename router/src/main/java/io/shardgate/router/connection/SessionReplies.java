@@ -1,0 +1,41 @@
+package io.shardgate.router.connection;
+
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.router.dispatch.CallResult;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the new session token to the reply of a {@code SESSION} command. */
+final class SessionReplies {
+    private SessionReplies() {}
+
+    static byte[] encodeTokenPrefix(SessionToken token, List<ShardCommand> parts, CallResult[] results) {
+        SessionToken newToken = token;
+        for (int i = 0; i < results.length; i++) {
+            int shardId = parts.get(i).shardId();
+            newToken = newToken.raiseEntry(shardId, results[i].computeTokenEntry(token.getSequence(shardId)));
+        }
+        byte[] text = newToken.encodeText();
+        return new RespWriter(text.length + 32)
+                .writeArrayHeader(2)
+                .writeBulkString(text)
+                .toByteArray();
+    }
+
+    /** Appends the session's new token to a node's {@code error}, which may reveal a state that the old token does not cover. */
+    static byte[] appendToken(@Nullable SessionOptions session, int shardId, CallResult result, byte[] error) {
+        long entry = session == null ? NO_SEQUENCE : session.token().getSequence(shardId);
+        if (session == null || entry == NO_SEQUENCE || result.computeTokenEntry(entry) <= entry) {
+            return error;
+        }
+        SessionToken token = session.token().raiseEntry(shardId, result.computeTokenEntry(entry));
+        return new RespWriter()
+                .writeEncoded(error, 0, error.length - 2)
+                .writeEncoded((" token=" + token + "\r\n").getBytes(StandardCharsets.US_ASCII))
+                .toByteArray();
+    }
+}

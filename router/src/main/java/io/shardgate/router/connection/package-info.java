@@ -1,0 +1,4 @@
+/**
+ * Runs the commands of one client connection: ordering, transactions, sessions and multiplexed calls.
+ */
+package io.shardgate.router.connection;

@@ -1,0 +1,48 @@
+package io.shardgate.router.dispatch;
+
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+
+import io.shardgate.protocol.RespWriter;
+
+/**
+ * The outcome of a {@link ShardRequest}.
+ *
+ * @param reply one RESP3 value, possibly an error
+ * @param sequence the shard sequence that the reply reflects, or {@code NO_SEQUENCE} if no node answered
+ */
+public record CallResult(Status status, byte[] reply, long sequence) {
+    public enum Status {
+        /** The command ran after the request reached this router. */
+        EXECUTED,
+        /** The reply is the stored one of an attempt that may be older than this request. */
+        DUPLICATE,
+        /** Not applied, now or later. */
+        TRYAGAIN,
+        /** The write may have been applied, or may be applied later. */
+        TIMEOUT,
+        BADTOKEN,
+        /** Not applied, now or later. A retry helps only after space was freed. */
+        NOSPACE
+    }
+
+    /** Returns an error whose prefix is the name of {@code status}. */
+    public static CallResult createError(Status status, String description) {
+        return new CallResult(status, RespWriter.encodeError(status + " " + description), NO_SEQUENCE);
+    }
+
+    public boolean isError() {
+        return reply[0] == '-';
+    }
+
+    /**
+     * Returns the session's new entry for the shard, or {@code NO_SEQUENCE} if the entry must not change. A node's error
+     * raises it too, because an error such as {@code WRONGTYPE} reveals the state of a key. A duplicate or an error
+     * leaves a missing entry missing: its sequence may precede writes that were acknowledged before the request.
+     */
+    public long computeTokenEntry(long tokenSequence) {
+        if (sequence == NO_SEQUENCE || (tokenSequence == NO_SEQUENCE && (status == Status.DUPLICATE || isError()))) {
+            return NO_SEQUENCE;
+        }
+        return Math.max(sequence, tokenSequence);
+    }
+}

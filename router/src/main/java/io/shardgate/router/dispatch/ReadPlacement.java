@@ -1,0 +1,188 @@
+package io.shardgate.router.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.DataMessage.RoutingHints;
+import io.shardgate.router.routing.Distance;
+import io.shardgate.router.routing.Group;
+import io.shardgate.router.routing.Node;
+import io.shardgate.router.routing.Role;
+import io.shardgate.router.routing.Shard;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the member that gets a read; see journal/read-placement.md. A wrong choice costs a second hop, never a stale
+ * answer, because the storage node checks the token.
+ */
+final class ReadPlacement {
+    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    private static final long UNAVAILABLE_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
+    private static final long OVERLOADED_BACKOFF_NANOS = MILLISECONDS.toNanos(2);
+    private static final long BEHIND_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
+    private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
+    /** Bounds the share of reads that risk a second hop as a sample, whatever the rate of this router. */
+    private static final int MIN_READS_PER_SAMPLE = 128;
+
+    private static final int PRIMARY_LIMIT_DIVISOR = 4;
+    private static final Role[] ROLES = Role.values();
+
+    /** The preference for a near member falls to zero over this range, so that routers do not all leave it at once. */
+    private static final int PREFERENCE_RANGE_PERCENT = 30;
+
+    private static final int MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT = 80;
+    private static final int MAX_NEAR_PRIMARY_UTILIZATION_PERCENT = 60;
+
+    /** A busy near primary still gets one read in this many, whose reply refreshes its utilization. */
+    private static final int READS_PER_PRIMARY_SAMPLE = 128;
+
+    /** A longer queue shows a follower that is slow although its event loop is not busy, as with a slow disk. */
+    private static final int MAX_NEAR_EXCESS_READ_COUNT = 16;
+
+    private final RouterSettings settings;
+    private final RandomGenerator random;
+
+    /** The token reads, of all groups, that a lagging follower had not reached since the last sample. */
+    private long unsampledReadCount;
+
+    ReadPlacement(RouterSettings settings, RandomGenerator random) {
+        this.settings = settings;
+        this.random = random;
+    }
+
+    /** Returns the member for the next send of {@code call}, or null if none can take it now. */
+    @Nullable
+    Node selectNode(RoutedRequest call, Shard shard, Group group, long nowNanos) {
+        Node syncFollower = group.getNode(Role.SYNC_FOLLOWER);
+        Node asyncFollower = group.getNode(Role.ASYNC_FOLLOWER);
+        Node primary = group.getNode(Role.PRIMARY);
+        boolean isSimplePolicy = settings.isSimpleReadPolicyEnabled();
+        if (isSimplePolicy && call.failedRoles != 0 && checkUsable(primary, call, nowNanos)) {
+            return primary;
+        }
+        boolean isSyncUsable = checkUsable(syncFollower, call, nowNanos);
+        boolean isAsyncUsable = checkUsable(asyncFollower, call, nowNanos);
+        if (isAsyncUsable && (isSimplePolicy || checkAsyncCanAnswer(call, shard, group, nowNanos))) {
+            Node follower = isSyncUsable ? selectFollower(syncFollower, asyncFollower) : asyncFollower;
+            return preferNearPrimary(follower, primary, call, nowNanos);
+        }
+        if (isSyncUsable) {
+            return preferNearPrimary(syncFollower, primary, call, nowNanos);
+        }
+        if (checkUsable(primary, call, nowNanos)) {
+            return primary;
+        }
+        return isAsyncUsable && !isOverloaded(group, nowNanos) ? asyncFollower : null;
+    }
+
+    /** Returns whether a responsive member is at an admission limit, in which case waiting would only add load. */
+    boolean isOverloaded(Group group, long nowNanos) {
+        for (Role role : ROLES) {
+            Node node = group.getNode(role);
+            if (node.health == Node.Health.RESPONSIVE && isAtLimit(node, nowNanos)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void recordHints(Node node, Shard shard, RoutingHints hints) {
+        if (node.role == Role.ASYNC_FOLLOWER) {
+            // A follower that receives the log late cannot know that it lags, so its report is ignored.
+            shard.recordPosition(node, hints.committedSequence());
+        } else {
+            node.group.isAsyncLagReported = hints.isAsyncFollowerLagging();
+        }
+    }
+
+    void recordRefusal(Node node, RefusalReason reason, long nowNanos) {
+        if (reason == RefusalReason.UNAVAILABLE) {
+            node.unavailableUntilNanos = nowNanos + UNAVAILABLE_BACKOFF_NANOS;
+        } else if (reason == RefusalReason.OVERLOADED) {
+            node.overloadedUntilNanos = nowNanos + OVERLOADED_BACKOFF_NANOS;
+        } else if (reason == RefusalReason.BEHIND && node.role == Role.ASYNC_FOLLOWER) {
+            node.group.asyncBehindUntilNanos = nowNanos + BEHIND_BACKOFF_NANOS;
+        }
+    }
+
+    /** Returns whether {@code node} may get the read. An unresponsive node is probed instead. */
+    private boolean checkUsable(Node node, RoutedRequest call, long nowNanos) {
+        if (node.health != Node.Health.RESPONSIVE) {
+            node.requestRoute(nowNanos, PROBE_INTERVAL_NANOS);
+            return false;
+        }
+        // A read that every member has failed ignores earlier refusals, so that it is answered right after a failover.
+        boolean isAvoided = call.backoffNanos == 0 && node.unavailableUntilNanos - nowNanos > 0;
+        return (call.failedRoles & node.role.getBit()) == 0 && !isAvoided && !isAtLimit(node, nowNanos);
+    }
+
+    private boolean isAtLimit(Node node, long nowNanos) {
+        int limit = settings.maxReadsPerNode() / (node.role == Role.PRIMARY ? PRIMARY_LIMIT_DIVISOR : 1);
+        return node.readCount >= Math.min(limit, node.readLimit.getLimit()) || node.overloadedUntilNanos - nowNanos > 0;
+    }
+
+    /** Under lag, only token reads with a reached entry qualify, and rarely one more to refresh the position. */
+    private boolean checkAsyncCanAnswer(RoutedRequest call, Shard shard, Group group, long nowNanos) {
+        if (!group.isAsyncLagging(nowNanos)) {
+            return true;
+        }
+        ShardRequest request = call.request;
+        if (call.isFreshRead) {
+            return false;
+        }
+        if (shard.hasReached(
+                group.getNode(Role.ASYNC_FOLLOWER), Math.max(request.tokenSequence(), request.floorSequence()))) {
+            return true;
+        }
+        if (call.sendCount > 0
+                || ++unsampledReadCount < MIN_READS_PER_SAMPLE
+                || nowNanos - group.nextAsyncSampleNanos < 0) {
+            return false;
+        }
+        unsampledReadCount = 0;
+        group.nextAsyncSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+        return true;
+    }
+
+    /** Prefers the nearer follower while it has spare capacity. */
+    private Node selectFollower(Node first, Node second) {
+        if (first.distance == second.distance) {
+            return selectByLoad(first, second);
+        }
+        boolean isFirstNearer = first.distance.compareTo(second.distance) < 0;
+        Node near = isFirstNearer ? first : second;
+        Node far = isFirstNearer ? second : first;
+        // A queue within the admission limit usually costs less than a round trip to another region.
+        boolean isQueued =
+                far.distance != Distance.OTHER_REGION && near.readCount > far.readCount + MAX_NEAR_EXCESS_READ_COUNT;
+        return !isQueued && drawPreference(near, MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT)
+                ? near
+                : selectByLoad(first, second);
+    }
+
+    /** A primary takes a follower's read only to save a round trip to another region, and only while it has spare capacity. */
+    private Node preferNearPrimary(Node follower, Node primary, RoutedRequest call, long nowNanos) {
+        boolean isPreferred = follower.distance == Distance.OTHER_REGION
+                && primary.distance != Distance.OTHER_REGION
+                && checkUsable(primary, call, nowNanos)
+                && (drawPreference(primary, MAX_NEAR_PRIMARY_UTILIZATION_PERCENT)
+                        || random.nextInt(READS_PER_PRIMARY_SAMPLE) == 0);
+        return isPreferred ? primary : follower;
+    }
+
+    private boolean drawPreference(Node near, int maxUtilizationPercent) {
+        return random.nextInt(PREFERENCE_RANGE_PERCENT) < maxUtilizationPercent - near.utilizationPercent;
+    }
+
+    /** Chooses at random, in inverse proportion to the cost. Always taking the cheaper node would make routers oscillate. */
+    private Node selectByLoad(Node first, Node second) {
+        int firstCost = estimateCost(first);
+        return random.nextInt(firstCost + estimateCost(second)) < firstCost ? second : first;
+    }
+
+    /** The expected wait: this router's queue on the node, divided by the node's spare capacity. */
+    private static int estimateCost(Node node) {
+        return (node.readCount + 1) * 1_000 / (110 - node.utilizationPercent);
+    }
+}

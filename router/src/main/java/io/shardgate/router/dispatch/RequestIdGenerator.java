@@ -1,0 +1,52 @@
+package io.shardgate.router.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.clock.ProcessClock;
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.router.routing.Shard;
+import java.util.OptionalLong;
+
+/**
+ * Generates the request IDs of the writes that have none from their client. A shard that refuses the time in an ID
+ * suggests another, so these writes succeed whatever the router's clock is.
+ */
+final class RequestIdGenerator {
+    private final Environment environment;
+    private final ProcessClock clock;
+
+    RequestIdGenerator(Environment environment) {
+        this.environment = environment;
+        clock = new ProcessClock(environment);
+    }
+
+    /** Returns whether {@code reply} refuses a request ID as too old or too far ahead. */
+    static boolean isTimeRefusal(byte[] reply) {
+        return RequestIds.findTimeRefusal(reply) != null;
+    }
+
+    long getTimeMillis(long nowNanos) {
+        return clock.getTimeMillis(nowNanos);
+    }
+
+    byte[] generateRequestId(Shard shard, long nowNanos) {
+        return RequestIds.generateUuidV7(
+                clock.getTimeMillis(nowNanos) + shard.requestIdOffsetMillis, environment.getRandom());
+    }
+
+    /**
+     * Gives {@code call} an ID with the time that {@code refusal} suggests, and returns whether it did. Every send with
+     * the former ID must have been refused.
+     */
+    boolean replaceRequestId(RoutedRequest call, Shard shard, byte[] refusal, long nowNanos) {
+        OptionalLong suggestedMillis =
+                RequestIds.findSuggestedTime(requireNonNull(RequestIds.findTimeRefusal(refusal)));
+        if (suggestedMillis.isEmpty() || call.requestIdReplacementCount++ >= RequestIds.MAX_REPLACEMENT_COUNT) {
+            return false;
+        }
+        shard.requestIdOffsetMillis = suggestedMillis.getAsLong() - clock.getTimeMillis(nowNanos);
+        call.requestId = generateRequestId(shard, nowNanos);
+        return true;
+    }
+}

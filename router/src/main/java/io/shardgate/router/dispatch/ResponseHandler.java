@@ -1,0 +1,123 @@
+package io.shardgate.router.dispatch;
+
+import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.router.dispatch.CallResult.Status;
+import io.shardgate.router.routing.Node;
+import io.shardgate.router.routing.Role;
+import io.shardgate.router.routing.RoutingTable;
+
+/** Decides whether a storage node's reply or refusal completes its call, or where the call goes next. */
+public final class ResponseHandler {
+    private final RouterSettings settings;
+    private final RoutingTable routes;
+    private final CallDispatcher dispatcher;
+    private final CallTable calls;
+    private final ReadPlacement placement;
+    private final RouterMetrics metrics;
+    private final RequestIdGenerator requestIds;
+    private final DeferredCalls deferredCalls;
+    private final GroupProber prober;
+
+    public ResponseHandler(RouterSettings settings, RoutingTable routes, CallDispatcher dispatcher) {
+        this.settings = settings;
+        this.routes = routes;
+        this.dispatcher = dispatcher;
+        calls = dispatcher.calls;
+        placement = dispatcher.placement;
+        metrics = dispatcher.metrics;
+        requestIds = dispatcher.requestIds;
+        deferredCalls = dispatcher.deferredCalls;
+        prober = dispatcher.prober;
+    }
+
+    /** A reply to any send of a call is valid: each send began after the request arrived, with the same request ID. */
+    public void handleReply(Node node, DataReply reply, long nowNanos) {
+        RoutedRequest call = calls.findCall(reply.callId());
+        if (call == null) {
+            return;
+        }
+        placement.recordHints(node, routes.getShard(call.shardId), reply.hints());
+        if (call.isWrite && RequestIdGenerator.isTimeRefusal(reply.reply())) {
+            if (call.isOutcomeUnknown) {
+                // Another send may have been applied, so the client must not conclude that it can replace the ID.
+                dispatcher.completeCall(call, CallErrors.REFUSED_ID_TIME, nowNanos);
+                return;
+            }
+            if (call.findNode() == null || reply.callId() != call.lastCallId) {
+                // This repeats an earlier refusal. Replacing the ID again could execute the write under both new IDs.
+                return;
+            }
+            if (call.hasOwnRequestId
+                    && requestIds.replaceRequestId(call, routes.getShard(call.shardId), reply.reply(), nowNanos)) {
+                call.stopWaiting();
+                dispatcher.routeCall(call, nowNanos);
+                return;
+            }
+        }
+        long sequence = reply.sequence();
+        long sendNanos = reply.callId() == call.lastCallId ? call.sendNanos : call.startNanos;
+        node.recordLatency(call.isWrite, nowNanos - sendNanos, true, nowNanos);
+        if (!call.isWrite) {
+            boolean isAbandonedSend = !node.equals(call.findNode());
+            node.group.silenceTimeout.recordAnswer(nowNanos - sendNanos, isAbandonedSend, nowNanos);
+            metrics.recordRead(node.role);
+            if (call.isFreshRead) {
+                routes.getShard(call.shardId).freshReadStall.recordAnswer(nowNanos);
+            }
+            if (settings.isSimpleReadPolicyEnabled()) {
+                sequence = Math.max(sequence, reply.hints().committedSequence());
+            }
+        }
+        // The original of a client's ID may predate this request, even if this router has retried it too.
+        Status status = reply.isDuplicate() && !call.hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;
+        call.stopWaiting();
+        deferredCalls.admitExcessWrites(node, nowNanos);
+        dispatcher.completeCall(call, new CallResult(status, reply.reply(), sequence), nowNanos);
+    }
+
+    /** The routes in {@code refusal} are already in the routing table. */
+    public void handleRefusal(Node node, DataRefusal refusal, long nowNanos) {
+        RoutedRequest call = calls.findCall(refusal.callId());
+        if (call == null || call.findNode() == null || refusal.callId() != call.lastCallId) {
+            return;
+        }
+        RefusalReason reason = refusal.reason();
+        metrics.recordRefusal(reason);
+        node.recordLatency(call.isWrite, nowNanos - call.sendNanos, false, nowNanos);
+        call.stopWaiting();
+        call.delayReason = CallErrors.describeRefusal(reason);
+        call.isOutcomeUnknown |= call.isWrite && reason == RefusalReason.OUTCOME_UNKNOWN;
+        call.hasWaitedThroughStall |= reason == RefusalReason.STALLED;
+        call.recordWait(nowNanos);
+        CallResult finalError = CallErrors.findFinalError(reason);
+        if (!call.isOutcomeUnknown && finalError != null) {
+            dispatcher.completeCall(call, finalError, nowNanos);
+        } else if (reason == RefusalReason.DISK_BUSY && !call.isOutcomeUnknown && !hasOtherDisk(call, node)) {
+            dispatcher.shedCall(call, CallErrors.DISK_BUSY, nowNanos);
+        } else if (!call.isWrite) {
+            if (reason == RefusalReason.BEHIND) {
+                placement.recordHints(node, routes.getShard(call.shardId), refusal.hints());
+            }
+            if (reason == RefusalReason.OVERLOADED) {
+                node.readLimit.recordOverload(node.readCount);
+            }
+            placement.recordRefusal(node, reason, nowNanos);
+            call.failedRoles |= node.role.getBit();
+            dispatcher.routeCall(call, nowNanos);
+        } else if (call.hasNewEpoch(routes)) {
+            dispatcher.routeCall(call, nowNanos);
+        } else {
+            if (reason != RefusalReason.OVERLOADED && reason != RefusalReason.DISK_BUSY) {
+                prober.probeGroup(call, nowNanos);
+            }
+            deferredCalls.holdCall(call, nowNanos);
+        }
+    }
+
+    /** A read tries both followers. It leaves the primary's disk to the writes, unless a follower is unavailable. */
+    private static boolean hasOtherDisk(RoutedRequest call, Node node) {
+        return !call.isWrite && node.role != Role.PRIMARY && (call.failedRoles & ~node.role.getBit()) == 0;
+    }
+}

@@ -1,0 +1,176 @@
+package io.shardgate.router.dispatch;
+
+import io.shardgate.core.message.DataMessage;
+import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.router.routing.Group;
+import io.shardgate.router.routing.Node;
+import io.shardgate.router.routing.Role;
+import io.shardgate.router.routing.RoutingTable;
+import io.shardgate.router.routing.Shard;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An unanswered {@link ShardRequest}. The other classes of this package name it a call. */
+final class RoutedRequest {
+    /** Every state between the first and the last is entered from {@link #ROUTING}, and returns to it. */
+    enum State {
+        /** The current event is deciding on the next state. */
+        ROUTING,
+        /** Sent to {@link RoutedRequest#node}. */
+        IN_FLIGHT,
+        /** Waits in {@link DeferredCalls} until {@link RoutedRequest#retryNanos}. */
+        IN_BACKOFF,
+        /** Waits in a {@link FailoverQueue}. */
+        AWAITING_FAILOVER,
+        COMPLETED
+    }
+
+    private static final int LARGE_REQUEST_BYTES = 64 << 10;
+
+    final ShardRequest request;
+    final Consumer<CallResult> callback;
+    final long startNanos;
+    final boolean isWrite;
+    /** The client has sent no request ID, so a write has one that this router generated. */
+    final boolean hasOwnRequestId;
+
+    /** Copies from the request, which spare the timeout check of thousands of waiting calls a cache miss for each. */
+    final long deadlineNanos;
+
+    final int shardId;
+
+    /** Whether this is a read that needs a read index whatever the member's position. */
+    final boolean isFreshRead;
+
+    /** Present exactly for a write. */
+    byte @Nullable [] requestId;
+
+    int requestIdReplacementCount;
+
+    /** The group whose admission limit counts this call. */
+    @Nullable
+    Group admittingGroup;
+
+    int tableIndex;
+    long firstCallId = Long.MAX_VALUE;
+    long lastCallId;
+    int sendCount;
+    long sendNanos;
+
+    /** Present exactly in {@link State#IN_FLIGHT}. */
+    private @Nullable Node node;
+
+    /** The routing epoch and role version of the last routing decision. */
+    long generation;
+
+    long term;
+    int roleVersion;
+
+    /** The {@link Role} bits of the members that failed this read since its last backoff or route change. */
+    int failedRoles;
+
+    /** Whether a send of this write may have been, or may still be, executed. It is never cleared. */
+    boolean isOutcomeUnknown;
+
+    /** Whether a node left a send unanswered for the time of a stall, or reported its own stall. */
+    boolean hasWaitedThroughStall;
+
+    private State state = State.ROUTING;
+
+    @Nullable
+    ExcessWrites excessQueue;
+
+    long retryNanos;
+    long backoffNanos;
+
+    /** Why the call is not answered yet; part of the error at its deadline. */
+    String delayReason = "the storage node did not answer";
+
+    RoutedRequest(ShardRequest request, byte @Nullable [] requestId, long startNanos, Consumer<CallResult> callback) {
+        this.request = request;
+        this.requestId = requestId;
+        this.startNanos = startNanos;
+        this.callback = callback;
+        this.isWrite = requestId != null;
+        this.hasOwnRequestId = request.requestId() == null;
+        this.deadlineNanos = request.deadlineNanos();
+        this.shardId = request.shardId();
+        this.isFreshRead = !isWrite && (request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE);
+    }
+
+    State getState() {
+        return state;
+    }
+
+    /** Returns the node whose answer the call waits for. */
+    @Nullable
+    Node findNode() {
+        return node;
+    }
+
+    /** Leaves {@link State#ROUTING}. */
+    void transitionTo(State newState) {
+        if (state != State.ROUTING) {
+            throw createTransitionError(newState);
+        }
+        state = newState;
+    }
+
+    void recordSend(Node receiver, long nowNanos) {
+        transitionTo(State.IN_FLIGHT);
+        node = receiver;
+        sendNanos = nowNanos;
+        sendCount++;
+        receiver.addPendingCount(isWrite, 1);
+    }
+
+    /** Returns to {@link State#ROUTING}. A queue that still lists the call skips that entry. */
+    void stopWaiting() {
+        if (state == State.COMPLETED) {
+            throw createTransitionError(State.ROUTING);
+        }
+        if (node != null) {
+            node.addPendingCount(isWrite, -1);
+            node = null;
+        }
+        state = State.ROUTING;
+    }
+
+    /** Stops waiting for {@code receiver}, which has not refused the call. */
+    void abandonSend(Node receiver) {
+        stopWaiting();
+        isOutcomeUnknown |= isWrite;
+        failedRoles |= receiver.role.getBit();
+    }
+
+    /** Records that the last send was unanswered until {@code nowNanos}. */
+    void recordWait(long nowNanos) {
+        hasWaitedThroughStall |= nowNanos - sendNanos >= StallDetector.MIN_STALL_NANOS;
+    }
+
+    /** Returns whether the shard's generation or its group's term has changed since the last routing decision. */
+    boolean hasNewEpoch(RoutingTable routes) {
+        Shard shard = routes.getShard(shardId);
+        Group group = routes.findGroup(shard.groupId);
+        return shard.generation != generation || (group != null && group.route.term() != term);
+    }
+
+    /** Returns whether this is a fresh read that was never sent, and that would only wait on a follower. */
+    boolean isBlockedByFailover(Shard shard, Group group, long nowNanos) {
+        return isFreshRead && sendCount == 0 && shard.freshReadStall.isBlocking(group, nowNanos);
+    }
+
+    private IllegalStateException createTransitionError(State newState) {
+        return new IllegalStateException("callId=" + lastCallId + " on shardId=" + shardId
+                + " cannot change from state=" + state + " to " + newState);
+    }
+
+    /** Returns whether the call should wait for a congested connection instead of adding to its send buffer. */
+    boolean isLarge() {
+        long byteCount = 0;
+        for (byte[] argument : request.command().arguments()) {
+            byteCount += argument.length;
+        }
+        return byteCount > LARGE_REQUEST_BYTES;
+    }
+}

@@ -1,0 +1,91 @@
+package io.shardgate.router.dispatch;
+
+import io.shardgate.router.Router;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of a router. The limits apply to each {@link Router}, that is, to each event loop.
+ *
+ * @param clientPassword the password for {@code AUTH} and {@code HELLO}, or null if clients need none
+ * @param isSimpleReadPolicyEnabled tokens record the replica's position, and a read that a follower is behind for goes
+ *     to the primary. It gains nothing and overloads primaries during a lag spike, so it is off; turn it on only to
+ *     repeat the comparison in journal/read-placement.md
+ * @param arePlainIncrementsAllowed whether an increment may lack a request ID. Stock clients resend commands after a lost
+ *     connection, so such an increment can be applied twice
+ * @param maxCallCount limit of unanswered requests. Reads may use half of it, and one group a quarter of each limit, so that a
+ *     stalled group does not block the others
+ * @param maxReadsPerNode limit of unanswered reads on one follower; a primary gets a quarter of it
+ */
+public record RouterSettings(
+        List<String> coordinatorAddresses,
+        long requestTimeoutMillis,
+        @Nullable String clientPassword,
+        boolean isFaultInjectionEnabled,
+        boolean isSimpleReadPolicyEnabled,
+        boolean arePlainIncrementsAllowed,
+        int maxCallCount,
+        int maxReadsPerNode) {
+    public static final long DEFAULT_REQUEST_TIMEOUT_MILLIS = 1_500;
+    public static final int DEFAULT_MAX_CALL_COUNT = 65_536;
+    public static final int DEFAULT_MAX_READS_PER_NODE = 4_096;
+
+    public RouterSettings {
+        coordinatorAddresses = List.copyOf(coordinatorAddresses);
+        if (coordinatorAddresses.isEmpty()) {
+            throw new IllegalArgumentException("coordinatorAddresses must not be empty");
+        }
+        if (requestTimeoutMillis < 1) {
+            throw new IllegalArgumentException("requestTimeoutMillis=" + requestTimeoutMillis + " must be positive");
+        }
+        if (maxCallCount < 8 || maxCallCount > CallTable.MAX_CAPACITY) {
+            throw new IllegalArgumentException(
+                    "maxCallCount=" + maxCallCount + " must be between 8 and " + CallTable.MAX_CAPACITY);
+        }
+        if (maxReadsPerNode < 4) {
+            throw new IllegalArgumentException("maxReadsPerNode=" + maxReadsPerNode + " must be at least 4");
+        }
+    }
+
+    /** Uses the default limits. */
+    public RouterSettings(
+            List<String> coordinatorAddresses,
+            long requestTimeoutMillis,
+            @Nullable String clientPassword,
+            boolean isFaultInjectionEnabled,
+            boolean isSimpleReadPolicyEnabled,
+            boolean arePlainIncrementsAllowed) {
+        this(
+                coordinatorAddresses,
+                requestTimeoutMillis,
+                clientPassword,
+                isFaultInjectionEnabled,
+                isSimpleReadPolicyEnabled,
+                arePlainIncrementsAllowed,
+                DEFAULT_MAX_CALL_COUNT,
+                DEFAULT_MAX_READS_PER_NODE);
+    }
+
+    public static RouterSettings createDefault(List<String> coordinatorAddresses) {
+        return new RouterSettings(coordinatorAddresses, DEFAULT_REQUEST_TIMEOUT_MILLIS, null, false, false, false);
+    }
+
+    public RouterSettings allowPlainIncrements() {
+        return new RouterSettings(
+                coordinatorAddresses,
+                requestTimeoutMillis,
+                clientPassword,
+                isFaultInjectionEnabled,
+                isSimpleReadPolicyEnabled,
+                true,
+                maxCallCount,
+                maxReadsPerNode);
+    }
+
+    /** Omits the password. */
+    @Override
+    public String toString() {
+        return "RouterSettings[coordinatorAddresses=" + coordinatorAddresses + ", requestTimeoutMillis="
+                + requestTimeoutMillis + "]";
+    }
+}

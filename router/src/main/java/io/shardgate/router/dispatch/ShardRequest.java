@@ -1,0 +1,28 @@
+package io.shardgate.router.dispatch;
+
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.router.PipelineWindow;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command for one shard.
+ *
+ * @param tokenSequence the session's entry for the shard, or {@code NO_SEQUENCE}
+ * @param floorSequence a further sequence that a token read must see, or {@code NO_SEQUENCE}
+ * @param requestId the client's request ID. A read ignores it; a write without one gets an ID from the router
+ * @param deadlineNanos the time by which the router answers
+ * @param isPipelined whether the request is part of an ordered pipeline, and so waits for an overloaded node instead of
+ *     being refused. The {@link PipelineWindow} bounds the number of those
+ * @param isClientClosed present exactly for a plain write; tells whether its client has closed the connection
+ */
+public record ShardRequest(
+        int shardId,
+        DataCommand command,
+        long tokenSequence,
+        long floorSequence,
+        boolean isFresh,
+        byte @Nullable [] requestId,
+        long deadlineNanos,
+        boolean isPipelined,
+        @Nullable BooleanSupplier isClientClosed) {}

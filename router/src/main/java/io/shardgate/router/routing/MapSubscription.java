@@ -1,0 +1,120 @@
+package io.shardgate.router.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shardgate.core.message.MapMessage.MapSubscribe;
+import io.shardgate.core.message.MapMessage.MapUpdate;
+import io.shardgate.core.message.Message;
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.Peer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a router subscribed to the elected coordinator. Every delay has jitter, so routers that start together, or lose
+ * their coordinator together, spread their requests.
+ */
+public final class MapSubscription {
+    private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
+    private static final long MAX_STARTUP_BACKOFF_NANOS = MILLISECONDS.toNanos(800);
+    private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(3_200);
+    private static final long KEEP_ALIVE_INTERVAL_NANOS = MILLISECONDS.toNanos(5_000);
+    private static final long ANSWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
+
+    private final Environment environment;
+    private final List<String> coordinatorAddresses;
+    private final RoutingTable routes;
+    private final Runnable searchListener;
+    private @Nullable Peer electedCoordinator;
+    private boolean isAwaitingAnswer;
+    private long backoffNanos = MIN_BACKOFF_NANOS;
+    private long streamId;
+    private long version;
+
+    /** Identifies the one timer that is still valid; {@link Environment} cannot cancel timers. */
+    private long timerId;
+
+    /** {@code searchListener} runs whenever the router asks all coordinators, because it knows no elected one. */
+    public MapSubscription(
+            Environment environment, List<String> coordinatorAddresses, RoutingTable routes, Runnable searchListener) {
+        this.environment = environment;
+        this.coordinatorAddresses = coordinatorAddresses;
+        this.routes = routes;
+        this.searchListener = searchListener;
+    }
+
+    /** Looks for the elected coordinator, and asks it for the updates after the last recorded one. */
+    public void startSearch() {
+        electedCoordinator = null;
+        backoffNanos = MIN_BACKOFF_NANOS;
+        setTimer(MIN_BACKOFF_NANOS);
+    }
+
+    /** Records an update of the router's own cluster. Returns false if an earlier update of its stream is missing. */
+    public boolean recordUpdate(Peer sender, MapUpdate update) {
+        boolean isSameStream = update.streamId() == streamId;
+        if (update.baseVersion() != 0 && (!isSameStream || update.baseVersion() > version)) {
+            // An earlier update was lost. Repeating the subscription at the recorded version fetches it.
+            if (electedCoordinator != null) {
+                startSearch();
+            }
+            return false;
+        }
+        version = isSameStream ? Math.max(version, update.version()) : update.version();
+        streamId = update.streamId();
+        routes.setStreamId(streamId);
+        if (isAwaitingAnswer || !sender.equals(electedCoordinator)) {
+            electedCoordinator = sender;
+            isAwaitingAnswer = false;
+            setTimer(KEEP_ALIVE_INTERVAL_NANOS);
+        }
+        return true;
+    }
+
+    public boolean isSubscribed() {
+        return electedCoordinator != null;
+    }
+
+    /** Drops {@code message} while no elected coordinator is known. */
+    public void sendToCoordinator(Message message) {
+        if (electedCoordinator != null && electedCoordinator.isWritable()) {
+            electedCoordinator.sendMessage(message);
+        }
+    }
+
+    public void handleDisconnect(Peer peer) {
+        if (peer.equals(electedCoordinator)) {
+            startSearch();
+        }
+    }
+
+    private void sendSubscription() {
+        MapSubscribe subscription = new MapSubscribe(
+                streamId, version, routes.listChecksums(), environment.getMaxFormatLevel(), environment.getNodeId());
+        if (electedCoordinator != null && !isAwaitingAnswer) {
+            isAwaitingAnswer = true;
+            electedCoordinator.sendMessage(subscription);
+            setTimer(ANSWER_TIMEOUT_NANOS);
+            return;
+        }
+        electedCoordinator = null;
+        searchListener.run();
+        for (String address : environment.getCoordinatorAddresses(coordinatorAddresses)) {
+            Peer coordinator = environment.getCoordinatorPeer(address);
+            if (coordinator.isWritable()) {
+                coordinator.sendMessage(subscription);
+            }
+        }
+        backoffNanos = Math.min(backoffNanos * 2, version == 0 ? MAX_STARTUP_BACKOFF_NANOS : MAX_BACKOFF_NANOS);
+        setTimer(backoffNanos);
+    }
+
+    private void setTimer(long meanDelayNanos) {
+        long expectedTimerId = ++timerId;
+        environment.scheduleTask(meanDelayNanos / 2 + environment.getRandom().nextLong(meanDelayNanos), () -> {
+            if (timerId == expectedTimerId) {
+                sendSubscription();
+            }
+        });
+    }
+}

@@ -1,0 +1,101 @@
+package io.shardgate.router.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shardgate.core.message.DataMessage.RouteRequest;
+import io.shardgate.core.message.DataMessage.RoutingHints;
+import io.shardgate.core.runtime.Peer;
+
+/** What a router has observed about one storage node. All of it is a hint. */
+public final class Node {
+    public enum Health {
+        RESPONSIVE,
+        /** It has left a request unanswered and sent nothing else. */
+        SILENT,
+        DISCONNECTED
+    }
+
+    private static final RouteRequest ROUTE_REQUEST = new RouteRequest();
+
+    /** The connection delivers the first request. It is repeated only because a member without a role does not answer. */
+    private static final long UNANSWERED_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+    public final Peer peer;
+    /** An excess read fails, so only a long queue counts. */
+    public final ConcurrencyLimit readLimit = new ConcurrencyLimit(150, 30);
+
+    /** An excess write waits in the router, so the limit can apply before the queue outlasts the request timeout. */
+    public final ConcurrencyLimit writeLimit = new ConcurrencyLimit(50, 300);
+
+    public Group group;
+    public Role role;
+    public Health health = Health.RESPONSIVE;
+    public Distance distance = Distance.SAME_REGION;
+    public int readCount;
+    public int writeCount;
+    public int utilizationPercent;
+    public long lastMessageNanos;
+
+    /** When the first write after the last message began to wait. Valid only if it is after {@link #lastMessageNanos}. */
+    public long silenceStartNanos;
+
+    /** The node gets no read before this time, after an {@code UNAVAILABLE} refusal. */
+    public long unavailableUntilNanos;
+
+    /** The node gets no read before this time, after an {@code OVERLOADED} refusal. */
+    public long overloadedUntilNanos;
+
+    /** Neither a message nor a disconnect has followed the last {@link RouteRequest}. */
+    public boolean isRouteRequestUnanswered;
+
+    private boolean hasRequestedRoute;
+    private long lastRouteRequestNanos;
+
+    public Node(Peer peer, Group group, Role role, long nowNanos) {
+        this.peer = peer;
+        this.group = group;
+        this.role = role;
+        lastMessageNanos = nowNanos;
+        silenceStartNanos = nowNanos;
+        unavailableUntilNanos = nowNanos;
+        overloadedUntilNanos = nowNanos;
+    }
+
+    public void recordUtilization(RoutingHints hints) {
+        utilizationPercent = Math.clamp(hints.utilizationPercent(), 0, 100);
+    }
+
+    public boolean isAtWriteLimit() {
+        return writeCount >= writeLimit.getLimit();
+    }
+
+    public void addPendingCount(boolean isWrite, int delta) {
+        if (isWrite) {
+            writeCount += delta;
+        } else {
+            readCount += delta;
+        }
+    }
+
+    public void recordLatency(boolean isWrite, long latencyNanos, boolean isAnswered, long nowNanos) {
+        (isWrite ? writeLimit : readLimit)
+                .recordLatency(
+                        latencyNanos, isAnswered, isWrite ? writeCount : readCount, utilizationPercent, nowNanos);
+    }
+
+    /**
+     * Asks for the group's roles, at most once in {@code minIntervalNanos}. This also opens the connection, and the
+     * answer shows that the node is responsive.
+     */
+    public void requestRoute(long nowNanos, long minIntervalNanos) {
+        long intervalNanos = isRouteRequestUnanswered
+                ? Math.max(minIntervalNanos, UNANSWERED_REQUEST_INTERVAL_NANOS)
+                : minIntervalNanos;
+        if ((!hasRequestedRoute || nowNanos - lastRouteRequestNanos >= intervalNanos) && peer.isWritable()) {
+            isRouteRequestUnanswered = true;
+            hasRequestedRoute = true;
+            lastRouteRequestNanos = nowNanos;
+            peer.sendMessage(ROUTE_REQUEST);
+        }
+    }
+}

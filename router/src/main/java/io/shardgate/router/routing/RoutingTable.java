@@ -1,0 +1,128 @@
+package io.shardgate.router.routing;
+
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.MapChecksums;
+import io.shardgate.core.topology.ShardRoute;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A router's cache of the shard map. Each update costs O(1). A route is replaced by a newer one, and by any route from a
+ * coordinator that was elected after it was learned: a restore from a backup takes terms and generations back, and always
+ * starts a new stream. If that coordinator is merely behind, the first refusal corrects the route again.
+ */
+public final class RoutingTable {
+    private final Environment environment;
+    private final Map<Integer, Group> groupsById = new HashMap<>();
+    private final Map<Peer, Node> nodesByPeer = new HashMap<>();
+    private final MapChecksums checksums = new MapChecksums();
+    private Shard[] shards = new Shard[0];
+    private long clusterId;
+    private long streamId;
+
+    public RoutingTable(Environment environment) {
+        this.environment = environment;
+    }
+
+    /** Binds the table to the first cluster that it is offered. Returns whether the arguments match that cluster. */
+    public boolean bindCluster(long offeredClusterId, int shardCount) {
+        if (shards.length == 0) {
+            clusterId = offeredClusterId;
+            shards = new Shard[shardCount];
+            Arrays.setAll(shards, shardId -> new Shard());
+        }
+        return clusterId == offeredClusterId && shards.length == shardCount;
+    }
+
+    public long getClusterId() {
+        return clusterId;
+    }
+
+    public List<Integer> listChecksums() {
+        return checksums.listChecksums();
+    }
+
+    public int getShardCount() {
+        return shards.length;
+    }
+
+    public Shard getShard(int shardId) {
+        return shards[shardId];
+    }
+
+    public @Nullable Group findGroup(int groupId) {
+        return groupsById.get(groupId);
+    }
+
+    public @Nullable Node findNode(Peer peer) {
+        return nodesByPeer.get(peer);
+    }
+
+    /** Returns the group after {@code previous} in a cyclic order, or a random one. Returns null without any group. */
+    public @Nullable Group findNextGroup(@Nullable Group previous) {
+        List<Group> groups = new ArrayList<>(groupsById.values());
+        if (groups.isEmpty()) {
+            return null;
+        }
+        int index = previous == null ? environment.getRandom().nextInt(groups.size()) : groups.indexOf(previous) + 1;
+        return groups.get(index % groups.size());
+    }
+
+    public void setStreamId(long streamId) {
+        this.streamId = streamId;
+    }
+
+    /** Returns whether {@code route} replaced the known one. {@code isPublished} marks a route of the current stream. */
+    public boolean updateShard(ShardRoute route, boolean isPublished) {
+        if (route.shardId() < 0 || route.shardId() >= shards.length) {
+            return false;
+        }
+        Shard shard = shards[route.shardId()];
+        if (route.generation() <= shard.generation && !(isPublished && shard.streamId != streamId)) {
+            return false;
+        }
+        checksums.replaceShard(new ShardRoute(route.shardId(), shard.generation, shard.groupId), route);
+        shard.generation = route.generation();
+        shard.groupId = route.groupId();
+        shard.streamId = streamId;
+        return true;
+    }
+
+    /** Like {@link #updateShard}. Only the coordinator knows which of two groups with one ID is the live one. */
+    public boolean updateGroup(GroupRoute route, boolean isPublished) {
+        Group known = groupsById.get(route.groupId());
+        if (known != null && !route.isNewerThan(known.route)) {
+            boolean isComparable = known.streamId == streamId && known.route.groupIdentity() == route.groupIdentity();
+            if (!isPublished || isComparable || route.equals(known.route)) {
+                return false;
+            }
+        }
+        checksums.replaceGroup(route.groupId(), known == null ? null : known.route, route);
+        long nowNanos = environment.getNanoTime();
+        Group group = known != null ? known : new Group(route, nowNanos);
+        groupsById.put(route.groupId(), group);
+        group.streamId = streamId;
+        group.setRoute(
+                route,
+                (member, role) -> nodesByPeer.computeIfAbsent(
+                        environment.getPeer(member.nodeId(), member.address()),
+                        peer -> new Node(peer, group, role, nowNanos)));
+        for (Role role : Role.values()) {
+            group.getNode(role).distance = Distance.computeDistance(
+                    environment.getLocation(),
+                    route.listMembers().get(role.ordinal()).getLocation());
+        }
+        return true;
+    }
+
+    public void removeGroup(int groupId) {
+        Group removed = groupsById.remove(groupId);
+        checksums.replaceGroup(groupId, removed == null ? null : removed.route, null);
+    }
+}

@@ -1,0 +1,31 @@
+package io.shardgate.router.routing;
+
+import org.jspecify.annotations.Nullable;
+
+/** The newest known owner of a shard, and the position of that group's asynchronous follower. */
+public final class Shard {
+    /** 0 until the first route arrives. */
+    public long generation;
+
+    public int groupId = -1;
+
+    /** The coordinator's stream during which the route was learned. */
+    public long streamId;
+
+    /** The time that the shard last suggested for request IDs, minus the router's time. */
+    public long requestIdOffsetMillis;
+
+    public final FreshReadStall freshReadStall = new FreshReadStall();
+
+    private @Nullable Node sampledNode;
+    private long sampledSequence;
+
+    public void recordPosition(Node node, long committedSequence) {
+        sampledNode = node;
+        sampledSequence = committedSequence;
+    }
+
+    public boolean hasReached(Node node, long sequence) {
+        return node.equals(sampledNode) && sampledSequence >= sequence;
+    }
+}
