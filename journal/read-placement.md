@@ -28,7 +28,7 @@ the same routers measured 0.7%, 2.0% and 1.4%, and all 200 routers together 0.4%
 
 ## Comparison with the simple policy
 
-The simple policy (`cluster up --simple-read-policy`) records the replica's position in the token, ignores lag
+The simple policy (`cluster up --simple-read-policy` at commit 9a8acca, since removed) records the replica's position in the token, ignores lag
 reports, and falls back to the primary.
 
 `bench lag-spike --rate 2000 --sessions 20000 --players 5000 --duration 8s --lag-mode receive`, on 2 groups, 2 routers and

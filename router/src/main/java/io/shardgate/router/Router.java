@@ -75,7 +75,7 @@ public final class Router implements StateMachine {
         contact = new ClusterContact(environment, routes, subscription);
         reachability = new ReachabilityReporter(environment, routes, subscription, stallDetector);
         dispatcher = new CallDispatcher(environment, settings, routes, stallDetector, reachability);
-        responses = new ResponseHandler(settings, routes, dispatcher);
+        responses = new ResponseHandler(routes, dispatcher);
         monitor = new CallMonitor(environment, routes, dispatcher);
     }
 

@@ -98,7 +98,7 @@ class ReadPlacementTest {
 
     @Test
     void refusesExcessReadsAtOnceAndRecoversAtOnce() {
-        fixture = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, null, false, false, false, 1_000, 8));
+        fixture = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, null, false, false, 1_000, 8));
         for (int i = 0; i < 100; i++) {
             fixture.submitCommand("GET b");
         }
@@ -136,16 +136,6 @@ class ReadPlacementTest {
         fixture.environment.advanceMillis(10);
         fixture.sendReply(fixture.takeOnlyRequest(), "_\r\n", 1);
         assertThat(fixture.listStatuses()).containsExactly(Status.EXECUTED);
-    }
-
-    @Test
-    void simplePolicyRecordsReplicaPositionAndFallsBackToPrimary() {
-        fixture = new RouterFixture(new RouterSettings(COORDINATORS, 1_500, null, false, true, false));
-        fixture.sendRefusal(submitReadTo("a2"), BEHIND);
-        var retry = fixture.takeOnlyRequest();
-        assertThat(retry.address()).isEqualTo("a0");
-        fixture.sendReply(retry, "_\r\n", 5, false, LAG_HINTS);
-        assertThat(fixture.results.getLast().sequence()).isEqualTo(500);
     }
 
     private SentMessage<DataRequest> submitReadTo(String address) {

@@ -9,7 +9,6 @@ import java.time.Duration;
  * The configuration of a router process.
  *
  * @param eventLoopCount the number of threads, each with its own clients and its own connections to storage nodes
- * @param isSimpleReadPolicyEnabled see {@link RouterSettings}
  * @param arePlainIncrementsAllowed see {@link RouterSettings}
  */
 public record RouterProcessSettings(
@@ -17,7 +16,6 @@ public record RouterProcessSettings(
         int eventLoopCount,
         Duration requestTimeout,
         boolean isFaultInjectionEnabled,
-        boolean isSimpleReadPolicyEnabled,
         boolean arePlainIncrementsAllowed) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT =
             Duration.ofMillis(RouterSettings.DEFAULT_REQUEST_TIMEOUT_MILLIS);
@@ -40,7 +38,7 @@ public record RouterProcessSettings(
 
     public RouterProcessSettings(
             ProcessSettings process, int eventLoopCount, Duration requestTimeout, boolean isFaultInjectionEnabled) {
-        this(process, eventLoopCount, requestTimeout, isFaultInjectionEnabled, false, false);
+        this(process, eventLoopCount, requestTimeout, isFaultInjectionEnabled, false);
     }
 
     RouterSettings createRouterSettings() {
@@ -50,7 +48,6 @@ public record RouterProcessSettings(
                 requestTimeout.toMillis(),
                 password == null ? null : password.getText(),
                 isFaultInjectionEnabled,
-                isSimpleReadPolicyEnabled,
                 arePlainIncrementsAllowed);
     }
 }

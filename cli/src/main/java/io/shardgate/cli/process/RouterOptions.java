@@ -25,10 +25,6 @@ public final class RouterOptions {
                     + " after a lost connection then applies it twice.")
     boolean arePlainIncrementsAllowed;
 
-    /** See {@link io.shardgate.router.dispatch.RouterSettings}. */
-    @Option(names = "--simple-read-policy", hidden = true)
-    boolean isSimpleReadPolicyEnabled;
-
     public RouterProcessSettings createSettings(
             ProcessSettings process, ProcessResources resources, CommonServerOptions commonOptions) {
         return new RouterProcessSettings(
@@ -36,7 +32,6 @@ public final class RouterOptions {
                 Objects.requireNonNullElse(eventLoopCount, resources.coreCount()),
                 requestTimeout,
                 commonOptions.isFaultInjectionEnabled,
-                isSimpleReadPolicyEnabled,
                 arePlainIncrementsAllowed);
     }
 }

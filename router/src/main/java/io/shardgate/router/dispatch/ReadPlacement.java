@@ -57,13 +57,9 @@ final class ReadPlacement {
         Node syncFollower = group.getNode(Role.SYNC_FOLLOWER);
         Node asyncFollower = group.getNode(Role.ASYNC_FOLLOWER);
         Node primary = group.getNode(Role.PRIMARY);
-        boolean isSimplePolicy = settings.isSimpleReadPolicyEnabled();
-        if (isSimplePolicy && call.failedRoles != 0 && checkUsable(primary, call, nowNanos)) {
-            return primary;
-        }
         boolean isSyncUsable = checkUsable(syncFollower, call, nowNanos);
         boolean isAsyncUsable = checkUsable(asyncFollower, call, nowNanos);
-        if (isAsyncUsable && (isSimplePolicy || checkAsyncCanAnswer(call, shard, group, nowNanos))) {
+        if (isAsyncUsable && checkAsyncCanAnswer(call, shard, group, nowNanos)) {
             Node follower = isSyncUsable ? selectFollower(syncFollower, asyncFollower) : asyncFollower;
             return preferNearPrimary(follower, primary, call, nowNanos);
         }

@@ -10,7 +10,6 @@ import io.shardgate.router.routing.RoutingTable;
 
 /** Decides whether a storage node's reply or refusal completes its call, or where the call goes next. */
 public final class ResponseHandler {
-    private final RouterSettings settings;
     private final RoutingTable routes;
     private final CallDispatcher dispatcher;
     private final CallTable calls;
@@ -20,8 +19,7 @@ public final class ResponseHandler {
     private final DeferredCalls deferredCalls;
     private final GroupProber prober;
 
-    public ResponseHandler(RouterSettings settings, RoutingTable routes, CallDispatcher dispatcher) {
-        this.settings = settings;
+    public ResponseHandler(RoutingTable routes, CallDispatcher dispatcher) {
         this.routes = routes;
         this.dispatcher = dispatcher;
         calls = dispatcher.calls;
@@ -56,7 +54,6 @@ public final class ResponseHandler {
                 return;
             }
         }
-        long sequence = reply.sequence();
         long sendNanos = reply.callId() == call.lastCallId ? call.sendNanos : call.startNanos;
         node.recordLatency(call.isWrite, nowNanos - sendNanos, true, nowNanos);
         if (!call.isWrite) {
@@ -66,15 +63,12 @@ public final class ResponseHandler {
             if (call.isFreshRead) {
                 routes.getShard(call.shardId).freshReadStall.recordAnswer(nowNanos);
             }
-            if (settings.isSimpleReadPolicyEnabled()) {
-                sequence = Math.max(sequence, reply.hints().committedSequence());
-            }
         }
         // The original of a client's ID may predate this request, even if this router has retried it too.
         Status status = reply.isDuplicate() && !call.hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;
         call.stopWaiting();
         deferredCalls.admitExcessWrites(node, nowNanos);
-        dispatcher.completeCall(call, new CallResult(status, reply.reply(), sequence), nowNanos);
+        dispatcher.completeCall(call, new CallResult(status, reply.reply(), reply.sequence()), nowNanos);
     }
 
     /** The routes in {@code refusal} are already in the routing table. */

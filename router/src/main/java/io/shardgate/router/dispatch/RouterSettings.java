@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
  * The configuration of a router. The limits apply to each {@link Router}, that is, to each event loop.
  *
  * @param clientPassword the password for {@code AUTH} and {@code HELLO}, or null if clients need none
- * @param isSimpleReadPolicyEnabled tokens record the replica's position, and a read that a follower is behind for goes
- *     to the primary. It gains nothing and overloads primaries during a lag spike, so it is off; turn it on only to
- *     repeat the comparison in journal/read-placement.md
  * @param arePlainIncrementsAllowed whether an increment may lack a request ID. Stock clients resend commands after a lost
  *     connection, so such an increment can be applied twice
  * @param maxCallCount limit of unanswered requests. Reads may use half of it, and one group a quarter of each limit, so that a
@@ -22,7 +19,6 @@ public record RouterSettings(
         long requestTimeoutMillis,
         @Nullable String clientPassword,
         boolean isFaultInjectionEnabled,
-        boolean isSimpleReadPolicyEnabled,
         boolean arePlainIncrementsAllowed,
         int maxCallCount,
         int maxReadsPerNode) {
@@ -53,21 +49,19 @@ public record RouterSettings(
             long requestTimeoutMillis,
             @Nullable String clientPassword,
             boolean isFaultInjectionEnabled,
-            boolean isSimpleReadPolicyEnabled,
             boolean arePlainIncrementsAllowed) {
         this(
                 coordinatorAddresses,
                 requestTimeoutMillis,
                 clientPassword,
                 isFaultInjectionEnabled,
-                isSimpleReadPolicyEnabled,
                 arePlainIncrementsAllowed,
                 DEFAULT_MAX_CALL_COUNT,
                 DEFAULT_MAX_READS_PER_NODE);
     }
 
     public static RouterSettings createDefault(List<String> coordinatorAddresses) {
-        return new RouterSettings(coordinatorAddresses, DEFAULT_REQUEST_TIMEOUT_MILLIS, null, false, false, false);
+        return new RouterSettings(coordinatorAddresses, DEFAULT_REQUEST_TIMEOUT_MILLIS, null, false, false);
     }
 
     public RouterSettings allowPlainIncrements() {
@@ -76,7 +70,6 @@ public record RouterSettings(
                 requestTimeoutMillis,
                 clientPassword,
                 isFaultInjectionEnabled,
-                isSimpleReadPolicyEnabled,
                 true,
                 maxCallCount,
                 maxReadsPerNode);

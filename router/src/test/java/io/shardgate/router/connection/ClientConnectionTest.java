@@ -95,7 +95,7 @@ class ClientConnectionTest {
 
     @Test
     void requiresThePassword() {
-        RouterSettings settings = new RouterSettings(COORDINATORS, 1_500, "secret-1", false, false, false);
+        RouterSettings settings = new RouterSettings(COORDINATORS, 1_500, "secret-1", false, false);
         Router router = new RouterFixture(settings).router;
         RecordingClient first = new RecordingClient(router);
         assertThat(first.sendCommands("GET b", "HELLO 3", "AUTH secret-", "AUTH other secret-1", "MULTIPLEX"))

@@ -250,7 +250,7 @@ class RespServerTest {
         ServerSocket silentCoordinator = new ServerSocket(0, 50, loopback);
         resources.add(silentCoordinator);
         RouterSettings routerSettings = new RouterSettings(
-                List.of("127.0.0.1:" + silentCoordinator.getLocalPort()), 1_500, password, false, false, false);
+                List.of("127.0.0.1:" + silentCoordinator.getLocalPort()), 1_500, password, false, false);
         List<RouterLoop> loops = new ArrayList<>();
         for (int i = 0; i < 2; i++) {
             NettyEnvironment environment = new NettyEnvironment(
