@@ -1,20 +1,16 @@
 package io.shardgate.storage.move;
 
-import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.ActivationNotice;
 import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.CopyReply;
-import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
 import io.shardgate.core.runtime.Peer;
-import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
-import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.MoveInAbort;
@@ -24,9 +20,6 @@ import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The target primary's part of a move, from the commit of MoveInPrepare to that of Activate or MoveInAbort. It reports
@@ -58,19 +51,12 @@ final class IncomingMove {
         }
     }
 
-    private static final class MemberCopy {
-        long sequence = -1;
-        long copiedBytes;
-        long heardNanos;
-    }
-
     private final MoveContext context;
     private final ShardState shard;
     private final MovePlan plan;
     private final RemoteGroup source;
     private final MoveSteps<Step> steps;
-    private final TreeMap<String, MemberCopy> copiesByNodeId = new TreeMap<>();
-    private @Nullable CheckpointLocation checkpoint;
+    private final GroupCopy copy;
     private long streamId;
     private long appendedSequence = -1;
     private long reportedSequence = -1;
@@ -80,6 +66,7 @@ final class IncomingMove {
         this.shard = shard;
         this.plan = requireNonNull(shard.getPlan());
         this.source = new RemoteGroup(context, plan.source());
+        this.copy = new GroupCopy(context, plan);
         this.steps = new MoveSteps<>(context.node(), plan, isImporting() ? Step.IMPORTING : Step.COPYING);
         this.streamId = context.primary().getRoute().term() << 24;
     }
@@ -101,7 +88,9 @@ final class IncomingMove {
     }
 
     void handleTick() {
-        requestCopies();
+        if (steps.getStep() == Step.COPYING) {
+            copy.requestCopies();
+        }
         sendStatus();
     }
 
@@ -114,24 +103,13 @@ final class IncomingMove {
 
     void handleOffer(Peer sender, MoveOffer offer) {
         source.recordContact(sender);
-        if (offer.checkpoint() != null && !offer.checkpoint().equals(checkpoint)) {
-            checkpoint = offer.checkpoint();
-            requestCopies();
+        if (steps.getStep() == Step.COPYING) {
+            copy.handleOffer(offer);
         }
     }
 
     void handleCopyReply(CopyReply reply) {
-        MemberCopy copy = copiesByNodeId.get(reply.nodeId());
-        if (copy == null || steps.getStep() != Step.COPYING) {
-            return;
-        }
-        copy.sequence = reply.sequence();
-        copy.copiedBytes = reply.copiedBytes();
-        copy.heardNanos = context.getNanoTime();
-        long sequence = copiesByNodeId.values().stream()
-                .mapToLong(each -> each.sequence)
-                .min()
-                .orElseThrow();
+        long sequence = steps.getStep() == Step.COPYING ? copy.handleReply(reply) : -1;
         if (sequence >= 0 && context.data().replicas().hasReplica(shard.getStoreId(), sequence)) {
             steps.transitionTo(Step.IMPORTING, "all members hold a checkpoint");
             context.primary().appendControlEntry(new MoveInBegin(plan.shardId(), plan.moveId(), sequence));
@@ -202,21 +180,6 @@ final class IncomingMove {
         }
     }
 
-    private void requestCopies() {
-        if (checkpoint == null || steps.getStep() != Step.COPYING) {
-            return;
-        }
-        CopyRequest request = new CopyRequest(plan.getIdentity(), checkpoint, plan.copyBytesPerSecond());
-        for (Member member : context.primary().getRoute().listMembers()) {
-            copiesByNodeId.computeIfAbsent(member.nodeId(), _ -> {
-                MemberCopy copy = new MemberCopy();
-                copy.heardNanos = context.getNanoTime();
-                return copy;
-            });
-            context.sendToMember(member, request);
-        }
-    }
-
     private void sendStatus() {
         boolean isTailFull = context.data().replicas().isTailAbove(IMPORT_TAIL_FRACTION);
         if (isImporting()) {
@@ -224,20 +187,14 @@ final class IncomingMove {
             // Withholding progress closes the source's window.
             reportedSequence = isTailFull && reportedSequence >= 0 ? reportedSequence : shard.getSequence();
         }
-        long copiedBytes = copiesByNodeId.isEmpty() ? 0 : Long.MAX_VALUE;
-        String blockingReason = shard.hasDamagedMember() ? "a target member's copy is damaged" : "";
-        for (Map.Entry<String, MemberCopy> copy : copiesByNodeId.entrySet()) {
-            copiedBytes = Math.min(copiedBytes, copy.getValue().copiedBytes);
-            if (!isImporting()
-                    && copy.getValue().sequence < 0
-                    && context.getNanoTime() - copy.getValue().heardNanos > SECOND) {
-                blockingReason = "target member " + copy.getKey() + " does not answer";
-            }
+        String blockingReason = isImporting() ? "" : copy.describeBlocker();
+        if (blockingReason.isEmpty() && shard.hasDamagedMember()) {
+            blockingReason = "a target member's copy is damaged";
         }
         source.sendMessage(new ImportStatus(
                 plan.getIdentity(),
                 context.primary().getRoute(),
-                copiedBytes,
+                copy.getCopiedBytes(),
                 reportedSequence,
                 appendedSequence,
                 streamId,
