@@ -225,7 +225,9 @@ final class Scenario {
                         Stream.of(command).map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new),
                         floorSequence,
                         0,
-                        false));
+                        false,
+                        0,
+                        0));
     }
 
     /** Sends {@code message} directly to {@code host}. The returned list receives the answers. */

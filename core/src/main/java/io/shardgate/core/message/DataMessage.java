@@ -18,6 +18,8 @@ public sealed interface DataMessage extends Message {
      * @param floorSequence a read that is not fresh must also see this one. Unlike the token's, it is never refused
      * @param routerTimeMillis the router's process clock for a write, or 0. It helps to judge the request ID's time
      * @param isPlainWrite whether the client sent the write without a request ID
+     * @param flowId equal for the requests of one client and traffic class, on every router. Queues are fair between flows
+     * @param timeoutMillis for how long after its arrival anyone waits for the request, or 0 without a limit
      */
     @Tag(1)
     record DataRequest(
@@ -32,9 +34,11 @@ public sealed interface DataMessage extends Message {
             @Tag(9) byte[][] arguments,
             @Tag(10) long floorSequence,
             @Tag(11) long routerTimeMillis,
-            @Tag(12) boolean isPlainWrite)
+            @Tag(12) boolean isPlainWrite,
+            @Tag(13) int flowId,
+            @Tag(14) int timeoutMillis)
             implements DataMessage {
-        /** Creates a request without a floor and without the router's time. */
+        /** Creates a request without a floor, the router's time, a flow or a timeout. */
         public DataRequest(
                 long callId,
                 long clusterId,
@@ -57,7 +61,9 @@ public sealed interface DataMessage extends Message {
                     arguments,
                     NO_SEQUENCE,
                     0,
-                    false);
+                    false,
+                    0,
+                    0);
         }
     }
 
@@ -149,6 +155,9 @@ public sealed interface DataMessage extends Message {
         STALLED,
         /** The group lacks the disk space for the write, whose request ID stays unused. The client gets NOSPACE at once. */
         @Tag(20)
-        NO_SPACE
+        NO_SPACE,
+        /** The request's timeout elapsed before it could start. */
+        @Tag(21)
+        EXPIRED
     }
 }

@@ -93,6 +93,8 @@ final class RequestPathCodecs {
         writeLong(output, 10, request.floorSequence());
         writeLong(output, 11, request.routerTimeMillis());
         writeBoolean(output, 12, request.isPlainWrite());
+        writeLong(output, 13, request.flowId());
+        writeLong(output, 14, request.timeoutMillis());
         writeEnd(output, DATA_REQUEST);
     }
 
@@ -109,7 +111,9 @@ final class RequestPathCodecs {
                 readByteArrays(input, 9),
                 readLong(input, 10),
                 readLong(input, 11),
-                readBoolean(input, 12));
+                readBoolean(input, 12),
+                readInt(input, 13),
+                readInt(input, 14));
     }
 
     private static void writeReply(ByteBuf output, DataReply reply) {

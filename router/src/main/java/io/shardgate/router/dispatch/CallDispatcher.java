@@ -198,7 +198,9 @@ public final class CallDispatcher {
                 request.command().arguments(),
                 request.floorSequence(),
                 call.isWrite ? requestIds.getTimeMillis(nowNanos) : 0,
-                request.isClientClosed() != null));
+                request.isClientClosed() != null,
+                0,
+                0));
     }
 
     void expireCall(RoutedRequest call, long nowNanos) {

@@ -54,6 +54,7 @@ final class CallErrors {
             case THROTTLED -> "a move is throttling the shard's writes";
             case BAD_TOKEN -> "the token is ahead of the shard";
             case NO_SPACE -> "the group is out of disk space";
+            case EXPIRED -> "the request expired in a queue of the storage node";
             case STALLED -> "the storage node has stalled";
             case OUTCOME_UNKNOWN -> "the primary lost its term";
         };
