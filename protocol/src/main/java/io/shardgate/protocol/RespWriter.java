@@ -2,6 +2,7 @@ package io.shardgate.protocol;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,13 @@ public final class RespWriter {
     public RespWriter writeEncoded(byte[] source, int offset, int length) {
         ensureCapacity(length);
         System.arraycopy(source, offset, buffer, size, length);
+        size += length;
+        return this;
+    }
+
+    public RespWriter writeEncoded(ByteBuffer source, int offset, int length) {
+        ensureCapacity(length);
+        source.get(offset, buffer, size, length);
         size += length;
         return this;
     }

@@ -21,7 +21,9 @@ public record RowChange(Kind kind, byte[] key, byte[] value) {
          * Frees the rows from {@code key}, inclusive, to {@code value}, exclusive. They stay visible for an undefined
          * time, so no command at this or a later sequence may depend on that range or write to it.
          */
-        DISCARD_RANGE(3);
+        DISCARD_RANGE(3),
+        /** Appends {@code value} to a row that exists. */
+        APPEND(4);
 
         private final byte code;
 
@@ -35,6 +37,7 @@ public record RowChange(Kind kind, byte[] key, byte[] value) {
                 case 1 -> PUT_UNCACHED;
                 case 2 -> DELETE;
                 case 3 -> DISCARD_RANGE;
+                case 4 -> APPEND;
                 default -> throw new IllegalArgumentException("code=" + code + " names no kind of row change");
             };
         }

@@ -13,6 +13,7 @@ final class WriteBatchEncoder {
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
     private static final byte TYPE_DELETION = 0x0;
     private static final byte TYPE_VALUE = 0x1;
+    private static final byte TYPE_MERGE = 0x2;
     private static final byte TYPE_RANGE_DELETION = 0xF;
 
     private WriteBatchEncoder() {}
@@ -31,6 +32,7 @@ final class WriteBatchEncoder {
             output.put(
                     switch (change.kind()) {
                         case PUT, PUT_UNCACHED -> TYPE_VALUE;
+                        case APPEND -> TYPE_MERGE;
                         case DELETE -> TYPE_DELETION;
                         case DISCARD_RANGE -> TYPE_RANGE_DELETION;
                     });

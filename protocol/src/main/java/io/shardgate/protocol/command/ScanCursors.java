@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /**
  * Scan cursors are positions in a fixed order, so they need no state on any node. A key's position is its slot in the
- * top 14 of 64 bits and a hash of the key in the others.
+ * top 14 of 64 bits, a hash of its hash tag in the next 16, and a hash of the key in the others.
  *
  * <p>JavaScript clients round a cursor above 2^53, so a key cursor holds only the top 47 bits of a position. The 6 bits
  * above them are reserved.
  */
 public final class ScanCursors {
     private static final int HASH_BITS = 50;
+    private static final int TAG_HASH_BITS = 16;
     private static final int OMITTED_POSITION_BITS = 17;
     private static final int MAX_CURSOR_BYTES = 20;
     private static final String INVALID_CURSOR_ERROR = "ERR invalid cursor";
@@ -47,6 +48,16 @@ public final class ScanCursors {
 
     public static int getSlot(long position) {
         return (int) (position >>> HASH_BITS);
+    }
+
+    /** Returns the position of a key. The keys of one hash tag are adjacent. */
+    public static long computePosition(int slot, long tagHash, long keyHash) {
+        return computePosition(slot, (tagHash & ~(-1L >>> TAG_HASH_BITS)) | keyHash >>> TAG_HASH_BITS);
+    }
+
+    /** Returns the first position of the hash tag at {@code position}. */
+    public static long getTagStart(long position) {
+        return position & (-1L << (HASH_BITS - TAG_HASH_BITS));
     }
 
     /** Returns the position of a key in {@code slot}. A {@code keyHash} of 0 gives the first, and -1 the last. */

@@ -29,8 +29,14 @@ public record ScanOptions(
 
     /** Returns the slot of every key that the pattern can match, or {@link DataCommand#MULTIPLE_SLOTS}. */
     public int findSlot() {
+        byte[] hashTag = findHashTag();
+        return hashTag == null ? DataCommand.MULTIPLE_SLOTS : Slots.computeSlot(hashTag);
+    }
+
+    /** Returns the hash tag of every key that the pattern can match, or null if they may differ in it. */
+    public byte @Nullable [] findHashTag() {
         if (pattern == null) {
-            return DataCommand.MULTIPLE_SLOTS;
+            return null;
         }
         int literalLength = 0;
         while (literalLength < pattern.length && "*?[\\".indexOf(pattern[literalLength]) < 0) {
@@ -38,7 +44,7 @@ public record ScanOptions(
         }
         byte[] prefix = Arrays.copyOf(pattern, literalLength);
         boolean hasHashTag = Slots.getHashTag(prefix).length < literalLength;
-        return hasHashTag || literalLength == pattern.length ? Slots.computeSlot(prefix) : DataCommand.MULTIPLE_SLOTS;
+        return hasHashTag || literalLength == pattern.length ? Slots.getHashTag(prefix) : null;
     }
 
     private static ScanOptions parseOptions(byte[][] arguments, int firstIndex, boolean isKeyScan) {

@@ -5,10 +5,12 @@ import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.ValueFormatter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +90,15 @@ final class Rows implements RowReader {
         for (RowChange change : changes) {
             switch (change.kind()) {
                 case PUT, PUT_UNCACHED -> putRow(change.key(), change.value());
+                case APPEND -> {
+                    byte[] row = Objects.requireNonNull(getRow(change.key()));
+                    putRow(
+                            change.key(),
+                            ByteBuffer.allocate(row.length + change.value().length)
+                                    .put(row)
+                                    .put(change.value())
+                                    .array());
+                }
                 case DELETE -> subtractRow(change.key(), rowsByKey.remove(change.key()));
                 case DISCARD_RANGE -> discardRange(change.key(), change.value());
             }

@@ -37,6 +37,11 @@ public record StorageSettings(
         return Math.clamp(logCacheBytes / 32, 256, 128 << 10);
     }
 
+    /** Returns the size above which a page of a hash is split. Only a simulation has smaller pages. */
+    public int getPageBytes() {
+        return Math.clamp(logCacheBytes / 64, 128, 16 << 10);
+    }
+
     /** Returns the number of changes from which the tail index does not index each row of a write. */
     public int getLargeWriteRowCount() {
         return (int) Math.max(2, getLargeWriteBytes() / 128);
