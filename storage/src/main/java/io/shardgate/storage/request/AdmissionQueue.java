@@ -1,121 +1,143 @@
 package io.shardgate.storage.request;
 
-import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static io.shardgate.protocol.admission.AdmissionLimits.MAX_BURST_NANOS;
+import static io.shardgate.protocol.admission.AdmissionLimits.MAX_QUEUE_LENGTH;
+import static io.shardgate.protocol.admission.AdmissionLimits.MIN_SHEDDING_LENGTH;
+import static io.shardgate.protocol.admission.AdmissionLimits.TIME_SLICE_NANOS;
 
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.FairQueue;
+import io.shardgate.protocol.admission.TrafficClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 
 /**
- * Limits the requests that one event batch dispatches, so that log entries and acknowledgements never wait behind a
- * backlog of requests. The backlog is in this queue instead of the sockets, where its age would be unknown.
+ * Shares the event loop between flows, by the time that their requests take. One event batch dispatches a limited number of
+ * requests for a limited time, so log entries and acknowledgements never wait behind a backlog. That backlog is in this queue
+ * instead of the sockets, where its age would be unknown and no request could overtake it.
  *
- * <p>A burst only waits. Requests are refused if the queue is full, or if it is persistent, long and slow. See
- * journal/lag-spike.md.
- *
- * <p>A request whose shard has no backlog overtakes the queue, so a burst on one shard does not delay the others.
+ * <p>A burst only waits. A request is refused after its deadline, if the queue is full, or if it is persistent, long and slow.
  */
-final class AdmissionQueue<T> {
+final class AdmissionQueue {
+    /** Small requests are dispatched in groups, which share one prefetch and one reading of the clock. */
+    private static final int MAX_GROUP_SIZE = 24;
 
-    static final int MAX_SIZE = 16_384;
-    /** A shorter queue is slow because of a pause or of cold code, and refusing it would save little. */
-    static final int MIN_SHEDDING_SIZE = 512;
-
-    static final long MAX_BURST_NANOS = 300 * MILLISECOND;
-
-    private static final int BACKLOG_BUCKET_COUNT = 256;
-
-    private record Entry<T>(T request, long arrivalNanos) {}
+    private static final long MIN_COST_NANOS = 1_000;
 
     private final Environment environment;
     private final int batchSize;
     private final long maxWaitNanos;
-    private final Consumer<List<T>> dispatcher;
-    private final Consumer<T> refuser;
-    private final ToIntFunction<T> shardIdGetter;
-    /** The number of entries by shard ID, modulo the length. */
-    private final int[] backlogCounts = new int[BACKLOG_BUCKET_COUNT];
+    private final Consumer<List<Call>> dispatcher;
+    private final BiConsumer<Call, RefusalReason> refuser;
+    private final CoalescedTask batchTask;
+    private final CoalescedTask nextBatchTask;
 
-    private final CoalescedTask endBatchTask;
-    private final CoalescedTask drainTask;
-    private final ArrayDeque<Entry<T>> entries = new ArrayDeque<>();
-    /** The requests that the end of this event batch dispatches. */
-    private List<T> admittedRequests = new ArrayList<>();
+    /** The requests of this event batch. They bypass {@link #backlog} while that is empty. */
+    private final ArrayDeque<Call> arrivals = new ArrayDeque<>();
 
-    private long nonEmptySinceNanos;
+    private final FairQueue<Call> backlog = new FairQueue<>();
+    private final List<Call> group = new ArrayList<>();
+    private long backlogStartNanos;
 
+    /** Since when a request has waited for the next batch. */
+    private long waitStartNanos;
+
+    /** {@code dispatcher} must not retain its list. */
     AdmissionQueue(
             Environment environment,
             int batchSize,
             long maxWaitNanos,
-            Consumer<List<T>> dispatcher,
-            Consumer<T> refuser,
-            ToIntFunction<T> shardIdGetter) {
-        this.shardIdGetter = shardIdGetter;
+            Consumer<List<Call>> dispatcher,
+            BiConsumer<Call, RefusalReason> refuser) {
         this.environment = environment;
         this.batchSize = batchSize;
         this.maxWaitNanos = maxWaitNanos;
         this.dispatcher = dispatcher;
         this.refuser = refuser;
-        this.endBatchTask = new CoalescedTask(environment, this::endBatch);
-        this.drainTask = new CoalescedTask(environment, this::drainEntries);
+        this.batchTask = new CoalescedTask(environment, this::dispatchBatch);
+        this.nextBatchTask = new CoalescedTask(environment, batchTask::deferRun);
     }
 
-    /** Passes {@code request} to the refuser, or to the dispatcher at the end of an event batch, in its shard's arrival order. */
-    void submitRequest(T request) {
-        // The queue keeps at least half of each batch.
-        boolean isAdmitted = entries.isEmpty()
-                ? admittedRequests.size() < batchSize
-                : admittedRequests.size() < batchSize / 2 && backlogCounts[getBucket(request)] == 0;
-        if (isAdmitted) {
-            admittedRequests.add(request);
-            endBatchTask.deferRun();
-        } else if (entries.size() >= MAX_SIZE) {
-            refuser.accept(request);
-        } else {
-            long nowNanos = environment.getNanoTime();
-            if (entries.isEmpty()) {
-                nonEmptySinceNanos = nowNanos;
-            }
-            entries.add(new Entry<>(request, nowNanos));
-            backlogCounts[getBucket(request)]++;
+    /** Passes {@code call} to the refuser, or to the dispatcher at the end of an event batch. */
+    void submitCall(Call call, long nowNanos) {
+        call.queuedNanos = nowNanos;
+        if (arrivals.isEmpty()) {
+            waitStartNanos = backlog.isEmpty() ? nowNanos : waitStartNanos;
+            batchTask.deferRun();
         }
+        arrivals.add(call);
     }
 
-    private T removeOldestRequest() {
-        T request = entries.remove().request();
-        backlogCounts[getBucket(request)]--;
-        return request;
-    }
-
-    private int getBucket(T request) {
-        return shardIdGetter.applyAsInt(request) & (BACKLOG_BUCKET_COUNT - 1);
-    }
-
-    private void endBatch() {
-        List<T> requests = admittedRequests;
-        admittedRequests = new ArrayList<>(requests.size());
-        dispatcher.accept(requests);
-        if (!entries.isEmpty()) {
-            // Unlike a deferred task, a timer runs after the replies are flushed and the sockets are read again.
-            drainTask.scheduleRun(0);
-        }
-    }
-
-    private void drainEntries() {
+    private void dispatchBatch() {
         long nowNanos = environment.getNanoTime();
-        while (nowNanos - nonEmptySinceNanos > MAX_BURST_NANOS
-                && entries.size() > MIN_SHEDDING_SIZE
-                && nowNanos - entries.element().arrivalNanos() > maxWaitNanos) {
-            refuser.accept(removeOldestRequest());
+        // A short batch lowers the other flows' latency, unless the rest of the iteration takes longer anyway.
+        long endNanos = nowNanos + Math.clamp(nowNanos - waitStartNanos, TIME_SLICE_NANOS / 4, TIME_SLICE_NANOS);
+        backlogStartNanos = backlog.isEmpty() ? nowNanos : backlogStartNanos;
+        if (!backlog.isEmpty() || arrivals.size() > batchSize) {
+            moveArrivalsToBacklog();
         }
-        endBatchTask.deferRun();
-        while (admittedRequests.size() < batchSize && !entries.isEmpty()) {
-            admittedRequests.add(removeOldestRequest());
+        int remainingCount = batchSize;
+        while (remainingCount > 0 && nowNanos - endNanos < 0 && !isEmpty()) {
+            collectGroup(Math.min(remainingCount, MAX_GROUP_SIZE), nowNanos);
+            dispatcher.accept(group);
+            long elapsedNanos = environment.getNanoTime() - nowNanos;
+            for (int index = 0; index < group.size() && !backlog.isEmpty(); index++) {
+                backlog.chargeFlow(group.get(index).request.flowId(), elapsedNanos / group.size());
+            }
+            nowNanos += elapsedNanos;
+            remainingCount -= group.size();
+            group.clear();
+        }
+        moveArrivalsToBacklog();
+        if (!backlog.isEmpty()) {
+            waitStartNanos = nowNanos;
+            // Unlike a deferred task, a timer runs after the replies are flushed and the sockets are read again.
+            nextBatchTask.scheduleRun(0);
+        }
+    }
+
+    private boolean isEmpty() {
+        return arrivals.isEmpty() && backlog.isEmpty();
+    }
+
+    /** A bulk request is a group by itself, so that no other flow is charged for it. */
+    private void collectGroup(int maxCount, long nowNanos) {
+        while (group.size() < maxCount && !isEmpty()) {
+            boolean isFromBacklog = !backlog.isEmpty();
+            Call next = isFromBacklog ? backlog.getNext() : arrivals.element();
+            boolean isBulk = TrafficClass.BULK.includesFlow(next.request.flowId());
+            if (isBulk && !group.isEmpty()) {
+                return;
+            }
+            Call call = isFromBacklog ? backlog.removeNext(MIN_COST_NANOS) : arrivals.remove();
+            if (isFromBacklog && call.isExpired(nowNanos)) {
+                refuser.accept(call, RefusalReason.EXPIRED);
+            } else if (isOverloaded(nowNanos) && nowNanos - call.queuedNanos > maxWaitNanos) {
+                refuser.accept(call, RefusalReason.OVERLOADED);
+            } else {
+                group.add(call);
+                if (isBulk) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private boolean isOverloaded(long nowNanos) {
+        return backlog.getSize() >= MIN_SHEDDING_LENGTH && nowNanos - backlogStartNanos > MAX_BURST_NANOS;
+    }
+
+    private void moveArrivalsToBacklog() {
+        for (Call call = arrivals.poll(); call != null; call = arrivals.poll()) {
+            backlog.addRequest(call, call.request.flowId(), call.deadlineNanos);
+            if (backlog.getSize() > MAX_QUEUE_LENGTH + batchSize) {
+                refuser.accept(backlog.removeExcess(), RefusalReason.OVERLOADED);
+            }
         }
     }
 }

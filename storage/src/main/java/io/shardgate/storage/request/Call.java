@@ -6,14 +6,24 @@ import io.shardgate.commands.WriteRequest;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Peer;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A router's request, while the node works on it. */
 public final class Call {
     final Peer router;
     final DataRequest request;
-    /** When the node read the request; set only for a plain write. */
+    /** When the node read the request. */
     long readNanos;
+
+    /** Nobody waits for an answer after this time. No promise depends on it. */
+    long deadlineNanos;
+
+    /** When the request last entered an {@link AdmissionQueue}. */
+    long queuedNanos;
+
+    /** The read has its read index, and waits for the event loop. */
+    boolean isConfirmed;
 
     /** When the node first made the request wait; meaningful if {@code hasWaited}. */
     long waitingSinceNanos;
@@ -40,6 +50,16 @@ public final class Call {
     Call(Peer router, DataRequest request) {
         this.router = router;
         this.request = request;
+    }
+
+    void recordArrival(long nowNanos) {
+        readNanos = nowNanos;
+        int timeoutMillis = request.timeoutMillis();
+        deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis > 0 ? timeoutMillis : Integer.MAX_VALUE);
+    }
+
+    boolean isExpired(long nowNanos) {
+        return request.timeoutMillis() > 0 && nowNanos - deadlineNanos > 0;
     }
 
     int getShardId() {

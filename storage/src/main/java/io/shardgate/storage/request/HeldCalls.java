@@ -4,6 +4,7 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.storage.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +12,8 @@ import java.util.function.Consumer;
 
 /** Requests that wait briefly for a change that is expected soon, such as an activation or a new primary. */
 final class HeldCalls {
-    private static final int MAX_CALL_COUNT = 8192;
-    private static final long MAX_WAIT_NANOS = 300 * MILLISECOND;
+    private static final int MAX_CALL_COUNT = AdmissionLimits.MAX_QUEUE_LENGTH / 2;
+    private static final long MAX_WAIT_NANOS = AdmissionLimits.MAX_BURST_NANOS;
     private static final long RETRY_INTERVAL_NANOS = 10 * MILLISECOND;
 
     private final NodeContext context;

@@ -4,6 +4,7 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
 final class ReadConfirmations {
     private static final long RESEND_INTERVAL_NANOS = 50 * MILLISECOND;
     private static final long TIMEOUT_NANOS = 300 * MILLISECOND;
-    private static final int MAX_CALL_COUNT = 16_384;
+    private static final int MAX_CALL_COUNT = AdmissionLimits.MAX_QUEUE_LENGTH;
 
     private final NodeContext context;
     private final GroupState state;

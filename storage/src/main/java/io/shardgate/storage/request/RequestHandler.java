@@ -8,6 +8,7 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
@@ -20,7 +21,6 @@ import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for each router request whether this node executes it, makes it wait or refuses it. */
@@ -28,13 +28,10 @@ public final class RequestHandler {
     /** Above this utilization of its event loop, a primary leaves the rest to writes. */
     private static final double PRIMARY_READ_UTILIZATION = 0.85;
 
-    private static final int PREFETCH_GROUP_SIZE = 24;
     // Each batch takes about 1 ms. A commit spans several, and a move waits for commits of less than 7.5 ms.
     private static final int READ_BATCH_SIZE = 256;
     private static final int WRITE_BATCH_SIZE = 64;
     private static final long SWITCHOVER_HOLD_NANOS = 250 * MILLISECOND;
-    private static final long MAX_READ_WAIT_NANOS = 50 * MILLISECOND;
-    private static final long MAX_WRITE_WAIT_NANOS = 300 * MILLISECOND;
 
     /** The parts that exist while this node is a serving primary. */
     private record Serving(Primary primary, WriteExecutor writes, ShardAccess access) {}
@@ -44,8 +41,8 @@ public final class RequestHandler {
     private final RoleManager roles;
     private final CommandEngine engine;
     private final Responder responder;
-    private final AdmissionQueue<Call> readQueue;
-    private final AdmissionQueue<Call> writeQueue;
+    private final AdmissionQueue readQueue;
+    private final AdmissionQueue writeQueue;
     private final HeldCalls heldCalls;
     private final ReadConfirmations confirmations;
     private final WorkerQueues workers;
@@ -67,23 +64,20 @@ public final class RequestHandler {
         this.roles = roles;
         this.engine = new CommandEngine(context.settings().requestIdRetentionMillis());
         this.responder = new Responder(context, data, roles);
-        Consumer<Call> refuser = call -> responder.sendRefusal(call, RefusalReason.OVERLOADED);
-        this.readQueue = new AdmissionQueue<>(
+        this.readQueue = new AdmissionQueue(
                 context.environment(),
                 READ_BATCH_SIZE,
-                MAX_READ_WAIT_NANOS,
+                AdmissionLimits.MAX_READ_WAIT_NANOS,
                 this::dispatchCalls,
-                refuser,
-                Call::getShardId);
-        this.writeQueue = new AdmissionQueue<>(
+                responder::sendRefusal);
+        this.writeQueue = new AdmissionQueue(
                 context.environment(),
                 WRITE_BATCH_SIZE,
-                MAX_WRITE_WAIT_NANOS,
+                AdmissionLimits.MAX_QUEUE_WAIT_NANOS,
                 this::dispatchCalls,
-                refuser,
-                Call::getShardId);
+                responder::sendRefusal);
         this.heldCalls = new HeldCalls(context, responder, this::dispatchCall);
-        this.confirmations = new ReadConfirmations(context, data.state(), roles, responder, this::continueConfirmed);
+        this.confirmations = new ReadConfirmations(context, data.state(), roles, responder, this::queueConfirmed);
         this.workers = new WorkerQueues(context.environment());
         this.largeWrites = new LargeWrites(responder, context.settings().getLargeWriteBytes());
         this.pendingReplies = new PendingReplies(responder, context.settings().tailBytes());
@@ -94,13 +88,16 @@ public final class RequestHandler {
 
     public void handleRequest(Peer router, DataRequest request) {
         Call call = new Call(router, request);
-        call.readNanos = request.isPlainWrite() ? context.getNanoTime() : 0;
+        call.recordArrival(context.getNanoTime());
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (!responder.reserveMemory(call)) {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
+        } else if (!call.isWrite() && call.isFresh()) {
+            // It enters the queue once it has a read index, because only then does it cost anything.
+            dispatchRead(call);
         } else {
-            (call.isWrite() ? writeQueue : readQueue).submitRequest(call);
+            (call.isWrite() ? writeQueue : readQueue).submitCall(call, call.readNanos);
         }
     }
 
@@ -201,25 +198,25 @@ public final class RequestHandler {
     }
 
     private void dispatchCalls(List<Call> calls) {
-        for (int start = 0; start < calls.size(); start += PREFETCH_GROUP_SIZE) {
-            int end = Math.min(calls.size(), start + PREFETCH_GROUP_SIZE);
-            for (int i = start; i < end && end - start > 1; i++) {
-                DataRequest request = calls.get(i).request;
-                ShardState shard = data.state().findShard(request.shardId());
-                if (shard != null && shard.getPhase().hasStore()) {
-                    prefetcher.addCommand(shard.getReplica(), request.arguments());
-                }
+        for (int i = 0; i < calls.size() && calls.size() > 1; i++) {
+            DataRequest request = calls.get(i).request;
+            ShardState shard = data.state().findShard(request.shardId());
+            if (shard != null && shard.getPhase().hasStore()) {
+                prefetcher.addCommand(shard.getReplica(), request.arguments());
             }
-            prefetcher.prefetchRows();
-            for (int i = start; i < end; i++) {
-                dispatchCall(calls.get(i));
-            }
+        }
+        prefetcher.prefetchRows();
+        for (int i = 0; i < calls.size(); i++) {
+            dispatchCall(calls.get(i));
         }
     }
 
     private void dispatchCall(Call call) {
         if (call.isWrite()) {
             dispatchWrite(call, null);
+        } else if (call.isConfirmed) {
+            call.isConfirmed = false;
+            continueConfirmed(call);
         } else {
             dispatchRead(call);
         }
@@ -311,6 +308,15 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.BEHIND);
         } else {
             confirmations.addCall(call);
+        }
+    }
+
+    private void queueConfirmed(Call call) {
+        if (call.isWrite()) {
+            continueConfirmed(call);
+        } else {
+            call.isConfirmed = true;
+            readQueue.submitCall(call, context.getNanoTime());
         }
     }
 

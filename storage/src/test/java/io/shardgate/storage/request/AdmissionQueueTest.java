@@ -1,13 +1,15 @@
 package io.shardgate.storage.request;
 
-import static io.shardgate.storage.request.AdmissionQueue.MAX_BURST_NANOS;
-import static io.shardgate.storage.request.AdmissionQueue.MAX_SIZE;
-import static io.shardgate.storage.request.AdmissionQueue.MIN_SHEDDING_SIZE;
+import static io.shardgate.protocol.admission.AdmissionLimits.MAX_BURST_NANOS;
+import static io.shardgate.protocol.admission.AdmissionLimits.MAX_QUEUE_LENGTH;
+import static io.shardgate.protocol.admission.AdmissionLimits.MIN_SHEDDING_LENGTH;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.protocol.admission.TrafficClass;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,18 +21,19 @@ import org.junit.jupiter.api.Test;
 class AdmissionQueueTest {
     private static final int BATCH_SIZE = 256;
     private static final int MAX_WAIT_MILLIS = 50;
+    private static final int OTHER_FLOW_ID = TrafficClass.INTERACTIVE.createFlowId(1);
+    private static final int BULK_FLOW_ID = TrafficClass.BULK.createFlowId(0);
 
     private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
     private final List<Integer> dispatchedIds = new ArrayList<>();
     private final List<Integer> refusedIds = new ArrayList<>();
-    private final AdmissionQueue<Integer> queue = new AdmissionQueue<>(
+    private final AdmissionQueue queue = new AdmissionQueue(
             createEnvironment(),
             BATCH_SIZE,
             MAX_WAIT_MILLIS * MILLISECOND,
-            dispatchedIds::addAll,
-            refusedIds::add,
-            id -> id < 0 ? 1 : 0);
+            calls -> calls.forEach(this::executeCall),
+            (call, _) -> refusedIds.add((int) call.request.callId()));
     private long nowNanos;
     private int submittedCount;
 
@@ -46,12 +49,13 @@ class AdmissionQueueTest {
     }
 
     @Test
-    void letsAnotherShardOvertakeABurstInHalfOfEachBatch() {
+    void letsAnotherFlowOvertakeABurstInHalfOfEachBatch() {
         runBatch(3 * BATCH_SIZE, 1);
-        IntStream.rangeClosed(1, BATCH_SIZE).forEach(number -> queue.submitRequest(-number));
+        IntStream.rangeClosed(1, BATCH_SIZE).forEach(number -> submitCall(-number, OTHER_FLOW_ID, 0));
         runBatch(0, 1);
         assertThat(dispatchedIds).hasSize(2 * BATCH_SIZE);
         assertThat(dispatchedIds).filteredOn(id -> id < 0).hasSize(BATCH_SIZE / 2);
+
         runBatch(0, 1);
         runBatch(0, 1);
         assertThat(dispatchedIds)
@@ -61,8 +65,29 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void endsABatchOfSlowRequestsEarlyAndServesSmallOnesForEqualTime() {
+        IntStream.rangeClosed(1, 100).forEach(number -> submitCall(-number, BULK_FLOW_ID, 0));
+        runBatch(0, 0);
+        assertThat(dispatchedIds).containsExactly(-1);
+
+        runBatch(200, 0);
+        runBatch(0, 0);
+        assertThat(dispatchedIds).filteredOn(id -> id >= 0).hasSize(200);
+        assertThat(dispatchedIds).filteredOn(id -> id < 0).containsExactly(-1, -2, -3);
+    }
+
+    @Test
+    void startsNoRequestAfterItsDeadline() {
+        IntStream.range(0, BATCH_SIZE + 10).forEach(id -> submitCall(id, 0, 20));
+        runBatch(0, 21);
+        runBatch(0, 0);
+        assertThat(dispatchedIds).hasSize(BATCH_SIZE);
+        assertThat(refusedIds).hasSize(10);
+    }
+
+    @Test
     void refusesNothingFromAShortQueueAfterAPause() {
-        runBatch(BATCH_SIZE + MIN_SHEDDING_SIZE, 5_000);
+        runBatch(BATCH_SIZE + MIN_SHEDDING_LENGTH, 5_000);
         runBatch(0, 5_000);
         runBatch(0, 0);
         assertThat(dispatchedIds).hasSize(submittedCount);
@@ -91,14 +116,14 @@ class AdmissionQueueTest {
 
     @Test
     void refusesAtOnceWhenFull() {
-        runBatch(BATCH_SIZE + MAX_SIZE + 1, 0);
+        runBatch(BATCH_SIZE + MAX_QUEUE_LENGTH + 1, 0);
         assertThat(refusedIds).containsExactly(submittedCount - 1);
     }
 
     /** Runs one iteration of an event loop: the received requests, the timers and then the deferred tasks. */
     private void runBatch(int requestCount, int durationMillis) {
         for (int i = 0; i < requestCount; i++) {
-            queue.submitRequest(submittedCount++);
+            submitCall(submittedCount++, 0, 0);
         }
         for (int remainingCount = timers.size(); remainingCount > 0; remainingCount--) {
             timers.remove().run();
@@ -107,6 +132,19 @@ class AdmissionQueueTest {
             deferredTasks.remove().run();
         }
         nowNanos += durationMillis * MILLISECOND;
+    }
+
+    private void submitCall(int id, int flowId, int timeoutMillis) {
+        Call call = new Call(
+                null,
+                new DataRequest(id, 1, 0, 1, 1, 0, false, null, new byte[0][], 0, 0, false, flowId, timeoutMillis));
+        call.recordArrival(nowNanos);
+        queue.submitCall(call, nowNanos);
+    }
+
+    private void executeCall(Call call) {
+        dispatchedIds.add((int) call.request.callId());
+        nowNanos += call.request.flowId() == BULK_FLOW_ID ? MILLISECOND / 2 : 0;
     }
 
     private Environment createEnvironment() {
