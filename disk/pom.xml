@@ -11,11 +11,12 @@
   <dependencies>
     <dependency>
       <groupId>io.shardgate</groupId>
-      <artifactId>shardgate-storage</artifactId>
+      <artifactId>shardgate-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.shardgate</groupId>
       <artifactId>shardgate-transport</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

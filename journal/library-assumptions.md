@@ -18,7 +18,7 @@ about them. Each assumption below was compared with the library's source or manu
 | `keyMayExist` reads no file, and false means absent | `DBImpl::KeyMayExist` sets `kBlockCacheTier`. **It also returns false for any error**, which this code accepts because a read without I/O sees only verified blocks. It can report an empty value as found, so the store treats that as not cached. | `returnsOnlyCorrectRowsFromPartialCache` |
 | After a failed write, the store takes no more writes | `options.h`: `paranoid_checks` enters a read-only mode, and `max_bgerror_resume_count` of 0 turns off the resumption after retryable errors. The node exits on the first error. | The simulator's failed writes, on the model only |
 | Damage to the manifest is reported | **Not at its end.** `log::Reader` ignores an incomplete last record, so the store opens at an earlier flush. `MemberData` then replays the log, or reports corruption if the log no longer reaches back that far. | `StoreCatalogTest.reportsCorruptionOrEarlierSequenceAfterManifestTruncation`, for the store only |
-| `RocksDB.close` frees all of the instance's native memory | **No**: it leaves the private `defaultReadOptions_` open. `Databases.closeDatabase` closes it. | `DatabasesTest.freesTheReadOptionsThatRocksDbLeaks` |
+| `RocksDB.close` frees all of the instance's native memory | **No**: it leaves the private `defaultReadOptions_` open. `Databases.closeDatabase` closes it. | `RocksDatabaseCloserTest.freesTheReadOptionsThatRocksDbLeaks` |
 
 ## ZooKeeper 3.9.6 and Curator 5.9.0
 

@@ -16,7 +16,7 @@ could grow. `malloc_info` and the JVM's native memory tracking, which `tools/soa
 | Cause | Size | Result |
 |---|---|---|
 | Free memory in glibc's two arenas. Cache blocks and memtables drift between them, and each keeps its peak. | 116 to 141 MiB beside a cache of 307 | **The main cause.** Storage nodes now have one arena. |
-| `RocksDB.close` of rocksdbjni never closes the instance's private `ReadOptions`. | 200 bytes a move, without a bound | `Databases` closes them. None remained after 22,722 moves. |
+| `RocksDB.close` of rocksdbjni never closes the instance's private `ReadOptions`. | 200 bytes a move, without a bound | `RocksDatabaseCloser` closes them. None remained after 22,722 moves. |
 | The cancelled compaction timer of a closed instance stays allocated until it is due, after 12 hours. | 120 bytes a move | The period is now 5 minutes. The timers were level at 0.9 MiB from minute 8, at 17 moves a second. |
 | Blocks of deleted stores stay in the cache until it is full. | The cache's capacity | Looks like a leak in a small cluster: allocations rose for 18 minutes, and then stayed at 111 to 114 MiB. |
 | Compiled code and Netty's pools | 6 and up to 12 MiB above the first 10 minutes | Nearly level from minute 40 |

@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shardgate</groupId>
       <artifactId>shardgate-disk</artifactId>
     </dependency>
     <dependency>

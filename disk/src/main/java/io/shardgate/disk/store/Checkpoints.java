@@ -135,9 +135,9 @@ public final class Checkpoints {
         try {
             RocksDB database = RocksDB.openReadOnly(resources.getInspectOptions(), directory.toString());
             try {
-                return new Content(Databases.readSequence(database), Databases.listTableFiles(database));
+                return new Content(SequenceRow.readSequence(database), LiveFiles.listTableFiles(database));
             } finally {
-                Databases.closeDatabase(database);
+                RocksDatabaseCloser.closeDatabase(database);
             }
         } catch (RocksDBException e) {
             throw RocksErrors.convertException(e, "open checkpoint", directory);

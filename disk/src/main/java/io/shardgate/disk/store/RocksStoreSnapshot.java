@@ -18,7 +18,7 @@ final class RocksStoreSnapshot implements StoreSnapshot {
     RocksStoreSnapshot(StoreCalls calls, long sequence) {
         this.calls = calls;
         this.sequence = sequence;
-        snapshot = calls.database().getSnapshot();
+        snapshot = calls.getDatabase().getSnapshot();
     }
 
     @Override
@@ -30,7 +30,7 @@ final class RocksStoreSnapshot implements StoreSnapshot {
     public synchronized byte @Nullable [] getRow(byte[] key) {
         return calls.callRead("read", () -> {
                     try (ReadOptions options = createReadOptions()) {
-                        return Optional.ofNullable(calls.database().get(options, key));
+                        return Optional.ofNullable(calls.getDatabase().get(options, key));
                     }
                 })
                 .orElse(null);
@@ -40,23 +40,23 @@ final class RocksStoreSnapshot implements StoreSnapshot {
     public synchronized void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
         calls.runRead("scan", () -> {
             try (ReadOptions options = createReadOptions()) {
-                Databases.scanRows(
-                        calls.database(),
+                StoreReader.iterateRows(
+                        calls.getDatabase(),
                         options,
                         fromKey,
                         toKey,
-                        (key, value) -> !Arrays.equals(key, Databases.SEQUENCE_KEY) && visitor.visitRow(key, value));
+                        (key, value) -> !Arrays.equals(key, SequenceRow.KEY) && visitor.visitRow(key, value));
             }
         });
     }
 
     @Override
     public synchronized void closeSnapshot() {
-        if (snapshot != null && calls.guard().tryBeginCall()) {
+        if (snapshot != null && calls.getGuard().tryBeginCall()) {
             try {
-                calls.database().releaseSnapshot(snapshot);
+                calls.getDatabase().releaseSnapshot(snapshot);
             } finally {
-                calls.guard().endCall();
+                calls.getGuard().endCall();
             }
         }
         snapshot = null;

@@ -1,6 +1,5 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowReader;
@@ -36,6 +35,8 @@ final class StagedRows {
     private static final int HEADER_BYTES = 12;
     private static final int DELETION_LENGTH = -1;
     private static final int SLOTS_PER_FIELD_LIST = 8;
+    /** The first byte of the keys of hash fields. Scans of other tables are correct too, but visit every staged row. */
+    private static final byte FIELD_TABLE = 'F';
 
     private final byte[] records;
     private final ByteBuffer view;
@@ -101,7 +102,7 @@ final class StagedRows {
 
     /** Returns the newest change of each row from {@code fromKey} to {@code toKey}, exclusive, in key order. */
     List<RowChange> listChanges(byte[] fromKey, byte[] toKey) {
-        IntStream offsets = RowReader.hasCommonPrefix(fromKey, toKey) && CommandEngine.isFieldKey(fromKey)
+        IntStream offsets = RowReader.hasCommonPrefix(fromKey, toKey) && fromKey[0] == FIELD_TABLE
                 ? IntStream.iterate(
                         fieldListHeads.getAcquire(getFieldList(fromKey)),
                         offset -> offset != 0,
@@ -155,7 +156,7 @@ final class StagedRows {
         boolean isNewRow = slots.getPlain(slot) == 0;
         rowCount += isNewRow ? 1 : 0;
         slots.setRelease(slot, getTag(hash) | offset);
-        if (isNewRow && CommandEngine.isFieldKey(key)) {
+        if (isNewRow && key[0] == FIELD_TABLE) {
             int list = getFieldList(key);
             view.putInt(offset + NEXT_FIELD_OFFSET, fieldListHeads.getPlain(list));
             fieldListHeads.setRelease(list, offset);

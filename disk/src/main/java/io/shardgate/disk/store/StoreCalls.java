@@ -9,13 +9,68 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** Runs calls on the database of a store: it keeps the database open, and diagnoses their failures. */
-record StoreCalls(RocksDB database, CloseGuard guard, StoreIntegrity integrity, Path directory, ReadHangs readHangs) {
+final class StoreCalls {
     interface Operation {
         void runOperation() throws RocksDBException;
     }
 
     interface Query<T> {
         T callOperation() throws IOException, RocksDBException;
+    }
+
+    private final RocksDB database;
+    private final CloseGuard guard;
+    private final StoreIntegrity integrity;
+    private final Path directory;
+    private final ReadHangs readHangs;
+
+    /** An error that background work found. The next write or flush throws it. */
+    private volatile @Nullable RocksDBException backgroundFailure;
+
+    StoreCalls(RocksDB database, StoreIntegrity integrity, Path directory, ReadHangs readHangs) {
+        this.database = database;
+        this.integrity = integrity;
+        this.directory = directory;
+        this.readHangs = readHangs;
+        guard = new CloseGuard("store=" + directory);
+    }
+
+    RocksDB getDatabase() {
+        return database;
+    }
+
+    CloseGuard getGuard() {
+        return guard;
+    }
+
+    StoreIntegrity getIntegrity() {
+        return integrity;
+    }
+
+    boolean isWritable() {
+        return !guard.isClosed() && backgroundFailure == null;
+    }
+
+    void throwBackgroundFailure() throws RocksDBException {
+        RocksDBException failure = backgroundFailure;
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    /** Does nothing once the store is closed, and keeps a failure for {@link #throwBackgroundFailure}. */
+    void runBackgroundOperation(Operation operation) {
+        if (guard.tryBeginCall()) {
+            try {
+                operation.runOperation();
+            } catch (RocksDBException e) {
+                if (!guard.isClosed()) {
+                    backgroundFailure = e;
+                }
+            } finally {
+                guard.endCall();
+            }
+        }
     }
 
     void runOperation(String name, Operation operation) {

@@ -60,7 +60,7 @@ final class StoreIntegrity {
         // A corruption that names no table file is a broken invariant, which the other members may meet too.
         List<String> tableNames = RocksErrors.listTableNames(cause);
         try {
-            for (CheckpointFile file : Databases.listTableFiles(database)) {
+            for (CheckpointFile file : LiveFiles.listTableFiles(database)) {
                 if (findDamage() != null || !tableNames.contains(file.name())) {
                     continue;
                 }
@@ -81,7 +81,7 @@ final class StoreIntegrity {
 
     /** Verifies CURRENT, the manifest, and the table files with one of {@code tableNames}. */
     void verifyFiles(List<String> tableNames) throws IOException, RocksDBException {
-        for (CheckpointFile file : Databases.listLiveFiles(database)) {
+        for (CheckpointFile file : LiveFiles.listLiveFiles(database)) {
             if (!file.name().endsWith(FileVerifier.TABLE_SUFFIX) || tableNames.contains(file.name())) {
                 verifyFile(file);
             }
@@ -93,7 +93,7 @@ final class StoreIntegrity {
     long verifyNextFiles(long maxBytes) throws IOException, RocksDBException {
         synchronized (unverifiedFiles) {
             if (unverifiedFiles.isEmpty()) {
-                unverifiedFiles.addAll(Databases.listLiveFiles(database));
+                unverifiedFiles.addAll(LiveFiles.listLiveFiles(database));
             }
             long budgetBytes = Math.max(1, maxBytes);
             while (budgetBytes > 0 && !unverifiedFiles.isEmpty()) {
@@ -143,7 +143,7 @@ final class StoreIntegrity {
     private void verifyFile(CheckpointFile file) throws IOException, RocksDBException {
         String reason = classifier.findFileDamage(directory, file);
         if (reason != null
-                && Databases.listLiveFiles(database).stream()
+                && LiveFiles.listLiveFiles(database).stream()
                         .anyMatch(liveFile -> liveFile.name().equals(file.name()))) {
             recordDamage(reason);
         }

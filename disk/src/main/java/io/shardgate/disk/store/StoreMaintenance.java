@@ -101,16 +101,16 @@ final class StoreMaintenance implements AutoCloseable {
     /** Compacts the stores with garbage, one at a time, without waiting until they are idle. */
     private void reclaimSpace() throws IOException {
         for (RocksShardStore store : openStores) {
-            long garbageBytes = store.flushAndEstimateGarbage();
-            if (garbageBytes > Math.max(RocksShardStore.MIN_GARBAGE_BYTES, store.getSizeBytes() / 32)) {
+            long garbageBytes = store.getCompactor().flushAndEstimateGarbage();
+            if (garbageBytes > Math.max(StoreCompactor.MIN_GARBAGE_BYTES, store.getSizeBytes() / 32)) {
                 reserve.releaseForData(Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2));
                 limitCompactions(reserve.getFileStore().getUsableSpace());
-                store.shrinkLevelZero();
-                if (!store.compactStore()) {
+                store.getCompactor().shrinkLevelZero();
+                if (!store.getCompactor().compactStore()) {
                     releaseHalfOfReserve();
                 }
 
-            } else if (store.getBacklog() > 0) {
+            } else if (store.getSizes().getBacklog() > 0) {
                 // A compaction of level 0 may be waiting for space, and would finally stall the deletions.
                 releaseHalfOfReserve();
             }
@@ -118,7 +118,9 @@ final class StoreMaintenance implements AutoCloseable {
     }
 
     private void shrinkBacklogs() {
-        openStores.stream().filter(store -> store.getBacklog() > 0).forEach(RocksShardStore::shrinkLevelZero);
+        openStores.stream()
+                .filter(store -> store.getSizes().getBacklog() > 0)
+                .forEach(store -> store.getCompactor().shrinkLevelZero());
     }
 
     private void releaseHalfOfReserve() throws IOException {
@@ -133,8 +135,10 @@ final class StoreMaintenance implements AutoCloseable {
         uncheckedBytes.set(0);
         openStores.forEach(RocksShardStore::updateSizesIfStale);
         enforceMemtableBudget();
-        int backlog =
-                openStores.stream().mapToInt(RocksShardStore::getBacklog).max().orElse(0);
+        int backlog = openStores.stream()
+                .mapToInt(store -> store.getSizes().getBacklog())
+                .max()
+                .orElse(0);
         resources.setWriteRate(CompactionRate.computeBytesPerSecond(backlog));
         if (backlog > 0) {
             memoryThread.requestDelayedRun(SIZE_UPDATE_DELAY);
@@ -148,13 +152,13 @@ final class StoreMaintenance implements AutoCloseable {
     private void enforceMemtableBudget() {
         long totalBytes = 0;
         for (RocksShardStore store : openStores) {
-            totalBytes += store.getMemtableBytes();
+            totalBytes += store.getSizes().getMemtableBytes();
         }
         while (totalBytes > memtableBudgetBytes) {
             RocksShardStore largest = openStores.stream()
-                    .max(Comparator.comparingLong(RocksShardStore::getMemtableBytes))
+                    .max(Comparator.comparingLong(store -> store.getSizes().getMemtableBytes()))
                     .orElse(null);
-            long freedBytes = largest == null ? 0 : largest.getMemtableBytes();
+            long freedBytes = largest == null ? 0 : largest.getSizes().getMemtableBytes();
             if (largest == null || freedBytes == 0) {
                 return;
             }
@@ -165,7 +169,7 @@ final class StoreMaintenance implements AutoCloseable {
 
     private void cleanIdleStores() {
         for (RocksShardStore store : openStores) {
-            if (!store.reclaimSpaceIfIdle(idleDelay)) {
+            if (!store.getCompactor().reclaimSpaceIfIdle(idleDelay)) {
                 cleanupThread.requestDelayedRun(idleDelay);
             }
         }

@@ -190,7 +190,7 @@ class RocksShardStoreTest {
         store.applyBatch(List.of(new RowChange(Kind.DISCARD_RANGE, createKey(100), createKey(5000))), 2);
         assertCachedRow(createKey(100), null);
         store.flushStore();
-        ((RocksShardStore) store).reclaimSpaceIfIdle(Duration.ZERO);
+        ((RocksShardStore) store).getCompactor().reclaimSpaceIfIdle(Duration.ZERO);
         reopenStore();
         assertThat(store.getRowIfCached(createKey(15_000))).isSameAs(ShardStore.NOT_CACHED);
         assertThat(store.getRowIfCached(createKey(30_000))).isNull();

@@ -9,19 +9,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-class DatabasesTest {
+class RocksDatabaseCloserTest {
     @Test
     void freesTheReadOptionsThatRocksDbLeaks(@TempDir Path directory) throws IOException, RocksDBException {
         try (RocksResources resources = new RocksResources(16 << 20, Long.MAX_VALUE)) {
             RocksDB database = RocksDB.open(resources.getCreateOptions(), directory.toString());
             database.close();
-            assertThat(Databases.getDefaultReadOptions(database).isOwningHandle())
-                    .as("rocksdbjni still leaks the options; otherwise remove Databases")
+            assertThat(RocksDatabaseCloser.getDefaultReadOptions(database).isOwningHandle())
+                    .as("rocksdbjni still leaks the options; otherwise remove RocksDatabaseCloser")
                     .isTrue();
 
-            Databases.closeDatabase(database);
+            RocksDatabaseCloser.closeDatabase(database);
 
-            assertThat(Databases.getDefaultReadOptions(database).isOwningHandle())
+            assertThat(RocksDatabaseCloser.getDefaultReadOptions(database).isOwningHandle())
                     .isFalse();
         }
     }

@@ -1,0 +1,92 @@
+package io.shardgate.disk.store;
+
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.row.MergingVisitor;
+import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowVisitor;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Holder;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+/** Reads the newest rows of one store. Thread-safe. */
+final class StoreReader {
+    private final StoreCalls calls;
+    private final StoreWriter writer;
+    private final LargestKeys largestKeys;
+    private final CacheProbePolicy probePolicy = new CacheProbePolicy();
+
+    StoreReader(StoreCalls calls, StoreWriter writer, LargestKeys largestKeys) {
+        this.calls = calls;
+        this.writer = writer;
+        this.largestKeys = largestKeys;
+    }
+
+    /** Sets the bounds of {@code options}, which the caller closes and does not use again. */
+    static void iterateRows(RocksDB database, ReadOptions options, byte[] fromKey, byte[] toKey, RowVisitor visitor)
+            throws RocksDBException {
+        options.setTotalOrderSeek(!RowReader.hasCommonPrefix(fromKey, toKey));
+        try (Slice upperBound = new Slice(toKey);
+                RocksIterator iterator = database.newIterator(options.setIterateUpperBound(upperBound))) {
+            iterator.seek(fromKey);
+            while (iterator.isValid() && visitor.visitRow(iterator.key(), iterator.value())) {
+                iterator.next();
+            }
+            iterator.status();
+        }
+    }
+
+    /** The staged rows come first, because they are replaced only after RocksDB has them. */
+    @SuppressWarnings("ReferenceEquality")
+    byte @Nullable [] findRow(byte[] key, boolean isCachedOnly) {
+        calls.getGuard().beginCall();
+        try {
+            byte[] value = writer.getStagedRows().getRow(key);
+            if (value != StagedRows.NOT_STAGED) {
+                return value;
+            } else if (largestKeys.isAboveBound(key)) {
+                return null;
+            } else if (!isCachedOnly) {
+                return calls.readRow(key);
+            } else if (!probePolicy.shouldProbe(key)) {
+                return ShardStore.NOT_CACHED;
+            }
+            value = readCachedRow(key);
+            probePolicy.recordProbe(key, value == ShardStore.NOT_CACHED);
+            return value;
+        } catch (RocksDBException e) {
+            throw calls.getIntegrity().diagnoseFailure(e, "read");
+        } finally {
+            calls.getGuard().endCall();
+        }
+    }
+
+    private byte @Nullable [] readCachedRow(byte[] key) {
+        Holder<byte[]> holder = new Holder<>();
+        if (!calls.getDatabase().keyMayExist(key, holder)) {
+            return null;
+        }
+        // KeyMayExist reports an empty value, not a missing one, when an index block is not in the cache.
+        byte[] value = holder.getValue();
+        return value == null || value.length == 0 ? ShardStore.NOT_CACHED : value;
+    }
+
+    void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+        // Copied first, because the staged rows are replaced only after RocksDB has them.
+        MergingVisitor.mergeRows(
+                writer.getStagedRows().listChanges(fromKey, toKey),
+                merger -> scanDatabase(fromKey, toKey, merger),
+                visitor);
+    }
+
+    private void scanDatabase(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+        calls.runRead("scan", () -> {
+            try (ReadOptions options = new ReadOptions()) {
+                iterateRows(calls.getDatabase(), options, fromKey, toKey, visitor);
+            }
+        });
+    }
+}
