@@ -26,12 +26,16 @@ final class GarbageEstimator {
         long garbageBytes = tableBytes - database.getLongProperty("rocksdb.estimate-live-data-size");
         garbageBytes += 2 * deletionCount * (tableBytes / Math.max(entryCount, 1));
         for (Map.Entry<byte[], byte[]> range : discardedRanges.getEndsByStart().entrySet()) {
-            try (Slice start = new Slice(range.getKey());
-                    Slice end = new Slice(range.getValue())) {
-                garbageBytes += database.getApproximateSizes(
-                                List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
-            }
+            garbageBytes += estimateRangeBytes(database, range.getKey(), range.getValue());
         }
         return garbageBytes;
+    }
+
+    /** Returns the bytes that all table files have between the two keys, to the nearest block. */
+    static long estimateRangeBytes(RocksDB database, byte[] fromKey, byte[] toKey) {
+        try (Slice start = new Slice(fromKey);
+                Slice end = new Slice(toKey)) {
+            return database.getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+        }
     }
 }

@@ -24,6 +24,7 @@ import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
+import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -163,6 +164,7 @@ final class RocksResources implements AutoCloseable {
         DBOptions databaseOptions = registerReference(DBOptions.getDBOptionsFromProps(properties));
         Options options = registerReference(new Options(databaseOptions, registerReference(new ColumnFamilyOptions())))
                 .setTableFormatConfig(tableConfig)
+                .setMergeOperator(registerReference(new StringAppendOperator("")))
                 .useFixedLengthPrefixExtractor(RowReader.SCAN_PREFIX_BYTES)
                 .setMaxFileOpeningThreads(1)
                 .setTableCacheNumshardbits(1)

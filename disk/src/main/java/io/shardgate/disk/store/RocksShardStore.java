@@ -42,7 +42,7 @@ final class RocksShardStore implements ShardStore {
             sizes = new StoreSizes(database, context.maintenance());
             LargestKeys largestKeys = new LargestKeys(database);
             writer = new StoreWriter(context, database, sizes, largestKeys);
-            reader = new StoreReader(calls, writer, largestKeys);
+            reader = new StoreReader(calls, writer, largestKeys, context.compressor());
             compactor = new StoreCompactor(resources, calls, writer, sizes);
             sizes.updateSizes();
         } catch (RocksDBException | RuntimeException e) {
@@ -119,7 +119,7 @@ final class RocksShardStore implements ShardStore {
 
     @Override
     public StoreSnapshot openSnapshot() {
-        return calls.callOperation("open a snapshot of", () -> writer.openSnapshot(calls));
+        return calls.callOperation("open a snapshot of", () -> writer.openSnapshot(reader));
     }
 
     @Override
@@ -137,6 +137,7 @@ final class RocksShardStore implements ShardStore {
         if (calls.getGuard().markClosed()) {
             compactor.abortCompactions();
             calls.getGuard().waitForCalls();
+            reader.releaseSnapshots();
             RocksDatabaseCloser.closeDatabase(database);
             sizes.clearUnflushedBytes();
             closeListener.run();

@@ -1,24 +1,35 @@
 package io.shardgate.disk.store;
 
 import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowVisitor;
+import io.shardgate.disk.file.CloseGuard;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.Snapshot;
 
-/** A RocksDB snapshot. Its rows are read once, so they do not enter the block cache. */
+/** A RocksDB snapshot, which any number of threads may read at once. */
 final class RocksStoreSnapshot implements StoreSnapshot {
     private final StoreCalls calls;
+    private final ValueCompressor compressor;
     private final long sequence;
-    private @Nullable Snapshot snapshot;
+    private final Consumer<RocksStoreSnapshot> releaseListener;
+    private final Snapshot snapshot;
+    private final ReadOptions lookupOptions;
+    private final CloseGuard guard = new CloseGuard("the snapshot");
 
     /** RocksDB must hold exactly the batches up to {@code sequence} during this call. */
-    RocksStoreSnapshot(StoreCalls calls, long sequence) {
+    RocksStoreSnapshot(
+            StoreCalls calls, ValueCompressor compressor, long sequence, Consumer<RocksStoreSnapshot> releaseListener) {
         this.calls = calls;
+        this.compressor = compressor;
         this.sequence = sequence;
+        this.releaseListener = releaseListener;
         snapshot = calls.getDatabase().getSnapshot();
+        lookupOptions = new ReadOptions().setSnapshot(snapshot);
     }
 
     @Override
@@ -27,45 +38,50 @@ final class RocksStoreSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public synchronized byte @Nullable [] getRow(byte[] key) {
-        return calls.callRead("read", () -> {
-                    try (ReadOptions options = createReadOptions()) {
-                        return Optional.ofNullable(calls.getDatabase().get(options, key));
-                    }
-                })
-                .orElse(null);
+    public byte @Nullable [] getRow(byte[] key) {
+        guard.beginCall();
+        try {
+            return calls.callRead(
+                            "read",
+                            () -> Optional.ofNullable(calls.getDatabase().get(lookupOptions, key))
+                                    .map(storedValue -> compressor.decodeValue(key, storedValue)))
+                    .orElse(null);
+        } finally {
+            guard.endCall();
+        }
     }
 
     @Override
-    public synchronized void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
-        calls.runRead("scan", () -> {
-            try (ReadOptions options = createReadOptions()) {
-                StoreReader.iterateRows(
-                        calls.getDatabase(),
-                        options,
-                        fromKey,
-                        toKey,
-                        (key, value) -> !Arrays.equals(key, SequenceRow.KEY) && visitor.visitRow(key, value));
-            }
-        });
+    public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+        guard.beginCall();
+        try (ReadOptions options =
+                new ReadOptions().setSnapshot(snapshot).setFillCache(RowReader.hasCommonPrefix(fromKey, toKey))) {
+            calls.runRead(
+                    "scan",
+                    () -> StoreReader.iterateRows(
+                            calls.getDatabase(),
+                            options,
+                            fromKey,
+                            toKey,
+                            (key, value) -> !Arrays.equals(key, SequenceRow.KEY)
+                                    && visitor.visitRow(key, compressor.decodeValue(key, value))));
+        } finally {
+            guard.endCall();
+        }
     }
 
     @Override
-    public synchronized void closeSnapshot() {
-        if (snapshot != null && calls.getGuard().tryBeginCall()) {
-            try {
-                calls.getDatabase().releaseSnapshot(snapshot);
-            } finally {
-                calls.getGuard().endCall();
-            }
+    public void closeSnapshot() {
+        if (guard.markClosed()) {
+            guard.waitForCalls();
+            calls.runBackgroundOperation(this::releaseSnapshot);
         }
-        snapshot = null;
     }
 
-    private ReadOptions createReadOptions() {
-        if (snapshot == null) {
-            throw new IllegalStateException("the snapshot at sequence=" + sequence + " is closed");
-        }
-        return new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+    /** The caller keeps the database open, and no read is running or follows. */
+    void releaseSnapshot() {
+        lookupOptions.close();
+        calls.getDatabase().releaseSnapshot(snapshot);
+        releaseListener.accept(this);
     }
 }

@@ -67,11 +67,11 @@ final class StagedRows {
         return rowCount == 0;
     }
 
-    /** Adds all of {@code changes}, or returns false and adds none if they do not fit or one discards a range. */
+    /** Adds all of {@code changes}, or returns false and adds none if they do not fit or one appends or discards. */
     boolean addChanges(List<RowChange> changes) {
         long byteCount = 0;
         for (RowChange change : changes) {
-            if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
+            if (change.kind() == RowChange.Kind.DISCARD_RANGE || change.kind() == RowChange.Kind.APPEND) {
                 return false;
             }
             byteCount += HEADER_BYTES + change.key().length + change.value().length;

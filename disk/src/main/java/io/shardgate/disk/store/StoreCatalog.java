@@ -70,6 +70,7 @@ public final class StoreCatalog implements AutoCloseable {
                 new RocksResources(settings.memoryBytes(), deleter.getReserve().getVolumeBytes());
         context = new StoreContext(
                 resources,
+                new ValueCompressor(),
                 new StoreMaintenance(openStoresById.values(), resources, deleter.getReserve(), settings.idleDelay()),
                 new Checkpoints(settings, resources, deleter, verifier, classifier),
                 verifier,
@@ -169,6 +170,7 @@ public final class StoreCatalog implements AutoCloseable {
         openStoresById.values().forEach(RocksShardStore::closeStore);
         context.maintenance().close();
         context.resources().close();
+        context.compressor().close();
     }
 
     private void loadDirectory(Path path) throws IOException {

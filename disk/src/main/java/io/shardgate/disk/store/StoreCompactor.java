@@ -1,8 +1,10 @@
 package io.shardgate.disk.store;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -10,6 +12,7 @@ import org.rocksdb.RocksDBException;
 /** Runs the compactions of one store that RocksDB does not start by itself. Thread-safe. */
 final class StoreCompactor {
     static final long MIN_GARBAGE_BYTES = 64 << 10;
+    private static final long MAX_READ_SNAPSHOT_SECONDS = 2;
 
     private final RocksResources resources;
     private final StoreCalls calls;
@@ -37,10 +40,13 @@ final class StoreCompactor {
     }
 
     /**
-     * Flushes an idle store, and compacts it if a third of its files is garbage: without writes, RocksDB starts neither.
-     * Returns false if that must be tried again later.
+     * Compacts the store if a third of its files is garbage. RocksDB would wait for enough further writes, which may never
+     * come. An idle store is also flushed, and freed of overwritten rows. Returns false if another call must follow.
      */
-    boolean reclaimSpaceIfIdle(Duration idleDelay) {
+    boolean reclaimSpace(Duration idleDelay) {
+        if (cleanedSequence.get() != writer.getAppliedSequence()) {
+            calls.runBackgroundOperation(this::compactGarbageRanges);
+        }
         if (System.nanoTime() - writer.getLastWriteNanos() < idleDelay.toNanos()) {
             return false;
         }
@@ -48,13 +54,15 @@ final class StoreCompactor {
         if (cleanedSequence.getAndSet(sequence) != sequence) {
             calls.runBackgroundOperation(() -> {
                 writer.flushRows();
-                if (GarbageEstimator.estimateGarbageBytes(database, writer.getDiscardedRanges())
+                if (hasOldSnapshot()) {
+                    cleanedSequence.set(-1);
+                } else if (GarbageEstimator.estimateGarbageBytes(database, writer.getDiscardedRanges())
                         > Math.max(MIN_GARBAGE_BYTES, sizes.getSizeBytes() / 3)) {
                     compactAllFiles();
                 }
             });
         }
-        return true;
+        return cleanedSequence.get() >= 0;
     }
 
     /** Returns 0, without a flush, if the store has not changed since the last call. */
@@ -90,14 +98,38 @@ final class StoreCompactor {
         return estimatedSequence >= 0;
     }
 
-    private synchronized void compactAllFiles() throws RocksDBException {
+    private void compactGarbageRanges() throws RocksDBException {
+        if (database.getLongProperty("rocksdb.live-sst-files-size") < 3 * MIN_GARBAGE_BYTES || hasOldSnapshot()) {
+            return;
+        }
+        for (GarbageSampler.KeyRange range :
+                new GarbageSampler(database, resources.getInspectOptions()).findGarbageRanges()) {
+            writer.flushRows();
+            compactRange(range.fromKey(), range.toKey());
+        }
+    }
+
+    /** A lasting snapshot that precedes a write, such as the scrub's, may keep the garbage however often it is compacted. */
+    private boolean hasOldSnapshot() throws RocksDBException {
+        long creationSeconds = database.getLongProperty("rocksdb.oldest-snapshot-time");
+        return creationSeconds != 0
+                && Instant.now().getEpochSecond() - creationSeconds > MAX_READ_SNAPSHOT_SECONDS
+                && database.getLongProperty("rocksdb.oldest-snapshot-sequence") < database.getLatestSequenceNumber();
+    }
+
+    private void compactAllFiles() throws RocksDBException {
         writer.getDiscardedRanges().clearRanges();
+        compactRange(null, null);
+    }
+
+    /** A null key leaves that end of the range open. */
+    private synchronized void compactRange(byte @Nullable [] fromKey, byte @Nullable [] toKey) throws RocksDBException {
         manualCompactionCount.incrementAndGet();
         try (CompactRangeOptions options = new CompactRangeOptions()
                 .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
             if (!calls.getGuard().isClosed()) {
-                database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+                database.compactRange(database.getDefaultColumnFamily(), fromKey, toKey, options);
             }
         } catch (RocksDBException e) {
             if (!RocksErrors.isCompactionTooLarge(e)) {

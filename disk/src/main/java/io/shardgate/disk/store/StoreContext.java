@@ -3,6 +3,7 @@ package io.shardgate.disk.store;
 /** What the stores of a node have in common. */
 record StoreContext(
         RocksResources resources,
+        ValueCompressor compressor,
         StoreMaintenance maintenance,
         Checkpoints checkpoints,
         FileVerifier verifier,

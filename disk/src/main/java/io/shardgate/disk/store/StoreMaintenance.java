@@ -24,7 +24,7 @@ final class StoreMaintenance implements AutoCloseable {
     private final AtomicLong uncheckedBytes = new AtomicLong();
     private final AtomicLong unflushedBytes = new AtomicLong();
     private final BackgroundThread memoryThread = new BackgroundThread("store-memory", this::enforceLimits);
-    private final BackgroundThread cleanupThread = new BackgroundThread("store-cleanup", this::cleanIdleStores);
+    private final BackgroundThread cleanupThread = new BackgroundThread("store-cleanup", this::cleanStores);
     private final BackgroundThread diagnosisThread = new BackgroundThread("store-diagnosis", this::diagnoseStores);
     private final BackgroundThread reclaimThread = new BackgroundThread("store-reclaim", this::reclaimSpace);
     private final BackgroundThread backlogThread = new BackgroundThread("store-backlog", this::shrinkBacklogs);
@@ -167,9 +167,9 @@ final class StoreMaintenance implements AutoCloseable {
         }
     }
 
-    private void cleanIdleStores() {
+    private void cleanStores() {
         for (RocksShardStore store : openStores) {
-            if (!store.getCompactor().reclaimSpaceIfIdle(idleDelay)) {
+            if (!store.getCompactor().reclaimSpace(idleDelay)) {
                 cleanupThread.requestDelayedRun(idleDelay);
             }
         }

@@ -87,11 +87,11 @@ final class StoreWriter {
         }
     }
 
-    StoreSnapshot openSnapshot(StoreCalls calls) throws RocksDBException {
+    StoreSnapshot openSnapshot(StoreReader reader) throws RocksDBException {
         writeLock.lock();
         try {
             writeStagedRows();
-            return new RocksStoreSnapshot(calls, appliedSequence);
+            return reader.openSnapshot(appliedSequence);
         } finally {
             writeLock.unlock();
         }
@@ -147,15 +147,18 @@ final class StoreWriter {
         context.maintenance().scheduleCleanup();
     }
 
-    /** Trims the ranges and appends the sequence. Sorting the rows gains nothing (journal/shard-stores.md). */
+    /** Coalesces the rows, compresses their values, trims the ranges and appends the sequence. */
     private List<RowChange> prepareChanges(List<RowChange> changes, long sequence) {
-        List<RowChange> prepared = new ArrayList<>(changes.size() + 1);
-        for (RowChange change : changes) {
-            if (change.kind() != RowChange.Kind.DISCARD_RANGE) {
-                largestKeys.addKey(change.key());
-                prepared.add(change);
-            } else {
-                discardedRanges.addRange(change).ifPresent(prepared::add);
+        List<RowChange> prepared = new ArrayList<>();
+        for (RowChange change : RowCoalescer.coalesceChanges(changes)) {
+            switch (change.kind()) {
+                case DISCARD_RANGE -> discardedRanges.addRange(change).ifPresent(prepared::add);
+                case DELETE -> prepared.add(change);
+                default -> {
+                    largestKeys.addKey(change.key());
+                    byte[] storedValue = context.compressor().encodeValue(change.key(), change.value());
+                    prepared.add(new RowChange(change.kind(), change.key(), storedValue));
+                }
             }
         }
         prepared.add(SequenceRow.createChange(sequence));

@@ -190,7 +190,7 @@ class RocksShardStoreTest {
         store.applyBatch(List.of(new RowChange(Kind.DISCARD_RANGE, createKey(100), createKey(5000))), 2);
         assertCachedRow(createKey(100), null);
         store.flushStore();
-        ((RocksShardStore) store).getCompactor().reclaimSpaceIfIdle(Duration.ZERO);
+        ((RocksShardStore) store).getCompactor().reclaimSpace(Duration.ZERO);
         reopenStore();
         assertThat(store.getRowIfCached(createKey(15_000))).isSameAs(ShardStore.NOT_CACHED);
         assertThat(store.getRowIfCached(createKey(30_000))).isNull();
@@ -277,7 +277,7 @@ class RocksShardStoreTest {
 
     private void applyNumberedBatch(int valueBytes) {
         long sequence = store.getAppliedSequence() + 1;
-        byte[] value = new byte[valueBytes];
+        byte[] value = createRandomBytes(sequence, valueBytes);
         store.applyBatch(
                 List.of(createPut(encodeText("a" + sequence), value), createPut(encodeText("z" + sequence), value)),
                 sequence);
