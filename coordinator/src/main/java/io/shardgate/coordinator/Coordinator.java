@@ -1,5 +1,12 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.coordinator.admin.ElectionCandidate;
+import io.shardgate.coordinator.admin.RouterRegistry;
+import io.shardgate.coordinator.metadata.MetadataStore;
+import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.runtime.CoordinatorMetrics;
+import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import io.shardgate.core.admin.AdminResult.NotElected;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.codec.FormatLevels;
@@ -41,7 +48,7 @@ public final class Coordinator implements StateMachine {
 
     @Override
     public void handleStart() {
-        CoordinatorMetrics.registerGauges(environment.getMetrics(), () -> elected);
+        CoordinatorGauges.registerGauges(environment.getMetrics(), () -> elected);
         store.joinElection(new ElectionListener());
     }
 

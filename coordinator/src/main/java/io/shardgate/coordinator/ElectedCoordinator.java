@@ -1,5 +1,36 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.coordinator.admin.AdminService;
+import io.shardgate.coordinator.admin.BalancerCommands;
+import io.shardgate.coordinator.admin.CoordinatorRegistry;
+import io.shardgate.coordinator.admin.ElectionCandidate;
+import io.shardgate.coordinator.admin.FormatLevelManager;
+import io.shardgate.coordinator.admin.LinkFaultService;
+import io.shardgate.coordinator.admin.MaintenanceCommands;
+import io.shardgate.coordinator.admin.MoveCommands;
+import io.shardgate.coordinator.admin.RecoveryCommands;
+import io.shardgate.coordinator.admin.RouterRegistry;
+import io.shardgate.coordinator.admin.StatusBuilder;
+import io.shardgate.coordinator.admin.StopCheck;
+import io.shardgate.coordinator.admin.TopologyCommands;
+import io.shardgate.coordinator.balance.Balancer;
+import io.shardgate.coordinator.balance.MoveScheduler;
+import io.shardgate.coordinator.health.ReachabilityMonitor;
+import io.shardgate.coordinator.membership.DirectoryAdvice;
+import io.shardgate.coordinator.membership.GroupSupervisor;
+import io.shardgate.coordinator.membership.GroupSupervisors;
+import io.shardgate.coordinator.membership.NodeAdmission;
+import io.shardgate.coordinator.metadata.MetadataStore;
+import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.coordinator.move.MoveTracker;
+import io.shardgate.coordinator.placement.PlacementManager;
+import io.shardgate.coordinator.recovery.GroupRecoveries;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.MapPublisher;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.NodeRegistry;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
@@ -62,7 +93,7 @@ final class ElectedCoordinator {
 
         balancer = new Balancer(context, state, tracker);
         TopologyCommands topology = new TopologyCommands(context, state, supervisors);
-        PlacementManager placement = new PlacementManager(context, state, supervisors, topology);
+        PlacementManager placement = new PlacementManager(context, state, supervisors, topology::replaceNode);
         statusBuilder = new StatusBuilder(
                 context, routers, coordinators, state, tracker, balancer, publisher, formatLevels, placement);
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
@@ -138,7 +169,7 @@ final class ElectedCoordinator {
     }
 
     long countGroups(Predicate<Group> filter) {
-        return state.groups.values().stream().filter(filter).count();
+        return state.getGroups().values().stream().filter(filter).count();
     }
 
     int countRunningMoves() {
@@ -174,7 +205,7 @@ final class ElectedCoordinator {
     private void handleFaultReply(Peer sender, FaultReply reply) {
         Node node = registry.findNode(sender);
         if (node != null) {
-            node.faultReply = reply;
+            node.setFaultReply(reply);
             adminService.handleStateChange();
         }
     }

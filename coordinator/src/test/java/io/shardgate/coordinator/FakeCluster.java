@@ -3,6 +3,7 @@ package io.shardgate.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminCommand.AddGroup;
 import io.shardgate.core.admin.AdminCommand.InitCluster;

@@ -3,6 +3,7 @@ package io.shardgate.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.Peer;

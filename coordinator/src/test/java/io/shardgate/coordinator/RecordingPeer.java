@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A connection that keeps what the coordinator sends on it. */
-class RecordingPeer implements Peer {
+public class RecordingPeer implements Peer {
     final List<Message> messages = new ArrayList<>();
 
     <T> List<T> listMessages(Class<T> type) {

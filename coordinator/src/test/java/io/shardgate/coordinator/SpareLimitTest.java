@@ -2,6 +2,7 @@ package io.shardgate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,8 @@ package io.shardgate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;

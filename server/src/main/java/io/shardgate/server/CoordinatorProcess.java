@@ -1,7 +1,7 @@
 package io.shardgate.server;
 
 import io.shardgate.coordinator.Coordinator;
-import io.shardgate.coordinator.CoordinatorSettings;
+import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import io.shardgate.coordinator.zookeeper.ZooKeeperMetadataStore;
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings;
 import io.shardgate.disk.file.DataDirectory;

@@ -1,6 +1,6 @@
 package io.shardgate.server;
 
-import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.transport.security.SecuritySettings;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -129,7 +129,7 @@ class Format1RecordsTest {
                         .put(bytes)
                         .array());
             default ->
-                new RecordCodec<>(Class.forName("io.shardgate.coordinator.StoredMetadata$Entry"))
+                new RecordCodec<>(Class.forName("io.shardgate.coordinator.metadata.StoredMetadata$Entry"))
                         .decodeRecord(Format1Migration.convertMetadata("key", bytes));
         };
     }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;

@@ -3,7 +3,7 @@ package io.shardgate.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.topology.Location;
 import io.shardgate.storage.runtime.StorageSettings;
 import io.shardgate.transport.HostPort;

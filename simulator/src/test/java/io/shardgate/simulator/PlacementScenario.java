@@ -1,6 +1,6 @@
 package io.shardgate.simulator;
 
-import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.topology.Location;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.SimulatedCluster;

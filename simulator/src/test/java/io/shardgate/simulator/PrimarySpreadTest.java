@@ -3,7 +3,7 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;

@@ -5,7 +5,7 @@ import static io.shardgate.simulator.Scenario.hasType;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ReplicationMessage;

@@ -1,6 +1,6 @@
 package io.shardgate.cli.process;
 
-import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 

@@ -3,7 +3,7 @@ package io.shardgate.coordinator.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shardgate.coordinator.MetadataStore;
+import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.topology.CoordinatorAddresses;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.shardgate.coordinator.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shardgate.coordinator.MetadataStore;
+import io.shardgate.coordinator.metadata.MetadataStore;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,7 +1,7 @@
 package io.shardgate.simulator.cluster;
 
-import io.shardgate.coordinator.CoordinatorSettings;
-import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.coordinator.runtime.CoordinatorSettings;
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.TimingSettings;

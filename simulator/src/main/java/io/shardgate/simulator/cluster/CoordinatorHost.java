@@ -1,8 +1,8 @@
 package io.shardgate.simulator.cluster;
 
 import io.shardgate.coordinator.Coordinator;
-import io.shardgate.coordinator.CoordinatorSettings;
-import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.coordinator.runtime.CoordinatorSettings;
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.Network;

@@ -3,7 +3,7 @@ package io.shardgate.simulator.cluster;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
-import io.shardgate.coordinator.MetadataStore;
+import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;

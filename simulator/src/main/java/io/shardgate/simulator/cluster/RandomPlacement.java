@@ -1,6 +1,6 @@
 package io.shardgate.simulator.cluster;
 
-import io.shardgate.coordinator.PlacementSettings;
+import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.topology.Location;
 import io.shardgate.simulator.runtime.SeededRandom;
 import java.util.List;

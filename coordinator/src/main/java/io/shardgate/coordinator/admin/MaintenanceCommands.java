@@ -1,0 +1,137 @@
+package io.shardgate.coordinator.admin;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.shardgate.coordinator.membership.GroupSupervisor;
+import io.shardgate.coordinator.membership.GroupSupervisors;
+import io.shardgate.coordinator.metadata.RequestLog.Switchover;
+import io.shardgate.coordinator.runtime.AdminCommandException;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.admin.AdminCommand.CheckStop;
+import io.shardgate.core.admin.AdminCommand.SetLag;
+import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.AdminResult.Done;
+import io.shardgate.core.admin.AdminResult.Pending;
+import io.shardgate.core.message.ControlMessage.FaultReply;
+import io.shardgate.core.message.ControlMessage.InjectLag;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** The commands that act on a running group or node. Each may be executed any number of times. */
+public final class MaintenanceCommands {
+    private final ClusterState state;
+    private final GroupSupervisors supervisors;
+    private final StopCheck stopCheck;
+
+    private final Supplier<List<String>> coordinatorIds;
+    private final int quorumSize;
+
+    public MaintenanceCommands(
+            ClusterState state,
+            GroupSupervisors supervisors,
+            Supplier<List<String>> coordinatorIds,
+            int quorumSize,
+            StopCheck stopCheck) {
+
+        this.state = state;
+        this.supervisors = supervisors;
+        this.stopCheck = stopCheck;
+
+        this.coordinatorIds = coordinatorIds;
+        this.quorumSize = quorumSize;
+    }
+
+    AdminResult switchPrimary(long requestId, SwitchPrimary command) throws AdminCommandException {
+        Group group = state.requireGroup(command.groupId());
+        GroupSupervisor supervisor = supervisors.getSupervisor(group);
+        String nodeId = command.nodeId();
+        if (!nodeId.isEmpty() && !group.getMembership().hasMember(nodeId)) {
+            throw new AdminCommandException("nodeId=" + nodeId + " is not a member of groupId=" + group.id
+                    + ", whose members are " + group.listMemberIds());
+        } else if (!group.isServing() || supervisor.isSwitching()) {
+            return new Pending("groupId=" + group.id + " is changing its primary, or has none");
+        } else if (nodeId.equals(group.getPrimaryId())) {
+            return describePrimary(group);
+        } else if (state.requestLog.findOperation(requestId) instanceof Switchover started) {
+            String outcome = group.getPrimaryId() + " is the primary of groupId=" + group.id;
+            if (nodeId.isEmpty() && !group.getPrimaryId().equals(started.formerPrimaryId())) {
+                return describePrimary(group);
+            } else if (group.getAllocatedTerm() != started.formerTerm()) {
+                throw new AdminCommandException("another appointment has superseded the switchover; " + outcome);
+            } else if (!state.requestLog.wasStartedBeforeElection(requestId)) {
+                throw new AdminCommandException("the follower did not catch up in time; " + outcome);
+            }
+        }
+        List<String> successorIds = supervisor.listSuccessorIds();
+        if (nodeId.isEmpty() ? successorIds.isEmpty() : !successorIds.contains(nodeId)) {
+            throw new AdminCommandException("the new primary must be a running, verified follower that is not shutting "
+                    + "down; groupId=" + group.id + " has " + successorIds);
+        }
+        state.requestLog.startOperation(requestId, new Switchover(group.getAllocatedTerm(), group.getPrimaryId()));
+        supervisor.startSwitchover(requestId, nodeId.isEmpty() ? successorIds.getFirst() : nodeId);
+        return new Pending("the follower is catching up");
+    }
+
+    AdminResult checkStop(long requestId, CheckStop command) throws AdminCommandException {
+        String nodeId = command.nodeId();
+        Group group = state.findGroupOf(nodeId);
+        if (group != null) {
+            if (!stopCheck.confirmStop(requestId, group, nodeId)) {
+                return new Pending("the other members of groupId=" + group.id + " have not synced a new log entry yet");
+            }
+        } else if (coordinatorIds.get().contains(nodeId)) {
+            if (new TreeSet<>(coordinatorIds.get()).size() <= quorumSize) {
+                throw new AdminCommandException("stopping " + nodeId + " would leave fewer than quorumSize="
+                        + quorumSize + " coordinators; the running ones are " + coordinatorIds.get());
+            }
+        } else if (!state.getNodes().containsKey(nodeId)) {
+            throw new AdminCommandException("nodeId=" + nodeId + " is not a storage node or a running coordinator");
+        }
+        return new Done("It is safe to stop " + nodeId);
+    }
+
+    AdminResult setLag(long requestId, SetLag command) throws AdminCommandException {
+        Node node = state.getNodes().get(command.nodeId());
+        if (node == null && state.findGroupOf(command.nodeId()) == null) {
+            throw new AdminCommandException("nodeId=" + command.nodeId() + " is not a storage node");
+        } else if (command.applyDelayNanos() < SetLag.UNCHANGED
+                || command.receiveDelayNanos() < SetLag.UNCHANGED
+                || command.syncDelayNanos() < SetLag.UNCHANGED) {
+            throw new AdminCommandException("a delay must not be negative: " + command);
+        }
+        if (node != null) {
+            FaultReply reply = node.getFaultReply();
+            if (reply != null && reply.callId() == requestId) {
+                if (!reply.isEnabled()) {
+                    throw new AdminCommandException(command.nodeId() + " was started without --enable-fault-injection");
+                }
+                return new Done(command.nodeId() + " has an apply delay of "
+                        + NANOSECONDS.toMillis(node.getInjectedLag().applyDelayNanos()) + " ms, a receive delay of "
+                        + NANOSECONDS.toMillis(node.getInjectedLag().receiveDelayNanos()) + " ms and a sync delay of "
+                        + NANOSECONDS.toMillis(node.getInjectedLag().syncDelayNanos()) + " ms");
+            }
+            node.setInjectedLag(new InjectLag(
+                    requestId,
+                    resolveDelay(
+                            command.applyDelayNanos(), node.getInjectedLag().applyDelayNanos()),
+                    resolveDelay(
+                            command.receiveDelayNanos(), node.getInjectedLag().receiveDelayNanos()),
+                    resolveDelay(command.syncDelayNanos(), node.getInjectedLag().syncDelayNanos())));
+            node.sendMessage(node.getInjectedLag());
+        }
+        return new Pending(command.nodeId() + " has not answered");
+    }
+
+    private static long resolveDelay(long requestedNanos, long currentNanos) {
+        return requestedNanos == SetLag.UNCHANGED ? currentNanos : requestedNanos;
+    }
+
+    static Done describePrimary(Group group) {
+        return new Done(
+                group.getPrimaryId() + " is the primary of group " + group.id + " in term " + group.getAllocatedTerm());
+    }
+}

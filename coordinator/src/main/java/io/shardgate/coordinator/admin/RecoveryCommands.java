@@ -1,0 +1,201 @@
+package io.shardgate.coordinator.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.coordinator.membership.GroupSupervisors;
+import io.shardgate.coordinator.metadata.RequestLog.ForcedRecovery;
+import io.shardgate.coordinator.recovery.GroupRecoveries;
+import io.shardgate.coordinator.recovery.GroupRecovery;
+import io.shardgate.coordinator.runtime.AdminCommandException;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.AppointmentRule;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.AdminResult.Pending;
+import io.shardgate.core.admin.RecoveryPreview;
+import io.shardgate.core.topology.GroupRoute;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The commands that preview and start a forced recovery. Each may be executed any number of times. */
+public final class RecoveryCommands {
+    private static final Pending SURVEY_PENDING = new Pending("the storage nodes are reporting what they hold");
+
+    /** Lets a member restart during a recovery without failing the command. */
+    private static final long BLOCKED_TIMEOUT_MILLIS = 30_000;
+
+    private final CoordinatorContext context;
+    private final ClusterState state;
+    private final GroupSupervisors supervisors;
+    private final GroupRecoveries recoveries;
+    private final Map<Integer, Long> blockedSinceMillisByGroupId = new HashMap<>();
+
+    public RecoveryCommands(
+            CoordinatorContext context, ClusterState state, GroupSupervisors supervisors, GroupRecoveries recoveries) {
+        this.context = context;
+        this.state = state;
+        this.supervisors = supervisors;
+        this.recoveries = recoveries;
+    }
+
+    AdminResult previewRecovery(PreviewRecovery command) throws AdminCommandException {
+        GroupRecovery recovery = recoveries.getRecovery(requireGroup(command.groupId()));
+        RecoveryPreview preview = recovery.findPreview();
+        recovery.discardPreview();
+        return preview == null ? SURVEY_PENDING : new AdminResult.Recovery(preview);
+    }
+
+    AdminResult recoverGroup(long requestId, RecoverGroup command) throws AdminCommandException {
+        Group group = requireGroup(command.groupId());
+        GroupRecovery recovery = recoveries.getRecovery(group);
+        if (state.requestLog.findOperation(requestId) instanceof ForcedRecovery) {
+            recovery.setConsent(command);
+            return describeProgress(group, command);
+        } else if (isAwaitingFailover(group)) {
+            return new Pending("groupId=" + group.id + " can appoint a primary without data loss, and is doing so");
+        }
+        RecoveryPreview preview = recovery.findPreview();
+        if (preview == null) {
+            return SURVEY_PENDING;
+        }
+        recovery.discardPreview();
+        checkCommand(group, command, preview);
+        recovery.acceptPreview(preview);
+        recovery.setConsent(command);
+        blockedSinceMillisByGroupId.remove(group.id);
+        ForcedRecovery operation = new ForcedRecovery(group.id);
+        // Each running request repeats its own consent, so only one may remain.
+        state.requestLog.finishRequests(
+                operation,
+                new AdminResult.Failed("a later 'group recover' continues the recovery of groupId=" + group.id
+                        + " with its own options"));
+        state.requestLog.startOperation(requestId, operation);
+        if (!group.isRecovering()) {
+            supervisors.getSupervisor(group).startRecovery();
+        }
+        return new Pending("groupId=" + group.id + " is recovering");
+    }
+
+    /**
+     * Returns whether the command still waits for an ordinary failover. That wait is limited, because an appointed primary never
+     * commits if no follower can copy a store that its log needs.
+     */
+    private boolean isAwaitingFailover(Group group) {
+        // The failure detector replaces a primary at the full limit, and its successor's stall starts at 0.
+        long maxStallMillis = context.settings.commitStallMillis() / 2;
+        return !group.isServing()
+                && !group.isRecovering()
+                && AppointmentRule.canAppoint(group)
+                && group.listNodes(node -> node.isActive()
+                                && node.isPrimaryOf(group.getAllocatedTerm())
+                                && node.getHeartbeat().commitStallMillis() >= maxStallMillis)
+                        .isEmpty();
+    }
+
+    private Group requireGroup(int groupId) throws AdminCommandException {
+        Group group = state.requireGroup(groupId);
+        if (!state.isInitialized()) {
+            throw new AdminCommandException("the cluster is not initialized");
+        }
+        return group;
+    }
+
+    /** The command must name exactly what is given up, so that a stale or mistyped one discards nothing else. */
+    private void checkCommand(Group group, RecoverGroup command, RecoveryPreview preview) throws AdminCommandException {
+        List<Integer> shardIdsWithoutCopy = preview.listShardIdsWithoutCopy();
+        int runningCount = group.listNodes(Node::isRunning).size();
+        if (group.isLive()
+                && !group.isRebuilding()
+                && preview.shards().stream().allMatch(shard -> isServable(group, shard))) {
+            throw new AdminCommandException("groupId=" + group.id + " needs no recovery: " + group.getPrimaryId()
+                    + " is its primary, and each of its shards has an intact copy");
+        } else if (runningCount < 2) {
+            throw new AdminCommandException(
+                    "groupId=" + group.id + " needs two running members to commit; start the lost "
+                            + "ones under their node IDs with empty data directories: " + group.describeProblem());
+        } else if (!preview.absentMemberIds().containsAll(command.abandonedMemberIds())) {
+            throw new AdminCommandException("--abandon-member names " + command.abandonedMemberIds()
+                    + ", but the absent members of groupId=" + group.id + " are " + preview.absentMemberIds());
+        } else if (!shardIdsWithoutCopy.containsAll(command.abandonedShardIds())) {
+            throw new AdminCommandException("--abandon-shard names " + command.abandonedShardIds()
+                    + ", but the shards of groupId=" + group.id + " without an intact copy are " + shardIdsWithoutCopy);
+        }
+        // A replaced disk, for example, is admitted only once the recovery has begun. Every later plan is checked
+        // again.
+        boolean awaitsAdmission = preview.candidates().size() < runningCount
+                && command.abandonedMemberIds().containsAll(preview.absentMemberIds());
+        if (!awaitsAdmission && !command.listMissingOptions(preview).isEmpty()) {
+            throw new AdminCommandException(
+                    "groupId=" + group.id + " was not recovered: " + describeRefusal(command, preview));
+        }
+    }
+
+    /** Returns whether the group has the shard, or gets it by a repair or a move. */
+    private boolean isServable(Group group, RecoveryPreview.ShardOutcome shard) {
+        // A member that is behind may be waiting for a snapshot of this shard, and can then repair no other.
+        long commitIndex =
+                requireNonNull(group.findServingPrimary()).getHeartbeat().commitIndex();
+        return !shard.holderId().isEmpty()
+                && !hasLostHandoff(group, state.getShards().get(shard.shardId()))
+                && !group.listNodes(node -> node.isActive()
+                                && node.getHeartbeat().commitIndex() >= commitIndex
+                                && (node.getHeartbeat().storeHealth() == null
+                                        || !node.getHeartbeat().storeHealth().isDamaged(shard.shardId())))
+                        .isEmpty();
+    }
+
+    /** Returns whether {@code group} does not know the shard of its unfinished move, as after a forced recovery of format 1. */
+    private static boolean hasLostHandoff(Group group, Shard shard) {
+        return shard.getRoute().groupId() != group.id
+                && group.getShardReports() != null
+                && group.getShardReports().stream()
+                        .noneMatch(report -> report.route().shardId() == shard.id);
+    }
+
+    private AdminResult describeProgress(Group group, RecoverGroup command) throws AdminCommandException {
+        if (group.isServing()) {
+            return MaintenanceCommands.describePrimary(group);
+        }
+        GroupRoute route = group.getRoute();
+        if (!group.isRecovering() || (route != null && route.term() == group.getAllocatedTerm())) {
+            return new Pending(
+                    "a follower is copying the data of " + group.getPrimaryId() + ": " + group.describeProblem());
+        }
+        RecoveryPreview preview = recoveries.getRecovery(group).findPreview();
+        if (preview == null) {
+            return SURVEY_PENDING;
+        } else if (command.listMissingOptions(preview).isEmpty()) {
+            blockedSinceMillisByGroupId.remove(group.id);
+            return new Pending("groupId=" + group.id + " is recovering: "
+                    + preview.waitReasons().stream().findFirst().orElseGet(group::describeProblem));
+        }
+        String reason = "the recovery of groupId=" + group.id + " has begun and cannot continue: "
+                + describeRefusal(command, preview);
+        if (context.getMillis() - blockedSinceMillisByGroupId.computeIfAbsent(group.id, _ -> context.getMillis())
+                > BLOCKED_TIMEOUT_MILLIS) {
+            throw new AdminCommandException(reason);
+        }
+        return new Pending(reason);
+    }
+
+    private static String describeRefusal(RecoverGroup command, RecoveryPreview preview) {
+        List<String> causes = new ArrayList<>();
+        if (!preview.absentMemberIds().isEmpty()) {
+            causes.add("the absent members " + preview.absentMemberIds() + " may hold writes that the others lack");
+        }
+        if (!preview.listShardIdsWithoutCopy().isEmpty()) {
+            causes.add("no running node has an intact copy of the shards " + preview.listShardIdsWithoutCopy()
+                    + ", which would become empty");
+        }
+        return String.join(", and ", causes)
+                + ". Start every node whose disk still exists. To give that data up instead, add "
+                + String.join(" ", command.listMissingOptions(preview));
+    }
+}

@@ -1,0 +1,66 @@
+package io.shardgate.coordinator.admin;
+
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.topology.StoreHealth;
+import io.shardgate.core.topology.StoreHealth.DamagedStore;
+import io.shardgate.core.topology.StoreHealth.QuarantinedFiles;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Describes unrepairable shards, replicas that differ, and quarantines, from the nodes' heartbeats. */
+record StoreProblems(ClusterState state) {
+    List<String> listProblems() {
+        Set<String> problems = new LinkedHashSet<>();
+        for (Node node : state.getNodes().values()) {
+            StoreHealth health = node.getStoreHealth();
+            if (!node.isRunning()) {
+                continue;
+            }
+            for (DamagedStore store : health.damagedStores()) {
+                if (!hasIntactCopy(store.shardId())) {
+                    problems.add(
+                            "shard " + store.shardId()
+                                    + " has no intact copy on a running, verified member; start the other members, and delete nothing");
+                }
+            }
+            health.mismatchedShardIds()
+                    .forEach(shardId ->
+                            problems.add("shard " + shardId + " has different content on each member of its group"));
+            for (QuarantinedFiles files : health.quarantines()) {
+                problems.add(files.name() + " on " + node.getId() + " " + judgeQuarantine(node, files) + "; cause: "
+                        + files.reason());
+            }
+        }
+        return List.copyOf(problems);
+    }
+
+    private String judgeQuarantine(Node node, QuarantinedFiles files) {
+        Group group = state.findGroupOf(node.getId());
+        // The files of a whole node may include any shard.
+        boolean isCovered = files.shardId() >= 0
+                ? hasIntactCopy(files.shardId())
+                : state.isInitialized() && state.getShards().stream().allMatch(shard -> hasIntactCopy(shard.id));
+        if (!isCovered || group == null || !group.isHealthy()) {
+            return "must be kept until its group is healthy and an intact copy is known";
+        }
+        return files.hasDifferentContent()
+                ? "can hold writes that no other copy has; archive it outside the data directory"
+                : "may be deleted";
+    }
+
+    private boolean hasIntactCopy(int shardId) {
+        Shard shard = shardId < state.getShards().size() ? state.getShards().get(shardId) : null;
+        Group owner =
+                shard == null ? null : state.getGroups().get(shard.getRoute().groupId());
+        return owner != null
+                && !owner.listNodes(node -> hasIntactStore(node, shardId)).isEmpty();
+    }
+
+    private static boolean hasIntactStore(Node node, int shardId) {
+        return node.isVerified() && !node.getStoreHealth().isDamaged(shardId);
+    }
+}

@@ -1,0 +1,70 @@
+package io.shardgate.coordinator.membership;
+
+import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.topology.Membership;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds the groups that storage nodes report and that the metadata lacks. A {@link GroupRebuilder} then confirms each. */
+final class GroupDiscovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupDiscovery.class);
+    private static final Comparator<List<Node>> EVIDENCE_ORDER = Comparator.<List<Node>>comparingLong(reporters ->
+                    reporters.stream().filter(Node::hasStoredShards).count())
+            .thenComparingInt(List::size);
+
+    private final ClusterState state;
+
+    GroupDiscovery(ClusterState state) {
+        this.state = state;
+    }
+
+    /**
+     * Adds the group of {@code heartbeat} unless another group has its number or one of its node IDs. Only a group that is
+     * itself unconfirmed gives way, to one with more members that store shards, or else with more running members.
+     */
+    void discoverGroup(Heartbeat heartbeat) {
+        Membership membership = heartbeat.membership();
+        int groupId = heartbeat.groupId();
+        if (membership == null
+                || groupId < 0
+                || heartbeat.clusterId() != state.getClusterId()
+                || state.isRemoved(groupId)) {
+            return;
+        }
+        List<Group> overlapping = state.listOverlappingGroups(groupId, membership);
+        List<Node> reporters = listReporters(groupId, membership);
+        for (Group other : overlapping) {
+            if (!other.isRebuilding()
+                    || EVIDENCE_ORDER.compare(reporters, listReporters(other.id, other.getMembership())) <= 0) {
+                return;
+            }
+        }
+        overlapping.forEach(state::dropGroup);
+        LOGGER.warn("found groupId={} with {} in the heartbeat of {}", groupId, membership, heartbeat.nodeId());
+        if (!state.getRecord().hasPlacedShards()) {
+            state.saveCluster(state.getRecord().withPlacement(List.of()));
+        }
+        state.addGroup(
+                GroupRecord.createInitial(groupId, membership).withCreated(true).withRebuilding(true));
+    }
+
+    private List<Node> listReporters(int groupId, Membership membership) {
+        return membership.members().stream()
+                .flatMap(member -> Stream.ofNullable(state.getNodes().get(member.nodeId())))
+                .filter(node -> {
+                    Membership reported = node.getHeartbeat().membership();
+                    return node.isRunning()
+                            && node.getHeartbeat().groupId() == groupId
+                            && reported != null
+                            && reported.isSameGroup(membership);
+                })
+                .toList();
+    }
+}

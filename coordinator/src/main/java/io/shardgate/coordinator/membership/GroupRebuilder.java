@@ -1,0 +1,90 @@
+package io.shardgate.coordinator.membership;
+
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.message.ControlMessage.ListFence;
+import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.Membership;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds the member list of a group that the metadata has lost. A list that the lost coordinators issued could still be
+ * on its way to a member, so each member first confirms a {@link ListFence}. Once all three incarnations of the newest
+ * reported list have done so, no later list can have taken effect.
+ */
+final class GroupRebuilder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupRebuilder.class);
+    /** A rebuilt list's version is the next multiple of this, which no list of the lost coordinators has reached. */
+    private static final long VERSION_STEP = 1L << 32;
+
+    private final ClusterState state;
+    private final Group group;
+    private long rebuiltVersion;
+
+    GroupRebuilder(ClusterState state, Group group) {
+        this.state = state;
+        this.group = group;
+    }
+
+    void learnList(Membership reported, long minListVersion) {
+        if (reported.version() >= rebuiltVersion || minListVersion > rebuiltVersion) {
+            rebuiltVersion = computeNextVersion(Math.max(reported.version(), minListVersion));
+        }
+        if (reported.version() > group.getMembership().version()
+                && state.listOverlappingGroups(group.id, reported).equals(List.of(group))) {
+            state.setMembership(group, reported);
+        }
+    }
+
+    void handleHeartbeat(Node node) {
+        if (node.getHeartbeat().minListVersion() < getRebuiltVersion()) {
+            node.sendMessage(new ListFence(node.getHeartbeat().incarnation(), getRebuiltVersion()));
+        } else if (group.listNodes(this::hasConfirmedList).size() == 3 && ownsGroupId()) {
+            finishRebuild("all three members have reported");
+        }
+    }
+
+    /**
+     * Returns false while this may be a removed group whose number a group that has not reported yet uses. A removed group
+     * stores no shards, except on a member that missed their moves.
+     */
+    boolean ownsGroupId() {
+        return group.listNodes(node -> node.getRefusalReason().isEmpty() && node.hasStoredShards())
+                                .size()
+                        >= 2
+                || state.getShards().stream().allMatch(Shard::isActivated);
+    }
+
+    void finishRebuild(String reason) {
+        Membership reported = group.getMembership();
+        long version = getRebuiltVersion();
+        List<Member> members = reported.members().stream()
+                .map(member -> new Member(
+                        member.nodeId(),
+                        member.address(),
+                        member.incarnation(),
+                        member.diskId(),
+                        version,
+                        member.location()))
+                .toList();
+        Membership rebuilt = new Membership(version, members, reported.groupIdentity());
+        LOGGER.warn("groupId={}: rebuilt {}: {}", group.id, rebuilt, reason);
+        group.updateRecord(stored -> stored.withMembership(rebuilt).withRebuilding(false));
+    }
+
+    private boolean hasConfirmedList(Node node) {
+        return group.hasReported(node) && node.getHeartbeat().minListVersion() >= getRebuiltVersion();
+    }
+
+    private long getRebuiltVersion() {
+        return Math.max(rebuiltVersion, computeNextVersion(group.getMembership().version()));
+    }
+
+    private static long computeNextVersion(long version) {
+        return (version / VERSION_STEP + 1) * VERSION_STEP;
+    }
+}

@@ -1,0 +1,160 @@
+package io.shardgate.coordinator.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.coordinator.metadata.ClusterRecord;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.NodeRegistry;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.Membership;
+import io.shardgate.protocol.Slots;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares each heartbeat with the metadata: repairs metadata that is behind, and admits or refuses the node. */
+public final class NodeAdmission {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeAdmission.class);
+
+    private final ClusterState state;
+    private final NodeRegistry registry;
+    private final GroupSupervisors supervisors;
+    private final GroupDiscovery discovery;
+
+    public NodeAdmission(ClusterState state, NodeRegistry registry, GroupSupervisors supervisors) {
+
+        this.state = state;
+        this.registry = registry;
+        this.supervisors = supervisors;
+        this.discovery = new GroupDiscovery(state);
+    }
+
+    /**
+     * Repairs the metadata from {@code heartbeat}, and returns whether a later process has joined in its sender's position.
+     * That sender is told to exit, and must not be registered.
+     */
+    public boolean dismissIfSuperseded(Peer sender, Heartbeat heartbeat) {
+        Group group = state.findGroupOfDisk(heartbeat);
+        if (group == null) {
+            return false;
+        }
+        GroupSupervisor supervisor = supervisors.getSupervisor(group);
+        supervisor.learnFromDisk(heartbeat);
+        Membership membership = group.getMembership();
+        boolean isSuperseded = heartbeat.hasJoined()
+                && !group.isRebuilding()
+                && membership.hasMember(heartbeat.nodeId())
+                && !membership.hasIncarnation(heartbeat.nodeId(), heartbeat.incarnation());
+        if (isSuperseded) {
+            supervisor.dismissProcess(sender);
+        }
+        return isSuperseded;
+    }
+
+    /** Returns the node's group, or null if the node is refused, is in no group, or the cluster is not initialized. */
+    public @Nullable Group admitNode(Node node) {
+        Heartbeat heartbeat = node.getHeartbeat();
+        if (heartbeat.clusterId() != 0 && heartbeat.clusterId() != state.getClusterId()) {
+            repairClusterId(heartbeat);
+        }
+        if (state.findGroupOfDisk(heartbeat) == null) {
+            discovery.discoverGroup(heartbeat);
+        }
+        Group group = state.findGroupOf(node.getId());
+        String reason = findRefusalReason(node, group);
+        registry.setRefusal(node, reason);
+        return reason.isEmpty() && state.isInitialized() ? group : null;
+    }
+
+    /**
+     * Metadata that has never allocated a term adopts the cluster of two members that agree. One node is not enough: it
+     * may be a disk from another cluster.
+     */
+    private void repairClusterId(Heartbeat heartbeat) {
+        Membership membership = heartbeat.membership();
+        int shardCount = ClusterRecord.extractShardCount(heartbeat.clusterId());
+        if (membership == null || shardCount < 1 || shardCount > Slots.SLOT_COUNT) {
+            return;
+        }
+        Group group = state.findGroupOf(heartbeat.nodeId());
+        boolean isPlausible = state.getGroups().isEmpty()
+                || (!state.isInitialized() && group != null && group.id == heartbeat.groupId());
+        long agreeingCount = membership.members().stream()
+                .flatMap(member -> Stream.ofNullable(state.getNodes().get(member.nodeId())))
+                .filter(node -> node.getHeartbeat().clusterId() == heartbeat.clusterId())
+                .count();
+        if (isPlausible && agreeingCount >= 2) {
+            LOGGER.warn("restored clusterId={} and shardCount={} from heartbeats", heartbeat.clusterId(), shardCount);
+            state.saveCluster(
+                    state.getRecord().withClusterId(heartbeat.clusterId()).withPlacement(List.of()));
+        }
+    }
+
+    private String findRefusalReason(Node node, @Nullable Group group) {
+        Heartbeat heartbeat = node.getHeartbeat();
+        if (heartbeat.clusterId() != 0 && heartbeat.clusterId() != state.getClusterId()) {
+            return node.getId() + " has a data directory of clusterId=" + heartbeat.clusterId()
+                    + ", but the coordinator has clusterId=" + state.getClusterId();
+        }
+        String problem = heartbeat.clusterId() == 0 ? "" : findDirectoryProblem(heartbeat, group);
+        if (!problem.isEmpty()) {
+            return node.getId() + " has a data directory of groupId=" + heartbeat.groupId() + ", " + problem + "; "
+                    + DirectoryAdvice.createAdvice(state, node);
+        }
+        // A group that needs the member takes it in any zone, and the status then reports the conflict.
+        if (group != null
+                && !heartbeat.hasJoined()
+                && !node.isSharedZoneAllowed()
+                && group.hasQuorumWithout(node.getId())) {
+            Optional<String> conflict = PlacementPolicy.findRelocationProblem(group, node.toMember());
+            if (conflict.isPresent()) {
+                return "at the new address=" + heartbeat.address() + ", " + conflict.get()
+                        + "; start the node in another zone, or run 'node replace " + node.getId() + " --with "
+                        + node.getId() + " --allow-shared-zone'";
+            }
+        }
+        return group != null && wouldDisplaceNeededProcess(heartbeat, group)
+                ? node.getId() + " is blank at the new address=" + heartbeat.address()
+                        + ", and waits until the other two members have joined"
+                : "";
+    }
+
+    private String findDirectoryProblem(Heartbeat heartbeat, @Nullable Group group) {
+        Group diskGroup = state.findGroupOfDisk(heartbeat);
+        if (diskGroup == null) {
+            return state.isRemoved(heartbeat.groupId())
+                    ? "but is not a member of that group, which was removed"
+                    : "but another group has that number or one of its node IDs";
+        } else if (!diskGroup.equals(group)) {
+            return "but is not a member of that group";
+        }
+        boolean wasListed = requireNonNull(heartbeat.membership()).hasDisk(heartbeat.nodeId(), heartbeat.diskId());
+        long listedDiskId =
+                diskGroup.getMembership().getMember(heartbeat.nodeId()).diskId();
+        return wasListed && listedDiskId != heartbeat.diskId() && !diskGroup.isRecovering()
+                ? "but its diskId=" + heartbeat.diskId() + " was replaced by diskId=" + listedDiskId
+                        + ", so start the node on that disk or on a new --data-dir"
+                : "";
+    }
+
+    /** The former process may still run at its own address, and a group that lacks another member needs it. */
+    private static boolean wouldDisplaceNeededProcess(Heartbeat heartbeat, Group group) {
+        return heartbeat.isBlank()
+                && !heartbeat
+                        .address()
+                        .equals(group.getMembership()
+                                .getMember(heartbeat.nodeId())
+                                .address())
+                && group.isCreated()
+                && !group.isRecovering()
+                && group.listNodes(node -> node.isActive() && !node.getId().equals(heartbeat.nodeId()))
+                                .size()
+                        < 2;
+    }
+}

@@ -1,0 +1,55 @@
+package io.shardgate.coordinator.metadata;
+
+import io.shardgate.core.codec.Tag;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The stored state of the whole cluster.
+ *
+ * @param clusterId 0 before initialization. Its high bits hold the shard count, so that a heartbeat restores both.
+ * @param hasPlacedShards some group has been told to create shards, so no later group may create them
+ * @param initialGroupIds the groups that create the shards, in turn; empty if that was lost
+ */
+@Tag(1)
+public record ClusterRecord(
+        @Tag(1) long clusterId,
+        @Tag(2) boolean hasPlacedShards,
+        @Tag(3) List<Integer> initialGroupIds,
+        @Tag(4) List<Integer> removedGroupIds,
+        @Tag(5) boolean isBalancerEnabled)
+        implements StoredMetadata.Entry {
+    static final ClusterRecord UNINITIALIZED = new ClusterRecord(0, false, List.of(), List.of(), false);
+    private static final int RANDOM_BIT_COUNT = 48;
+
+    public static long createClusterId(int shardCount, long randomBits) {
+        return (long) shardCount << RANDOM_BIT_COUNT | (randomBits & ((1L << RANDOM_BIT_COUNT) - 1));
+    }
+
+    public static int extractShardCount(long clusterId) {
+        return (int) (clusterId >>> RANDOM_BIT_COUNT);
+    }
+
+    @Override
+    public String getKey() {
+        return "cluster";
+    }
+
+    public ClusterRecord withClusterId(long newClusterId) {
+        return new ClusterRecord(newClusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isBalancerEnabled);
+    }
+
+    public ClusterRecord withPlacement(List<Integer> groupIds) {
+        return new ClusterRecord(clusterId, true, groupIds, removedGroupIds, isBalancerEnabled);
+    }
+
+    public ClusterRecord withRemovedGroup(int groupId) {
+        List<Integer> groupIds =
+                Stream.concat(removedGroupIds.stream(), Stream.of(groupId)).toList();
+        return new ClusterRecord(clusterId, hasPlacedShards, initialGroupIds, groupIds, isBalancerEnabled);
+    }
+
+    public ClusterRecord withBalancer(boolean isEnabled) {
+        return new ClusterRecord(clusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isEnabled);
+    }
+}

@@ -1,0 +1,153 @@
+package io.shardgate.coordinator.metadata;
+
+import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.Membership;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored state of a group.
+ *
+ * @param allocatedTerm the highest term that was allocated or that a member has reported
+ * @param route the newest roles that a member has reported
+ * @param isCreated all three members have been seen verified at once
+ * @param isRecovering an operator has accepted data loss, and no primary has served since
+ * @param lastRequestId written only by format 1, whose values are all kept. {@link RequestLog} has replaced it
+ * @param appointedTerm the last term for which an appointment may have been sent, or 0 if that is unknown. It is never
+ *     taken from a member, because the members that answer may all have missed a later appointment
+ * @param isRebuilding the metadata had lost the group, and its members have not confirmed {@code membership} yet
+ */
+@Tag(2)
+public record GroupRecord(
+        @Tag(1) int groupId,
+        @Tag(2) Membership membership,
+        @Tag(3) long allocatedTerm,
+        @Tag(4) @Nullable GroupRoute route,
+        @Tag(5) boolean isCreated,
+        @Tag(6) boolean isDraining,
+        @Tag(7) boolean isRecovering,
+        @Tag(8) long lastRequestId,
+        @Tag(9) long appointedTerm,
+        @Tag(10) boolean isRebuilding)
+        implements StoredMetadata.Entry {
+    public static GroupRecord createInitial(int groupId, Membership membership) {
+        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false);
+    }
+
+    @Override
+    public String getKey() {
+        return "group-" + groupId;
+    }
+
+    public GroupRecord withMembership(Membership newMembership) {
+        return new GroupRecord(
+                groupId,
+                newMembership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding);
+    }
+
+    public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                newAllocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding);
+    }
+
+    public GroupRecord withRoute(GroupRoute newRoute) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                newRoute,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding);
+    }
+
+    public GroupRecord withCreated(boolean isNowCreated) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isNowCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding);
+    }
+
+    public GroupRecord withDraining(boolean isNowDraining) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isNowDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding);
+    }
+
+    public GroupRecord withRecovering(boolean isNowRecovering) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isNowRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding);
+    }
+
+    public GroupRecord withAppointedTerm(long newAppointedTerm) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                newAppointedTerm,
+                isRebuilding);
+    }
+
+    public GroupRecord withRebuilding(boolean isNowRebuilding) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isNowRebuilding);
+    }
+}

@@ -1,0 +1,363 @@
+package io.shardgate.coordinator.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.coordinator.move.MoveTracker;
+import io.shardgate.coordinator.recovery.HoldingsSurvey.Answer;
+import io.shardgate.coordinator.recovery.RecoveryPlan.KeptShard;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Move;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.RecoveryPreview;
+import io.shardgate.core.message.ControlMessage.AbortMove;
+import io.shardgate.core.message.ControlMessage.FenceReply;
+import io.shardgate.core.message.ControlMessage.ForcedRecovery;
+import io.shardgate.core.message.ControlMessage.RecoveredStore;
+import io.shardgate.core.message.MoveMessage.AbortNotice;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.message.RecoveryMessage.Holdings;
+import io.shardgate.core.message.RecoveryMessage.MoveRole;
+import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.ShardRoute;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The forced recovery of one group. It repeats a survey and takes the next step that the resulting plan needs, until none is
+ * left, so another coordinator can continue it at any point.
+ */
+public final class GroupRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupRecovery.class);
+
+    /** More writes than a shard takes in 100 days at 100,000 a second. */
+    private static final long SKIPPED_SEQUENCE_COUNT = 1L << 40;
+
+    /** The clock bounds the sequences of a shard of which every record is lost. */
+    private static final long MAX_SEQUENCES_PER_SECOND = 1L << 21;
+
+    /** Survey results that nobody has asked for during this time are outdated. */
+    private static final long SURVEY_IDLE_TIMEOUT_MILLIS = 1_000;
+
+    /** The member to appoint, and what to tell it. */
+    public record Decision(String nodeId, ForcedRecovery recovery) {}
+
+    private final CoordinatorContext context;
+    private final ClusterState state;
+    private final MoveTracker tracker;
+    private final GroupRecoveries recoveries;
+    private final Group group;
+
+    /** What the operator has given up. It is not stored: the running command repeats it to a new coordinator. */
+    private RecoverGroup consent;
+
+    /** The best copy of each shard that any survey for the current command has found. */
+    private final Map<Integer, ShardCopy> knownCopiesByShardId = new HashMap<>();
+
+    private @Nullable HoldingsSurvey survey;
+
+    /** The term in which two members were fenced before {@link #survey} began; 0 for a preview. */
+    private long surveyTerm;
+
+    private long surveyUsedAtMillis = CoordinatorContext.NEVER;
+    private @Nullable RecoveryPreview preview;
+    private long previewAtMillis;
+
+    GroupRecovery(
+            CoordinatorContext context,
+            ClusterState state,
+            MoveTracker tracker,
+            GroupRecoveries recoveries,
+            Group group) {
+        this.context = context;
+        this.state = state;
+        this.tracker = tracker;
+        this.recoveries = recoveries;
+        this.group = group;
+        this.consent = new RecoverGroup(group.id);
+    }
+
+    public void setConsent(RecoverGroup command) {
+        consent = command;
+    }
+
+    /** Gives up the known copies that are better than those of {@code accepted}, on which the operator has based a command. */
+    public void acceptPreview(RecoveryPreview accepted) {
+        knownCopiesByShardId
+                .values()
+                .removeIf(known -> accepted.shards().stream()
+                        .noneMatch(shard -> shard.shardId() == known.shardId()
+                                && shard.sequence() >= known.sequence()
+                                && !shard.holderId().isEmpty()));
+    }
+
+    void handleHoldings(Holdings holdings) {
+        if (survey != null) {
+            survey.handleHoldings(holdings);
+        }
+    }
+
+    /** Returns what a recovery would keep, or null while the nodes are being asked. */
+    public @Nullable RecoveryPreview findPreview() {
+        if (context.getMillis() - previewAtMillis > SURVEY_IDLE_TIMEOUT_MILLIS) {
+            preview = null;
+        }
+        if (preview == null && (surveyTerm == 0 || isSurveyIdle())) {
+            advanceSurvey(0);
+        }
+        return preview;
+    }
+
+    /** Makes the next command ask the nodes again, because the operator may have started one meanwhile. */
+    public void discardPreview() {
+        preview = null;
+    }
+
+    /**
+     * Takes the next step, once at least two members have sent {@code replies} to the fence of {@code term}. Returns null
+     * until a member can be appointed. The appointment must wait until the metadata is durable.
+     */
+    public @Nullable Decision advanceRecovery(long term, List<FenceReply> replies) {
+        RecoveryPlan plan = advanceSurvey(term);
+        if (plan == null
+                || !consent.listMissingOptions(requireNonNull(preview)).isEmpty()
+                || plan.candidates.size() < group.listNodes(Node::isRunning).size()
+                || !plan.awaitedGroupIds.isEmpty()
+                || !listUnreachableCopies(plan).isEmpty()
+                || !plan.candidates.stream().allMatch(candidate -> isFenced(candidate.holdings(), replies))) {
+            return null;
+        }
+        List<ShardCopy> missingCopies = listMissingCopies(plan);
+        if (!missingCopies.isEmpty()) {
+            missingCopies.getFirst().requestFetch(plan.primary);
+        }
+        for (RecoveryPlan.UndecidedMove move : plan.undecidedMoves) {
+            if (move.view().moveRole() != MoveRole.TARGET) {
+                move.group().sendToPrimary(new AbortMove(move.plan(), "the target group was recovered"));
+            } else if (!isCopyNeeded(plan, move)) {
+                move.group().sendToPrimary(new AbortNotice(move.plan().getIdentity()));
+            }
+        }
+        return missingCopies.isEmpty() && plan.undecidedMoves.isEmpty() ? commitPlan(plan) : null;
+    }
+
+    private static boolean isFenced(Holdings holdings, List<FenceReply> replies) {
+        return replies.stream()
+                .anyMatch(reply -> reply.incarnation() == holdings.incarnation() && reply.term() == holdings.term());
+    }
+
+    /** Lists the copies that are better than those of {@code plan}, and whose holders have stopped answering. */
+    private List<ShardCopy> listUnreachableCopies(RecoveryPlan plan) {
+        return plan.keptShards.stream()
+                .flatMap(kept -> Stream.ofNullable(
+                                knownCopiesByShardId.get(kept.route().shardId()))
+                        .filter(known -> kept.copy() == null
+                                || known.sequence() > kept.copy().sequence()))
+                .filter(known -> !plan.hasAnswer(known.holder().node().getId()))
+                .toList();
+    }
+
+    private void recordKnownCopies(RecoveryPlan plan) {
+        plan.keptShards.stream()
+                .flatMap(kept -> Stream.ofNullable(kept.copy()))
+                .forEach(copy -> knownCopiesByShardId.merge(
+                        copy.shardId(), copy, BinaryOperator.maxBy(Comparator.comparingLong(ShardCopy::sequence))));
+    }
+
+    private static List<ShardCopy> listMissingCopies(RecoveryPlan plan) {
+        return plan.keptShards.stream()
+                .flatMap(kept -> Stream.ofNullable(kept.copy()))
+                .filter(ShardCopy::needsFetch)
+                .toList();
+    }
+
+    /** A target deletes its copy when it aborts, so only the shard's new owner makes it abort, after it has fetched that copy. */
+    private static boolean isCopyNeeded(RecoveryPlan plan, RecoveryPlan.UndecidedMove move) {
+        return move.view().hasUncommittedWrites()
+                || !listMissingCopies(plan).isEmpty()
+                || plan.isRecoveredElsewhere(move.plan().shardId());
+    }
+
+    private boolean isSurveyIdle() {
+        return context.getMillis() - surveyUsedAtMillis > SURVEY_IDLE_TIMEOUT_MILLIS;
+    }
+
+    /** Returns a plan once for each completed survey that a member of the group has answered. */
+    private @Nullable RecoveryPlan advanceSurvey(long term) {
+        HoldingsSurvey current = survey == null || surveyTerm != term || isSurveyIdle()
+                ? new HoldingsSurvey(context, state, group)
+                : survey;
+        survey = current;
+        surveyTerm = term;
+        surveyUsedAtMillis = context.getMillis();
+        if (!current.advanceSurvey()) {
+            return null;
+        }
+        survey = null;
+        Map<Integer, Answer> primariesByGroupId = new TreeMap<>();
+        for (Group each : state.getGroups().values()) {
+            findPrimary(current, each).ifPresent(answer -> primariesByGroupId.put(each.id, answer));
+        }
+        RecoveryPlan plan = primariesByGroupId.containsKey(group.id)
+                ? new RecoveryPlan(state, group, current, primariesByGroupId)
+                : null;
+        if (plan != null) {
+            recordKnownCopies(plan);
+        }
+        preview = plan == null
+                ? new RecoveryPreview(
+                        group.id, "", List.of(), listAbsentMemberIds(group), List.of(), describeUnadmittedMembers())
+                : createPreview(plan, listAbsentMemberIds(group));
+        previewAtMillis = context.getMillis();
+        return plan;
+    }
+
+    /** Returns the answer that stands for the state of {@code other}, if one does. */
+    private Optional<Answer> findPrimary(HoldingsSurvey current, Group other) {
+        List<Answer> answers = current.listAnswers(other.listMemberIds());
+        if (other.equals(group) || isAwaitingAppointment(other, answers)) {
+            return answers.stream().max(Answer.LOG_ORDER);
+        }
+        return answers.stream()
+                .filter(answer -> !other.isRecovering()
+                        && answer.holdings().isServing()
+                        && answer.holdings().term() == other.getAllocatedTerm())
+                .findFirst();
+    }
+
+    /** Returns whether {@code other} is being recovered too, and every member that it still has is fenced. */
+    private boolean isAwaitingAppointment(Group other, List<Answer> answers) {
+        return other.isRecovering()
+                && answers.size()
+                        >= Math.max(2, other.listNodes(Node::isRunning).size())
+                && answers.stream().allMatch(answer -> answer.holdings().term() == other.getAllocatedTerm())
+                && state.recoveryRecords.listAppointments(other).stream()
+                        .noneMatch(appointment -> appointment.term() == other.getAllocatedTerm())
+                && recoveries.getRecovery(other).consent.abandonedMemberIds().containsAll(listAbsentMemberIds(other));
+    }
+
+    private static List<String> listAbsentMemberIds(Group other) {
+        List<String> runningIds =
+                other.listNodes(Node::isRunning).stream().map(Node::getId).toList();
+        return other.listMemberIds().stream()
+                .filter(nodeId -> !runningIds.contains(nodeId))
+                .toList();
+    }
+
+    private RecoveryPreview createPreview(RecoveryPlan plan, List<String> absentMemberIds) {
+        List<RecoveryPreview.Candidate> candidates = new ArrayList<>();
+        for (Answer answer : plan.candidates) {
+            candidates.add(new RecoveryPreview.Candidate(
+                    answer.node().getId(),
+                    answer.node().getHeartbeat().isBlank(),
+                    answer.holdings().logEnd(),
+                    answer.holdings().stores().stream()
+                            .map(store -> new RecoveryPreview.ShardCopy(store.shardId(), store.sequence()))
+                            .toList()));
+        }
+        List<RecoveryPreview.ShardOutcome> shards = new ArrayList<>();
+        for (KeptShard kept : plan.keptShards) {
+            int shardId = kept.route().shardId();
+            ShardCopy copy = kept.copy();
+            shards.add(new RecoveryPreview.ShardOutcome(
+                    shardId,
+                    copy == null ? "" : copy.holder().node().getId(),
+                    copy == null ? 0 : copy.sequence(),
+                    state.getShards().get(shardId).getSequence()));
+        }
+        List<String> waitReasons = new ArrayList<>(describeUnadmittedMembers());
+        plan.awaitedGroupIds.forEach(
+                groupId -> waitReasons.add(
+                        "group " + groupId
+                                + " shares a shard with this group and has no primary or no intact copy of it; start its members, or recover it too"));
+        listMissingCopies(plan)
+                .forEach(copy -> waitReasons.add("shard " + copy.shardId() + " must be copied from "
+                        + copy.holder().node().getId()));
+        listUnreachableCopies(plan)
+                .forEach(copy -> waitReasons.add(copy.holder().node().getId() + " had more of shard " + copy.shardId()
+                        + " and must answer again; repeat the command to go on without it"));
+        plan.undecidedMoves.forEach(
+                move -> waitReasons.add("move " + move.plan().moveId() + " must end"));
+        return new RecoveryPreview(
+                group.id, plan.primary.node().getId(), candidates, absentMemberIds, shards, waitReasons);
+    }
+
+    private List<String> describeUnadmittedMembers() {
+        return group.listNodes(node -> node.isRunning() && !node.isActive()).stream()
+                .map(node -> node.getId() + ", which runs with lastTerm="
+                        + node.getHeartbeat().lastTerm()
+                        + " and lastIndex=" + node.getHeartbeat().lastIndex() + ", must join"
+                        + (node.getRefusalReason().isEmpty() ? "" : ": " + node.getRefusalReason()))
+                .toList();
+    }
+
+    /** Stores the new owners and the skipped sequences, so that every later recovery builds on them. */
+    private Decision commitPlan(RecoveryPlan plan) {
+        LOGGER.warn("groupId={}: forced recovery with {}", group.id, preview);
+        List<RecoveredStore> stores = plan.keptShards.stream()
+                .filter(kept -> !kept.isUnchanged())
+                .map(kept -> createStore(plan, kept))
+                .toList();
+        stores.forEach(
+                store -> state.recoveryRecords.recordLostRanges(store.route().shardId(), store.lostRanges()));
+        plan.routesByShardId.values().forEach(state::learnShardRoute);
+        List<ShardRoute> droppedRoutes = plan.routesByShardId.values().stream()
+                .filter(route -> route.groupId() != group.id && mayHoldShard(plan, route.shardId()))
+                .toList();
+        for (Move move : List.copyOf(group.getMoves())) {
+            Group source = state.getGroups().get(move.getPlan().source().groupId());
+            if (source != null && source.isRecovering()) {
+                tracker.endMoveOfRecoveredSource(move);
+            }
+        }
+
+        List<GroupRoute> groupRoutes = state.getGroups().values().stream()
+                .flatMap(each -> Stream.ofNullable(each.getRoute()))
+                .toList();
+        return new Decision(
+                plan.primary.node().getId(),
+                new ForcedRecovery(
+                        droppedRoutes,
+                        groupRoutes,
+                        plan.primary.holdings().keptEnd(),
+                        stores,
+                        tracker.getHighestMoveId()));
+    }
+
+    private boolean mayHoldShard(RecoveryPlan plan, int shardId) {
+        return plan.primary.findView(shardId) != null
+                || plan.candidates.stream()
+                        .anyMatch(candidate -> !candidate.listStores(shardId).isEmpty())
+                || group.getMoves().stream().anyMatch(move -> move.getPlan().shardId() == shardId);
+    }
+
+    private RecoveredStore createStore(RecoveryPlan plan, KeptShard kept) {
+        int shardId = kept.route().shardId();
+        ShardCopy copy = kept.copy();
+        long sequence = copy == null ? 0 : copy.sequence();
+        List<SequenceRange> lostRanges = new ArrayList<>(plan.listEarlierLostRanges(shardId, sequence));
+        long certainSequence = copy == null || plan.isKeptLogCertain()
+                ? sequence
+                : Math.max(
+                        copy.committedSequence(),
+                        lostRanges.isEmpty() ? 0 : lostRanges.getLast().last() + 1);
+        long nextSequence = Math.max(
+                plan.findHighestSequence(shardId) + SKIPPED_SEQUENCE_COUNT,
+                context.getWallClockMillis() / 1000 * MAX_SEQUENCES_PER_SECOND);
+        lostRanges.add(new SequenceRange(certainSequence + 1, sequence + 1, nextSequence - 1));
+        return new RecoveredStore(
+                kept.route(), copy == null ? -plan.primary.holdings().term() : copy.storeMoveId(), lostRanges);
+    }
+}

@@ -1,0 +1,272 @@
+package io.shardgate.coordinator.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.coordinator.recovery.HoldingsSurvey.Answer;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Move;
+import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.message.RecoveryMessage.MoveRole;
+import io.shardgate.core.message.RecoveryMessage.ShardView;
+import io.shardgate.core.message.RecoveryMessage.StoreView;
+import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.MovePlan;
+import io.shardgate.core.topology.ShardRoute;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which shards a group owns after a forced recovery, and from which copies, according to one survey. Creating a plan changes
+ * nothing.
+ *
+ * <p>A recovery ends every move into or out of its group. The group's lost entries may have decided such a move, so the log
+ * of the other group decides instead: a source aborts or hands off, and a target aborts or activates. The shard then goes
+ * to the recovered group unless the other one owns it.
+ */
+final class RecoveryPlan {
+    /** The lost entries may have handed the shard off, so routers may know one generation more than any survivor. */
+    private static final long GENERATION_STEP = 2;
+
+    /**
+     * @param copy null if no running node has one
+     * @param isUnchanged the shard keeps its generation and skips no sequence
+     */
+    record KeptShard(ShardRoute route, @Nullable ShardCopy copy, boolean isUnchanged) {}
+
+    /** A move that {@code group}, which serves, has yet to decide. */
+    record UndecidedMove(MovePlan plan, Group group, ShardView view) {}
+
+    final List<Answer> candidates;
+    final Answer primary;
+    final List<KeptShard> keptShards = new ArrayList<>();
+
+    /** The owner of every shard that has a known one, after the recovery. */
+    final Map<Integer, ShardRoute> routesByShardId = new TreeMap<>();
+
+    final List<UndecidedMove> undecidedMoves = new ArrayList<>();
+
+    /** The other groups whose state is needed and unknown. While there is one, the plan is only an estimate. */
+    final Set<Integer> awaitedGroupIds = new TreeSet<>();
+
+    private final ClusterState state;
+    private final Group group;
+    private final List<Answer> answers;
+    private final Map<Integer, Answer> primariesByGroupId;
+
+    /** @param primariesByGroupId the answer of each group's serving primary, or of the member that its recovery would appoint */
+    RecoveryPlan(ClusterState state, Group group, HoldingsSurvey survey, Map<Integer, Answer> primariesByGroupId) {
+        this.state = state;
+        this.group = group;
+        this.answers = survey.listAllAnswers();
+        this.primariesByGroupId = primariesByGroupId;
+        this.candidates = survey.listAnswers(group.listMemberIds());
+        this.primary = requireNonNull(primariesByGroupId.get(group.id));
+        if (state.recoveryRecords.listAppointments(group).isEmpty()) {
+            // The records of moves may be lost as well, so any group may have received a shard.
+            state.getGroups().keySet().forEach(this::requireGroupState);
+        }
+        state.getShards().forEach(this::planShard);
+    }
+
+    /** One of two members with data has taken part in every commit, so their better log has missed no term that committed. */
+    boolean isKeptLogCertain() {
+        return primary.holdings().isKeptLogCertain()
+                || candidates.stream()
+                                .filter(answer -> !answer.node().getHeartbeat().isBlank())
+                                .count()
+                        >= 2;
+    }
+
+    /**
+     * Returns the ranges that the history of a copy at {@code sequence} has skipped. Each recovery ends its range at a higher
+     * sequence than all before, so the list that reaches furthest belongs to that history.
+     */
+    List<SequenceRange> listEarlierLostRanges(int shardId, long sequence) {
+        return Stream.concat(
+                        Stream.of(state.recoveryRecords.listLostRanges(shardId)),
+                        streamViews(answers, shardId).map(ShardView::lostRanges))
+                .map(ranges ->
+                        ranges.stream().filter(range -> range.last() < sequence).toList())
+                .max(Comparator.comparingLong(
+                        ranges -> ranges.isEmpty() ? 0 : ranges.getLast().last()))
+                .orElseThrow();
+    }
+
+    boolean hasAnswer(String nodeId) {
+        return answers.stream().anyMatch(answer -> answer.node().getId().equals(nodeId));
+    }
+
+    boolean isRecoveredElsewhere(int shardId) {
+        Group owner = state.getGroups()
+                .get(requireNonNull(routesByShardId.get(shardId)).groupId());
+        return owner != null && owner.isRecovering() && !owner.equals(group);
+    }
+
+    /** Returns the highest sequence of the shard that anyone knows of, in any history. */
+    long findHighestSequence(int shardId) {
+        return Stream.of(
+                        Stream.of(state.getShards().get(shardId).getSequence()),
+                        listEarlierLostRanges(shardId, Long.MAX_VALUE).stream().map(SequenceRange::last),
+                        streamViews(answers, shardId).map(ShardView::sequence),
+                        answers.stream()
+                                .flatMap(answer -> answer.listStores(shardId).stream())
+                                .map(StoreView::sequence))
+                .flatMap(sequences -> sequences)
+                .reduce(0L, Math::max);
+    }
+
+    private void planShard(Shard shard) {
+        ShardRoute route = streamViews(primariesByGroupId.values(), shard.id)
+                .map(ShardView::route)
+                .reduce(shard.getRoute(), (newest, other) -> other.generation() > newest.generation() ? other : newest);
+        if (route.generation() == 0) {
+            return;
+        }
+        routesByShardId.put(shard.id, route);
+        List<MovePlan> moves = listCurrentMoves(shard, route);
+        boolean hasCopy = candidates.stream()
+                .anyMatch(candidate -> !candidate.listStores(shard.id).isEmpty());
+        if (route.groupId() != group.id && !hasCopy && moves.stream().noneMatch(this::involvesGroup)) {
+            return;
+        }
+        // The recovery deletes its copies of other groups' shards, so it must know that their owners do not need them.
+        Answer owner = requireGroupState(route.groupId());
+        boolean isOwnerRecovering = owner != null && isRecovering(owner);
+        moves.stream().filter(move -> isOwnerRecovering || involvesGroup(move)).forEach(this::planMove);
+        if (owner == null || !(isOwnerRecovering || isHandoffUnactivated(route, owner, moves))) {
+            if (owner != null && hasCopy && !hasIntactStore(owner.group(), shard.id)) {
+                awaitedGroupIds.add(route.groupId());
+            }
+            return;
+        }
+        ShardCopy copy = ShardCopy.findBestCopy(shard.id, primary, answers);
+        if (copy != null && moves.isEmpty() && isIntact(route, copy)) {
+            keptShards.add(new KeptShard(route, copy, true));
+            return;
+        }
+        ShardRoute newRoute = new ShardRoute(
+                shard.id,
+                route.generation() + GENERATION_STEP,
+                chooseOwner(shard.id, isOwnerRecovering ? owner : primary).id);
+        routesByShardId.put(shard.id, newRoute);
+        if (newRoute.groupId() == group.id) {
+            keptShards.add(new KeptShard(newRoute, copy, false));
+        }
+    }
+
+    private boolean hasIntactStore(Group owner, int shardId) {
+        return answers.stream()
+                .anyMatch(answer -> answer.group().equals(owner)
+                        && !answer.listStores(shardId).isEmpty());
+    }
+
+    private void planMove(MovePlan move) {
+        for (GroupRoute route : List.of(move.source(), move.target())) {
+            Answer answer = requireGroupState(route.groupId());
+            ShardView view = answer == null || isRecovering(answer) ? null : answer.findView(move.shardId());
+            if (answer != null && view != null && isUndecided(view, move)) {
+                undecidedMoves.add(new UndecidedMove(move, answer.group(), view));
+            }
+        }
+    }
+
+    private boolean isHandoffUnactivated(ShardRoute route, Answer target, List<MovePlan> moves) {
+        ShardView view = target.findView(route.shardId());
+        return (view == null || view.route().generation() < route.generation())
+                && moves.stream()
+                        .anyMatch(move -> move.source().groupId() == group.id
+                                && move.target().groupId() == route.groupId());
+    }
+
+    /** Returns whether the shard has lost nothing, as when a group with an intact log abandons another shard. */
+    private boolean isIntact(ShardRoute route, ShardCopy copy) {
+        ShardView view = primary.findView(route.shardId());
+        return candidates.stream()
+                                .filter(candidate -> candidate.node().isVerified())
+                                .count()
+                        >= 2
+                && primary.holdings().isKeptLogCertain()
+                && route.groupId() == group.id
+                && view != null
+                && view.route().equals(route)
+                && view.storeMoveId() == copy.storeMoveId()
+                && view.sequence() == copy.sequence()
+                && !copy.needsFetch();
+    }
+
+    /** Only a member's own group can keep its uncommitted entries, so among recovering groups the one that keeps most owns the shard. */
+    private Group chooseOwner(int shardId, Answer preferred) {
+        Answer best = preferred;
+        long bestSequence = findBestSequence(shardId, preferred);
+        for (Answer holder : answers) {
+            long heldSequence = holder.listStores(shardId).stream()
+                    .mapToLong(StoreView::sequence)
+                    .max()
+                    .orElse(-1);
+            Answer other = heldSequence > bestSequence ? requireGroupState(holder.group().id) : null;
+            if (other != null && isRecovering(other) && findBestSequence(shardId, other) > bestSequence) {
+                best = other;
+                bestSequence = findBestSequence(shardId, other);
+            }
+        }
+        return best.group();
+    }
+
+    /** Another group cannot use this group's copies, because this recovery deletes them if that group gets the shard. */
+    private long findBestSequence(int shardId, Answer appointee) {
+        List<Answer> holders = answers.stream()
+                .filter(holder ->
+                        appointee.group().equals(group) || !holder.group().equals(group))
+                .toList();
+        ShardCopy copy = ShardCopy.findBestCopy(shardId, appointee, holders);
+        return copy == null ? -1 : copy.sequence();
+    }
+
+    private boolean isRecovering(Answer answer) {
+        return answer.group().equals(group) || answer.group().isRecovering();
+    }
+
+    private boolean involvesGroup(MovePlan move) {
+        return move.source().groupId() == group.id || move.target().groupId() == group.id;
+    }
+
+    /** Lists the moves that anyone considers unfinished, and that lead to {@code route} or away from it. */
+    private List<MovePlan> listCurrentMoves(Shard shard, ShardRoute route) {
+        return Stream.concat(
+                        shard.getMoves().stream().map(Move::getPlan),
+                        streamViews(primariesByGroupId.values(), shard.id)
+                                .flatMap(view -> Stream.ofNullable(view.plan())))
+                .filter(plan -> plan.generation() >= route.generation()
+                        || (plan.generation() + 1 == route.generation()
+                                && plan.target().groupId() == route.groupId()))
+                .distinct()
+                .toList();
+    }
+
+    private static boolean isUndecided(ShardView view, MovePlan move) {
+        return move.equals(view.plan())
+                && (view.moveRole() != MoveRole.SOURCE_AFTER_HANDOFF || view.hasUncommittedWrites());
+    }
+
+    private @Nullable Answer requireGroupState(int groupId) {
+        Answer answer = primariesByGroupId.get(groupId);
+        if (answer == null && !state.isRemoved(groupId)) {
+            awaitedGroupIds.add(groupId);
+        }
+        return answer;
+    }
+
+    private static Stream<ShardView> streamViews(Collection<Answer> answers, int shardId) {
+        return answers.stream().flatMap(answer -> Stream.ofNullable(answer.findView(shardId)));
+    }
+}

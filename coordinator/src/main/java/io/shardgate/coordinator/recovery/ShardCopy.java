@@ -1,0 +1,100 @@
+package io.shardgate.coordinator.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.coordinator.recovery.HoldingsSurvey.Answer;
+import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
+import io.shardgate.core.message.RecoveryMessage.FetchStore;
+import io.shardgate.core.message.RecoveryMessage.Holdings;
+import io.shardgate.core.message.RecoveryMessage.ShardView;
+import io.shardgate.core.message.RecoveryMessage.StoreView;
+import io.shardgate.core.topology.Member;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store from which a forced recovery can continue a shard at {@code sequence}.
+ *
+ * @param committedSequence the writes up to this one are known to have committed
+ * @param commitIndex the index up to which the holder's log must take effect before the store has {@code sequence}
+ * @param needsFetch the new primary must copy the store before it is appointed
+ */
+record ShardCopy(
+        Answer holder,
+        int shardId,
+        long storeMoveId,
+        long sequence,
+        long committedSequence,
+        long commitIndex,
+        boolean needsFetch) {
+    /** No sequence is ever reused, so the highest one has the most writes of the latest history. */
+    private static final Comparator<ShardCopy> PREFERENCE =
+            Comparator.comparingLong(ShardCopy::sequence).thenComparing(copy -> !copy.needsFetch());
+
+    /** Returns the copy with the most writes, in any group, if {@code primary} is appointed. */
+    static @Nullable ShardCopy findBestCopy(int shardId, Answer primary, List<Answer> answers) {
+        return answers.stream()
+                .flatMap(holder -> holder.listStores(shardId).stream().map(store -> createCopy(primary, holder, store)))
+                .max(PREFERENCE.thenComparing(copy -> copy.holder().node().equals(primary.node())))
+                .orElse(null);
+    }
+
+    private static ShardCopy createCopy(Answer primary, Answer holder, StoreView store) {
+        boolean isInPlace = holder.node().equals(primary.node()) && store.isRetained();
+        long sequence =
+                isInPlace || canCommitLog(primary, holder, store) ? store.sequence() : store.committedSequence();
+        boolean isRepairSource = isRepairSource(primary, holder, store);
+        if (isRepairSource) {
+            sequence = Math.max(
+                    sequence, requireNonNull(primary.findView(store.shardId())).sequence());
+        }
+        return new ShardCopy(
+                holder,
+                store.shardId(),
+                store.storeMoveId(),
+                sequence,
+                store.committedSequence(),
+                store.lastUseIndex() > 0
+                        ? store.lastUseIndex()
+                        : holder.holdings().keptEnd().index(),
+                !isInPlace && !isRepairSource);
+    }
+
+    /** Returns whether the primary's store is damaged, but its log continues that of {@code holder}, which will repair it. */
+    private static boolean isRepairSource(Answer primary, Answer holder, StoreView store) {
+        ShardView view = primary.findView(store.shardId());
+        return holder.group().equals(primary.group())
+                && view != null
+                && view.sequence() >= 0
+                && view.storeMoveId() == store.storeMoveId()
+                && primary.listStores(store.shardId()).stream()
+                        .noneMatch(own -> own.storeMoveId() == store.storeMoveId())
+                && holder.holdings().keptEnd().index() + 1 >= primary.holdings().firstIndex();
+    }
+
+    /** Returns whether the kept log of {@code holder} is a prefix of the history that the recovery keeps. */
+    private static boolean canCommitLog(Answer primary, Answer holder, StoreView store) {
+        return holder.group().equals(primary.group())
+                && (!holder.node().equals(primary.node()) || store.lastUseIndex() > 0)
+                && holder.holdings().isKeptLogCertain();
+    }
+
+    void requestFetch(Answer primary) {
+        Holdings holdings = holder.holdings();
+        if (sequence > committedSequence) {
+            holder.node().sendMessage(new CommitKeptLog(holdings.incarnation(), holdings.term(), commitIndex));
+        } else {
+            primary.node()
+                    .sendMessage(new FetchStore(
+                            primary.holdings().incarnation(),
+                            primary.holdings().term(),
+                            new Member(
+                                    holdings.nodeId(),
+                                    holder.node().getHeartbeat().address()),
+                            shardId,
+                            storeMoveId,
+                            sequence));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.shardgate.coordinator.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.shardgate.coordinator.metadata.MetadataStore;
+import io.shardgate.coordinator.metadata.MetadataWriter;
+import io.shardgate.core.runtime.CoalescedTask;
+import io.shardgate.core.runtime.Environment;
+
+/** The services of one elected coordinator. Its timers and write callbacks never run after {@link #cancelTasks}. */
+public final class CoordinatorContext {
+    /** A time before every other, from which an interval can still be computed without overflow. */
+    public static final long NEVER = Long.MIN_VALUE / 2;
+
+    public final CoordinatorSettings settings;
+    public final CoordinatorMetrics metrics;
+    public final MetadataWriter writer;
+    public final int quorumSize;
+    public final int coordinatorCount;
+    private final Environment environment;
+    private final long electedAtNanos;
+    private boolean isStopped;
+
+    public CoordinatorContext(
+            Environment environment, MetadataStore store, CoordinatorSettings settings, CoordinatorMetrics metrics) {
+        this.environment = environment;
+        this.settings = settings;
+        this.metrics = metrics;
+        this.electedAtNanos = environment.getNanoTime();
+        this.quorumSize = store.getQuorumSize();
+        this.coordinatorCount = store.getCoordinatorCount();
+        this.writer = new MetadataWriter(store, this::createCoalescedTask);
+    }
+
+    /** Returns monotonic milliseconds since the election. */
+    public long getMillis() {
+        return NANOSECONDS.toMillis(environment.getNanoTime() - electedAtNanos);
+    }
+
+    public int getMaxFormatLevel() {
+        return environment.getMaxFormatLevel();
+    }
+
+    public long getWallClockMillis() {
+        return environment.getWallClockMillis();
+    }
+
+    /** Returns a positive random number. */
+    public long createRandomId() {
+        return environment.getRandom().nextLong(1, Long.MAX_VALUE);
+    }
+
+    public void scheduleTask(long delayMillis, Runnable task) {
+        environment.scheduleTask(MILLISECONDS.toNanos(delayMillis), () -> runUnlessStopped(task));
+    }
+
+    public CoalescedTask createCoalescedTask(Runnable task) {
+        return new CoalescedTask(environment, () -> runUnlessStopped(task));
+    }
+
+    public void cancelTasks() {
+        isStopped = true;
+    }
+
+    private void runUnlessStopped(Runnable task) {
+        if (!isStopped) {
+            task.run();
+        }
+    }
+}

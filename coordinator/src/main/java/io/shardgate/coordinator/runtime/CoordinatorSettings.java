@@ -1,0 +1,29 @@
+package io.shardgate.coordinator.runtime;
+
+/**
+ * The configuration of a coordinator.
+ *
+ * @param primarySilenceMillis a primary is replaced when its followers have received nothing from it for this long
+ * @param commitStallMillis a running primary is replaced when it has committed nothing for this long
+ * @param maxFreezeNanos freeze budget of a move that names none
+ * @param copyBytesPerSecond checkpoint copy limit of a move that names none; 0 for no limit
+ * @param maxMovesPerGroup limit of concurrent moves into or out of a group, for drains and the balancer
+ * @param moveHistorySize the number of ended moves that are kept
+ */
+public record CoordinatorSettings(
+        String nodeId,
+        long primarySilenceMillis,
+        long commitStallMillis,
+        long maxFreezeNanos,
+        long copyBytesPerSecond,
+        int maxMovesPerGroup,
+        int moveHistorySize,
+        PlacementSettings placement) {
+    public static CoordinatorSettings createDefault(String nodeId) {
+        return createDefault(nodeId, PlacementSettings.DEFAULT);
+    }
+
+    public static CoordinatorSettings createDefault(String nodeId, PlacementSettings placement) {
+        return new CoordinatorSettings(nodeId, 900, 2_500, 50_000_000, 60_000_000, 2, 512, placement);
+    }
+}

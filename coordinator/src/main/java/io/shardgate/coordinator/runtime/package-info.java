@@ -1,0 +1,2 @@
+/** The settings, clock, timers and metrics of one elected coordinator. */
+package io.shardgate.coordinator.runtime;

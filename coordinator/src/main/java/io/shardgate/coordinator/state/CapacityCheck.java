@@ -1,0 +1,210 @@
+package io.shardgate.coordinator.state;
+
+import static io.shardgate.core.runtime.ByteSizes.formatSize;
+
+import io.shardgate.core.topology.MoveProgress.Phase;
+import io.shardgate.core.topology.NodeCapacity;
+import io.shardgate.core.topology.SpaceLevel;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tells whether shards fit the disk space and the file descriptors of their destination. Each check returns what is short, or
+ * an empty string.
+ */
+public final class CapacityCheck {
+    /** A store holds five descriptors, and one for each table file. */
+    private static final int DESCRIPTORS_PER_SHARD = 6;
+
+    private static final long BYTES_PER_TABLE_FILE = 8 << 20;
+    private static final int MAX_RESERVED_DESCRIPTOR_COUNT = 4096;
+
+    /** Volumes that fill together reach their limits within this time of each other. */
+    private static final long LOW_SPACE_SWITCHOVER_DELAY_MILLIS = 2_000;
+
+    private record Demand(long byteCount, int shardCount) {
+        static final Demand NONE = new Demand(0, 0);
+
+        Demand addShard(long sizeBytes) {
+            return new Demand(byteCount + sizeBytes, shardCount + 1);
+        }
+    }
+
+    private CapacityCheck() {}
+
+    public static SpaceLevel getSpaceLevel(Node node) {
+        NodeCapacity capacity = node.getHeartbeat().capacity();
+        return capacity == null ? SpaceLevel.NORMAL : capacity.spaceLevel();
+    }
+
+    /** Returns whether the followers of {@code primary} could commit writes for which it lacks the space. */
+    public static boolean haveFollowersMoreSpace(Group group, Node primary) {
+        NodeCapacity capacity = primary.getHeartbeat().capacity();
+        return capacity != null
+                && capacity.spaceLevel() != SpaceLevel.NORMAL
+                && (capacity.spaceLevel() == SpaceLevel.FULL
+                        || capacity.spaceLevelAgeMillis() >= LOW_SPACE_SWITCHOVER_DELAY_MILLIS)
+                && group.listNodes(node -> node.isVerified()
+                                        && getSpaceLevel(primary).isWorseThan(getSpaceLevel(node)))
+                                .size()
+                        == 2;
+    }
+
+    /** Counts the moves that are running into {@code target}. */
+    public static String findMoveShortage(ClusterState state, Shard shard, Group target) {
+        return findShortage(target, sumIncomingMoves(state, target).addShard(shard.getSizeBytes()));
+    }
+
+    /** Checks that all shards of {@code source} that are not moving fit into {@code targets} together. */
+    public static String findDrainShortage(ClusterState state, Group source) {
+        List<Group> targets = listDrainTargets(state, source);
+        Map<Group, Demand> demands = new HashMap<>();
+        targets.forEach(target -> demands.put(target, sumIncomingMoves(state, target)));
+        List<Shard> shards = source.getShardIds().stream()
+                .map(state.getShards()::get)
+                .filter(shard -> shard.getMoves().isEmpty())
+                .sorted(Comparator.comparingLong(shard -> -shard.getSizeBytes()))
+                .toList();
+        String shortage = "";
+        for (Shard shard : shards) {
+            for (Group target : targets) {
+                Demand demand = demands.getOrDefault(target, Demand.NONE).addShard(shard.getSizeBytes());
+                String targetShortage = findShortage(target, demand);
+                // The last target takes what fits nowhere, so that the result names the whole excess.
+                if (targetShortage.isEmpty() || target.id == targets.getLast().id) {
+                    demands.put(target, demand);
+                    shortage = targetShortage.isEmpty() ? shortage : targetShortage;
+                    break;
+                }
+            }
+        }
+        return shortage;
+    }
+
+    /** Checks that the drain of {@code source} can continue with at least one shard. */
+    public static String findDrainBlocker(ClusterState state, Group source) {
+        List<Group> targets = listDrainTargets(state, source);
+        boolean canContinue = !source.getMoves().isEmpty()
+                || source.getShardIds().stream()
+                        .map(state.getShards()::get)
+                        .anyMatch(shard -> targets.stream()
+                                .anyMatch(target -> !target.getMoves().isEmpty()
+                                        || findMoveShortage(state, shard, target)
+                                                .isEmpty()));
+        return canContinue ? "" : findDrainShortage(state, source);
+    }
+
+    /** Checks that the empty {@code node} can hold the shards of {@code group}, even if its space is low afterwards. */
+    public static String findRebuildShortage(ClusterState state, Group group, Node node) {
+        long sizeBytes = group.getShardIds().stream()
+                .mapToLong(shardId -> state.getShards().get(shardId).getSizeBytes())
+                .sum();
+        return findShortage(node, new Demand(sizeBytes, group.getShardIds().size()), 0.25);
+    }
+
+    /** Checks that {@code node} has the descriptors for {@code shardCount} new, empty shards. */
+    public static String findCreationShortage(Node node, int shardCount) {
+        return findShortage(node, new Demand(0, shardCount), 0);
+    }
+
+    /** Checks that a running move may continue to write into {@code target}. */
+    public static String findLowSpace(Group target) {
+        return target.listNodes(node -> getSpaceLevel(node) != SpaceLevel.NORMAL)
+                        .isEmpty()
+                ? ""
+                : findShortage(target, Demand.NONE);
+    }
+
+    public static List<String> listProblems(ClusterState state) {
+        List<String> problems = new ArrayList<>();
+        for (Node node : state.getNodes().values()) {
+            NodeCapacity capacity = node.getHeartbeat().capacity();
+            if (capacity == null || !node.isRunning()) {
+                continue;
+            }
+            if (capacity.spaceLevel() != SpaceLevel.NORMAL) {
+                problems.add(describeSpace(node, capacity, capacity.minFreeBytes()));
+            }
+            if (capacity.blockedCopyBytes() > 0) {
+                problems.add(
+                        "the copy of a shard waits: " + describeSpace(node, capacity, capacity.blockedCopyBytes()));
+            }
+            if (capacity.openDescriptorCount() > capacity.descriptorLimit() / 10 * 9) {
+                problems.add(node.getId() + " uses " + capacity.openDescriptorCount() + " of its "
+                        + capacity.descriptorLimit() + " file descriptors");
+            }
+        }
+        for (Group group : state.getGroups().values()) {
+            String drainBlocker = group.isDraining() ? findDrainBlocker(state, group) : "";
+            if (!drainBlocker.isEmpty()) {
+                problems.add("the drain of group " + group.id + " waits: " + drainBlocker);
+            }
+            List<SpaceLevel> levels = group.listNodes(Node::isVerified).stream()
+                    .map(CapacityCheck::getSpaceLevel)
+                    .sorted()
+                    .toList();
+            if (levels.size() >= 2 && levels.get(1) != SpaceLevel.NORMAL) {
+                problems.add("group " + group.id + " is out of disk space, and refuses "
+                        + (levels.get(1) == SpaceLevel.LOW ? "all writes but deletions" : "all writes"));
+            }
+        }
+        return problems;
+    }
+
+    private static List<Group> listDrainTargets(ClusterState state, Group source) {
+        return state.getGroups().values().stream()
+                .filter(group -> group.id != source.id && !group.isDraining())
+                .toList();
+    }
+
+    private static Demand sumIncomingMoves(ClusterState state, Group target) {
+        Demand demand = Demand.NONE;
+        for (Move move : target.getMoves()) {
+            if (move.getPlan().target().groupId() == target.id
+                    && move.getProgress().phase() == Phase.COPYING) {
+                long sizeBytes = state.getShards().get(move.getPlan().shardId()).getSizeBytes();
+                demand = demand.addShard(Math.max(sizeBytes, move.getProgress().totalBytes())
+                        - move.getProgress().copiedBytes());
+            }
+        }
+        return demand;
+    }
+
+    private static String findShortage(Group target, Demand demand) {
+        // The margin keeps a move from leaving its target about to refuse writes.
+        return target.listNodes(Node::isRunning).stream()
+                .map(node -> findShortage(node, demand, 1.5))
+                .filter(shortage -> !shortage.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    /** {@code minFreeFactor} times the node's minimum must stay free. */
+    private static String findShortage(Node node, Demand demand, double minFreeFactor) {
+        NodeCapacity capacity = node.getHeartbeat().capacity();
+        if (capacity == null) {
+            return "";
+        }
+        long requiredBytes = demand.byteCount() + (long) (minFreeFactor * capacity.minFreeBytes());
+        if (requiredBytes > capacity.freeBytes()) {
+            return describeSpace(node, capacity, requiredBytes);
+        }
+        // The reserved descriptors are for further connections and table files.
+        long requiredCount = capacity.openDescriptorCount()
+                + (long) DESCRIPTORS_PER_SHARD * demand.shardCount()
+                + demand.byteCount() / BYTES_PER_TABLE_FILE
+                + Math.min(capacity.descriptorLimit() / 4, MAX_RESERVED_DESCRIPTOR_COUNT);
+        return requiredCount <= capacity.descriptorLimit()
+                ? ""
+                : node.getId() + " needs " + requiredCount + " file descriptors, but its limit is "
+                        + capacity.descriptorLimit() + "; raise it with 'ulimit -n' or LimitNOFILE";
+    }
+
+    private static String describeSpace(Node node, NodeCapacity capacity, long requiredBytes) {
+        return node.getId() + " needs " + formatSize(requiredBytes) + " of free disk space, but has "
+                + formatSize(capacity.freeBytes()) + " of " + formatSize(capacity.totalBytes());
+    }
+}

@@ -1,0 +1,255 @@
+package io.shardgate.coordinator.state;
+
+import io.shardgate.coordinator.metadata.ClusterRecord;
+import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.RequestLog;
+import io.shardgate.coordinator.metadata.ShardPins;
+import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.coordinator.runtime.AdminCommandException;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.ShardRoute;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The groups, nodes and shard map. Each change is stored, and published to the routers if it concerns them. */
+public final class ClusterState {
+    private static final int SKIPPED_GROUP_ID_COUNT = 1_000;
+
+    final Map<String, Node> nodes = new HashMap<>();
+    private final NavigableMap<Integer, Group> groups = new TreeMap<>();
+    private final List<Shard> shards = new ArrayList<>();
+    public final RecoveryRecords recoveryRecords;
+    public final PrimaryPins primaryPins;
+    public final ShardPins shardPins;
+    public final RequestLog requestLog;
+    public final UnfitNodes unfitNodes;
+    public final TermChanges termChanges = new TermChanges();
+    private final Map<String, Group> groupsByNodeId = new HashMap<>();
+    private final CoordinatorContext context;
+    private final MapPublisher publisher;
+    private ClusterRecord cluster;
+
+    public ClusterState(CoordinatorContext context, MapPublisher publisher, StoredMetadata stored) {
+        this.context = context;
+        this.publisher = publisher;
+        this.cluster = stored.cluster();
+        this.recoveryRecords = new RecoveryRecords(context.writer, stored);
+        this.primaryPins = new PrimaryPins(context.writer, stored.primaryPins());
+        this.requestLog = new RequestLog(context.writer, stored.requests());
+        this.shardPins = new ShardPins(context.writer, stored.shardPins());
+        this.unfitNodes = new UnfitNodes(context);
+        for (GroupRecord group : stored.groups()) {
+            if (!isRemoved(group.groupId())) {
+                indexGroup(new Group(group, nodes, context.writer));
+            }
+            if (group.route() != null) {
+                publisher.publishGroup(group.route());
+            }
+        }
+        cluster.removedGroupIds().forEach(publisher::publishRemoval);
+        createShards();
+        stored.shardRoutes().forEach(this::applyRoute);
+        publisher.publishClusterId(cluster.clusterId());
+    }
+
+    public Map<String, Node> getNodes() {
+        return Collections.unmodifiableMap(nodes);
+    }
+
+    public NavigableMap<Integer, Group> getGroups() {
+        return Collections.unmodifiableNavigableMap(groups);
+    }
+
+    public List<Shard> getShards() {
+        return Collections.unmodifiableList(shards);
+    }
+
+    public ClusterRecord getRecord() {
+        return cluster;
+    }
+
+    public long getClusterId() {
+        return cluster.clusterId();
+    }
+
+    public boolean isInitialized() {
+        return cluster.clusterId() != 0;
+    }
+
+    public boolean isRemoved(int groupId) {
+        return cluster.removedGroupIds().contains(groupId);
+    }
+
+    /** Stores {@code newCluster}, and derives the shards and their initial placement from it. */
+    public void saveCluster(ClusterRecord newCluster) {
+        if (newCluster.clusterId() != cluster.clusterId()) {
+            shards.clear();
+            groups.values().forEach(group -> group.shardIds.clear());
+        }
+        cluster = newCluster;
+        context.writer.putEntry(cluster);
+        createShards();
+        context.writer.runWhenDurable(() -> publisher.publishClusterId(newCluster.clusterId()));
+    }
+
+    public @Nullable Group findGroupOf(String nodeId) {
+        return groupsByNodeId.get(nodeId);
+    }
+
+    /** Returns the group that wrote the data directory of {@code heartbeat}, whether or not the node is still a member. */
+    public @Nullable Group findGroupOfDisk(Heartbeat heartbeat) {
+        Group group = heartbeat.clusterId() == getClusterId() ? groups.get(heartbeat.groupId()) : null;
+        Membership reported = heartbeat.membership();
+        return group != null && reported != null && reported.isSameGroup(group.getMembership()) ? group : null;
+    }
+
+    /** Returns the groups that have the number {@code groupId} or a node ID of {@code membership}. */
+    public List<Group> listOverlappingGroups(int groupId, Membership membership) {
+        return Stream.concat(
+                        Stream.ofNullable(groups.get(groupId)),
+                        membership.members().stream()
+                                .flatMap(member -> Stream.ofNullable(findGroupOf(member.nodeId()))))
+                .distinct()
+                .toList();
+    }
+
+    public @Nullable Shard findShard(int shardId) {
+        return shardId >= 0 && shardId < shards.size() ? shards.get(shardId) : null;
+    }
+
+    public Shard requireShard(int shardId) throws AdminCommandException {
+        Shard shard = findShard(shardId);
+        if (shard == null) {
+            throw new AdminCommandException("shardId=" + shardId + " does not exist: shardCount=" + shards.size());
+        }
+        return shard;
+    }
+
+    public Group requireGroup(int groupId) throws AdminCommandException {
+        Group group = groups.get(groupId);
+        if (group == null) {
+            throw new AdminCommandException("groupId=" + groupId + " does not exist");
+        }
+        return group;
+    }
+
+    /** A shard without a known owner is in a stopped group that lost metadata has forgotten, so its likely numbers are skipped. */
+    public int getNextGroupId() {
+        int highestGroupId = Stream.of(
+                        groups.keySet().stream(),
+                        cluster.removedGroupIds().stream(),
+                        shards.stream().map(shard -> shard.getRoute().groupId()))
+                .flatMap(groupIds -> groupIds)
+                .max(Comparator.naturalOrder())
+                .orElse(-1);
+        boolean isGroupMissing = cluster.hasPlacedShards()
+                && shards.stream().anyMatch(shard -> shard.getRoute().generation() == 0);
+        return highestGroupId + 1 + (isGroupMissing ? SKIPPED_GROUP_ID_COUNT : 0);
+    }
+
+    public Group addGroup(GroupRecord initial) {
+        Group group = new Group(initial, nodes, context.writer);
+        indexGroup(group);
+        shards.stream()
+                .filter(shard -> shard.getRoute().groupId() == group.id)
+                .forEach(shard -> group.shardIds.add(shard.id));
+        context.writer.putEntry(initial);
+        return group;
+    }
+
+    public void removeGroup(Group group) {
+        saveCluster(cluster.withRemovedGroup(group.id));
+        dropGroup(group);
+        publisher.publishRemoval(group.id);
+    }
+
+    /** Forgets {@code group}, and leaves its number free. */
+    public void dropGroup(Group group) {
+        groups.remove(group.id);
+        unindexMembers(group);
+        context.writer.deleteEntry(group.getRecord());
+    }
+
+    public void setMembership(Group group, Membership membership) {
+        unindexMembers(group);
+        group.updateRecord(stored -> stored.withMembership(membership));
+        indexGroup(group);
+    }
+
+    /** Keeps {@code route} if it is newer than the group's. */
+    public void learnGroupRoute(Group group, GroupRoute route) {
+        GroupRoute known = group.getRoute();
+        if (known == null || route.isNewerThan(known)) {
+            group.updateRecord(stored -> stored.withRoute(route));
+            publisher.publishGroup(route);
+        }
+    }
+
+    /** Keeps {@code route} if it is newer than the shard's. */
+    public void learnShardRoute(ShardRoute route) {
+        if (applyRoute(route)) {
+            context.writer.putEntry(new StoredMetadata.ShardRecord(route));
+        }
+    }
+
+    /** Returns the shards that the group creates in its first term. Shards that are known to exist are excluded. */
+    public List<Integer> listInitialShardIds(Group group) {
+        if (group.isCreated() || !cluster.initialGroupIds().contains(group.id)) {
+            return List.of();
+        }
+        return group.getShardIds().stream()
+                .filter(shardId -> shards.get(shardId).getRoute().generation() == 1)
+                .toList();
+    }
+
+    private void createShards() {
+        int shardCount = ClusterRecord.extractShardCount(cluster.clusterId());
+        List<Integer> groupIds = cluster.initialGroupIds();
+        for (int shardId = 0; shardId < shardCount; shardId++) {
+            if (shardId == shards.size()) {
+                shards.add(new Shard(shardId));
+            }
+            if (!groupIds.isEmpty()) {
+                applyRoute(new ShardRoute(shardId, 1, groupIds.get(shardId % groupIds.size())));
+            }
+        }
+    }
+
+    private boolean applyRoute(ShardRoute route) {
+        Shard shard = findShard(route.shardId());
+        if (shard == null || route.generation() <= shard.getRoute().generation()) {
+            return false;
+        }
+        Group formerOwner = groups.get(shard.getRoute().groupId());
+        if (formerOwner != null) {
+            formerOwner.shardIds.remove(shard.id);
+        }
+        Group owner = groups.get(route.groupId());
+        if (owner != null) {
+            owner.shardIds.add(shard.id);
+        }
+        shard.route = route;
+        publisher.publishShard(route);
+        return true;
+    }
+
+    private void indexGroup(Group group) {
+        groups.put(group.id, group);
+        group.listMemberIds().forEach(nodeId -> groupsByNodeId.put(nodeId, group));
+    }
+
+    private void unindexMembers(Group group) {
+        group.listMemberIds().forEach(nodeId -> groupsByNodeId.remove(nodeId, group));
+    }
+}

@@ -1,0 +1,285 @@
+package io.shardgate.coordinator.state;
+
+import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.MetadataWriter;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.ShardReport;
+import io.shardgate.core.message.Message;
+import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.Membership;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's view of a storage group. */
+public final class Group {
+    public final int id;
+
+    /** The shards that the map places in this group. */
+    final Set<Integer> shardIds = new TreeSet<>();
+    /** The running moves into and out of this group. */
+    private final List<Move> moves = new ArrayList<>();
+    /** The primary's latest shard reports; absent until it has sent them to this coordinator. */
+    @Nullable
+    List<ShardReport> shardReports;
+
+    private final Map<String, Node> nodes;
+    private final MetadataWriter writer;
+    private GroupRecord stored;
+
+    Group(GroupRecord stored, Map<String, Node> nodes, MetadataWriter writer) {
+        this.id = stored.groupId();
+        this.stored = stored;
+        this.nodes = nodes;
+        this.writer = writer;
+    }
+
+    public Set<Integer> getShardIds() {
+        return Collections.unmodifiableSet(shardIds);
+    }
+
+    public void addMove(Move move) {
+        moves.add(move);
+    }
+
+    public void removeMove(Move move) {
+        moves.remove(move);
+    }
+
+    public List<Move> getMoves() {
+        return Collections.unmodifiableList(moves);
+    }
+
+    public @Nullable List<ShardReport> getShardReports() {
+        return shardReports;
+    }
+
+    public void setShardReports(@Nullable List<ShardReport> shardReports) {
+        this.shardReports = shardReports;
+    }
+
+    GroupRecord getRecord() {
+        return stored;
+    }
+
+    /** Replaces the record and stores it. Node IDs change through {@link ClusterState#setMembership}, which indexes them. */
+    public void updateRecord(UnaryOperator<GroupRecord> change) {
+        GroupRecord changed = change.apply(stored);
+        if (!changed.equals(stored)) {
+            stored = changed;
+            writer.putEntry(changed);
+        }
+    }
+
+    public Membership getMembership() {
+        return stored.membership();
+    }
+
+    public long getAllocatedTerm() {
+        return stored.allocatedTerm();
+    }
+
+    public @Nullable GroupRoute getRoute() {
+        return stored.route();
+    }
+
+    public boolean isCreated() {
+        return stored.isCreated();
+    }
+
+    public boolean isDraining() {
+        return stored.isDraining();
+    }
+
+    public boolean isRecovering() {
+        return stored.isRecovering();
+    }
+
+    long getAppointedTerm() {
+        return stored.appointedTerm();
+    }
+
+    public boolean isRebuilding() {
+        return stored.isRebuilding();
+    }
+
+    public List<String> listMemberIds() {
+        return getMembership().members().stream().map(Member::nodeId).toList();
+    }
+
+    /** Returns the region that all three members share, if there is one. */
+    public @Nullable String findRegion() {
+        List<String> regions = getMembership().members().stream()
+                .map(member -> member.getLocation().region())
+                .distinct()
+                .toList();
+        return regions.size() == 1 && !regions.getFirst().isEmpty() ? regions.getFirst() : null;
+    }
+
+    /** Returns the members that have sent a heartbeat and satisfy {@code filter}. */
+    public List<Node> listNodes(Predicate<Node> filter) {
+        List<Node> matches = new ArrayList<>(3);
+        for (Member member : getMembership().members()) {
+            Node node = nodes.get(member.nodeId());
+            if (node != null && filter.test(node)) {
+                matches.add(node);
+            }
+        }
+        return matches;
+    }
+
+    /** Returns the node ID of the last known primary, or an empty string. */
+    public String getPrimaryId() {
+        GroupRoute route = getRoute();
+        return route == null ? "" : route.primary().nodeId();
+    }
+
+    /** Returns the primary of the allocated term, if it is running and has committed an entry of that term. */
+    public @Nullable Node findServingPrimary() {
+        Node node = nodes.get(getPrimaryId());
+        return node != null
+                        && node.isActive()
+                        && node.isPrimaryOf(getAllocatedTerm())
+                        && node.getHeartbeat().isServing()
+                ? node
+                : null;
+    }
+
+    public boolean isServing() {
+        return findServingPrimary() != null;
+    }
+
+    public boolean isHealthy() {
+        return isServing() && listNodes(this::isIntactMember).size() == 3;
+    }
+
+    /** Returns whether the group serves, and at least two of its members are verified. */
+    public boolean isLive() {
+        return isServing() && listNodes(this::isCurrentMember).size() >= 2;
+    }
+
+    /** Returns whether the node's heartbeats count for a rebuild. */
+    public boolean hasReported(Node node) {
+        return node.getRefusalReason().isEmpty() && hasJoinedOnDisk(node.getHeartbeat());
+    }
+
+    /** Returns whether the listed incarnation is the last one that joined on the disk of {@code heartbeat}. */
+    boolean hasJoinedOnDisk(Heartbeat heartbeat) {
+        Membership reported = heartbeat.membership();
+        long listedIncarnation = getMembership().getMember(heartbeat.nodeId()).incarnation();
+        return reported != null && reported.hasIncarnation(heartbeat.nodeId(), listedIncarnation);
+    }
+
+    /** Returns whether both members other than {@code nodeId} are verified and intact under a serving primary. */
+    public boolean hasQuorumWithout(String nodeId) {
+        return isServing()
+                && listNodes(node -> isIntactMember(node) && !node.getId().equals(nodeId))
+                                .size()
+                        == 2;
+    }
+
+    /** Counts the members other than {@code nodeId} that can answer a fence. */
+    public int countActivePeers(String nodeId) {
+        return listNodes(node -> node.isActive() && !node.getId().equals(nodeId))
+                .size();
+    }
+
+    public List<Move> listOutgoingMoves() {
+        return moves.stream()
+                .filter(move -> move.getPlan().source().groupId() == id)
+                .toList();
+    }
+
+    public void sendToPrimary(Message message) {
+        Node primary = findServingPrimary();
+        if (primary != null) {
+            primary.sendMessage(message);
+        }
+    }
+
+    /** Returns why the group is not healthy, or an empty string. */
+    public String describeProblem() {
+        List<String> problems = new ArrayList<>();
+        if (!isServing()) {
+            problems.add("no primary is serving");
+        }
+        if (isRebuilding()) {
+            problems.add(
+                    "the coordinators are rebuilding the group, which needs all three members on their own disks, or else a forced recovery; a group without shards also waits until every shard has an owner");
+        }
+        for (String nodeId : listMemberIds()) {
+            Node node = nodes.get(nodeId);
+            if (node == null || !node.isRunning()) {
+                problems.add(nodeId + " sends no heartbeats");
+            } else if (!node.getRefusalReason().isEmpty()) {
+                problems.add(node.getRefusalReason());
+            } else if (isRebuilding()) {
+                if (!hasReported(node)) {
+                    problems.add(nodeId + " does not have the disk of the listed process");
+                }
+            } else if (!node.isVerified()) {
+                problems.add(nodeId + (node.getHeartbeat().isBlank() ? " is blank" : " is not verified"));
+            } else if (node.isDamaged()) {
+                node.getStoreHealth()
+                        .damagedStores()
+                        .forEach(store -> problems.add(
+                                nodeId + " is repairing shard " + store.shardId() + ": " + store.reason()));
+            } else if (isExcluded(node)) {
+                problems.add(nodeId + " is excluded from commits until it has caught up");
+            } else if (!isCurrentMember(node)) {
+                problems.add(nodeId + " has term=" + node.getHeartbeat().term() + ", expected " + getAllocatedTerm());
+            }
+        }
+        findAwaitedMemberId()
+                .ifPresent(
+                        nodeId -> problems.add(
+                                "start " + nodeId
+                                        + ", because a restarted member cannot prove that its disk is current; if the disk of "
+                                        + nodeId
+                                        + " is lost and neither other disk is a restored copy, start that node ID on any host with an empty data directory"));
+        return String.join("; ", problems);
+    }
+
+    /** Returns the stopped member whose fence reply, even a blank one, is all that an appointment lacks. */
+    private Optional<String> findAwaitedMemberId() {
+        if (isServing()
+                || isRebuilding()
+                || isRecovering()
+                || listNodes(node -> node.isActive() && !node.getHeartbeat().isBlank())
+                                .size()
+                        != 2
+                || AppointmentRule.canAppoint(this)) {
+            return Optional.empty();
+        }
+        List<String> runningIds =
+                listNodes(Node::isRunning).stream().map(Node::getId).toList();
+        return listMemberIds().stream()
+                .filter(nodeId -> !runningIds.contains(nodeId))
+                .findFirst();
+    }
+
+    private boolean isIntactMember(Node node) {
+        return isCurrentMember(node) && !node.isDamaged();
+    }
+
+    private boolean isCurrentMember(Node node) {
+        return !isRebuilding()
+                && node.isVerified()
+                && node.getHeartbeat().term() == getAllocatedTerm()
+                && !isExcluded(node);
+    }
+
+    private boolean isExcluded(Node node) {
+        Node primary = findServingPrimary();
+        return primary != null
+                && primary.getHeartbeat().excludedPosition() == getMembership().findPosition(node.getId());
+    }
+}

@@ -1,0 +1,22 @@
+package io.shardgate.coordinator.state;
+
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The health of a group that operators see. Moves and repairs use {@link Group#isHealthy}, so they continue during lag. */
+public final class ReportedHealth {
+    private ReportedHealth() {}
+
+    public static boolean isHealthy(Group group) {
+        return group.isHealthy() && group.listNodes(Node::isLagging).isEmpty();
+    }
+
+    /** Returns why the group is not healthy, or an empty string. */
+    public static String describeProblem(Group group) {
+        Stream<String> lagProblems = group.listNodes(node -> node.isVerified() && node.isLagging()).stream()
+                .map(node -> node.lag.describeLag(node.getId()));
+        return Stream.concat(Stream.of(group.describeProblem()), lagProblems)
+                .filter(problem -> !problem.isEmpty())
+                .collect(Collectors.joining("; "));
+    }
+}

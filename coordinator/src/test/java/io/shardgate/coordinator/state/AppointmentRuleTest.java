@@ -1,0 +1,93 @@
+package io.shardgate.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.core.message.ControlMessage.FenceReply;
+import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.Membership;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The group has the members a, b and c, and its last appointed term is 5. */
+class AppointmentRuleTest {
+    private static final long TERM = 5;
+    private static final int POSITION_OF_C = 2;
+    private static final GroupRecord GROUP = GroupRecord.createInitial(
+                    0,
+                    new Membership(
+                            1, List.of(new Member("a", "a:1"), new Member("b", "b:1"), new Member("c", "c:1")), 1))
+            .withAppointedTerm(TERM);
+
+    @Test
+    void blankMemberIsNeverAppointed() {
+        FenceReply blank = new FenceReply("a", 1, TERM + 1, 1, TERM, 10, true, true, 1, POSITION_OF_C);
+
+        assertThat(listEligibleIds(blank, createUnverified("b", TERM), createUnverified("c", TERM - 1)))
+                .containsExactly("b");
+    }
+
+    @Test
+    void twoBlankMembersDoNotCompleteAllThree() {
+        assertThat(listEligibleIds(createBlank("a"), createUnverified("b", TERM), createBlank("c")))
+                .isEmpty();
+    }
+
+    @Test
+    void verifiedMemberThatExcludesAnotherIsAppointedWithAnySecondReply() {
+        FenceReply holder = createExcludingC("b", TERM, true);
+
+        assertThat(listEligibleIds(holder, createUnverified("a", TERM))).containsExactly("b");
+        assertThat(listEligibleIds(holder, createUnverified("c", TERM - 1))).containsExactly("b");
+        assertThat(listEligibleIds(holder, createBlank("a"))).containsExactly("b");
+    }
+
+    @Test
+    void exclusionNeedsASecondReply() {
+        assertThat(listEligibleIds(createExcludingC("b", TERM, true))).isEmpty();
+    }
+
+    @Test
+    void exclusionDoesNotCountAgainstALaterLastTerm() {
+        assertThat(listEligibleIds(createExcludingC("b", TERM, true), createUnverified("a", TERM + 1)))
+                .isEmpty();
+    }
+
+    @Test
+    void exclusionBeforeTheLastAppointedTermDoesNotCount() {
+        assertThat(listEligibleIds(createExcludingC("b", TERM - 1, true), createBlank("a")))
+                .isEmpty();
+    }
+
+    @Test
+    void exclusionOfAnUnverifiedMemberDoesNotCount() {
+        assertThat(listEligibleIds(createExcludingC("b", TERM, false), createBlank("a")))
+                .isEmpty();
+    }
+
+    @Test
+    void excludedMemberIsNotAppointedByItsOwnExclusion() {
+        assertThat(listEligibleIds(createExcludingC("c", TERM, true), createBlank("a")))
+                .isEmpty();
+    }
+
+    private static List<String> listEligibleIds(FenceReply... replies) {
+        return Stream.of(replies)
+                .filter(reply -> AppointmentRule.isEligible(reply, List.of(replies), GROUP))
+                .map(FenceReply::nodeId)
+                .toList();
+    }
+
+    private static FenceReply createExcludingC(String nodeId, long lastTerm, boolean isVerified) {
+        return new FenceReply(nodeId, 1, TERM + 1, 1, lastTerm, 10, isVerified, false, 1, POSITION_OF_C);
+    }
+
+    private static FenceReply createUnverified(String nodeId, long lastTerm) {
+        return new FenceReply(nodeId, 1, TERM + 1, 1, lastTerm, 10, false, false, 1, Membership.NO_POSITION);
+    }
+
+    private static FenceReply createBlank(String nodeId) {
+        return new FenceReply(nodeId, 1, TERM + 1, 1, 0, 0, false, true, 1, Membership.NO_POSITION);
+    }
+}
