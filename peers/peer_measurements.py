@@ -181,6 +181,7 @@ class Measurer:
         rate = self.settings.get_number("move-rate")
         options = ["hot-shard", "--rate", str(rate), "--shard-size", self.workload.shard_size, "--players", "2000"]
         options += ["--move-count", str(self.workload.move_count), "--move-interval", "500ms", "--duration", "1s"]
+        options += ["--read-rate", "0", "--after-switch", "0s"]
         report = self.run_bench(driver, options)
         moves = report["moves"]["details"]
         gaps = [move["longestWriteGapMillis"] for move in moves]

@@ -37,10 +37,7 @@ import picocli.CommandLine.Spec;
                     + " Exit code 3: a scenario missed a required figure."
         })
 public abstract class BenchCommand implements Callable<Integer> {
-    @Parameters(
-            arity = "0..1",
-            paramLabel = "SCENARIO",
-            description = "game (default), hot-shard, stale-routers, lag-spike, failover, balancer or wide.")
+    @Parameters(arity = "0..1", paramLabel = "SCENARIO", description = Scenario.NAMES + ". Default: game.")
     private String scenarioName = "game";
 
     @Mixin
@@ -65,8 +62,18 @@ public abstract class BenchCommand implements Callable<Integer> {
             description = "Local processes to count as server CPU, for another database's driver.")
     private List<Long> serverPids = new ArrayList<>();
 
+    @Option(
+            names = "--monitor",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Each storage host's tools/storage_monitor.py, for disk traffic and table sizes.")
+    private List<String> monitorAddresses = new ArrayList<>();
+
     @Option(names = "--json", description = "Print the report as JSON.")
     private boolean isJson;
+
+    @Option(names = "--json-file", paramLabel = "FILE", description = "Also write the report to FILE as JSON.")
+    private @Nullable Path jsonFile;
 
     @Spec
     private CommandSpec spec;
@@ -77,6 +84,7 @@ public abstract class BenchCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException, InterruptedException {
         Scenario scenario = Scenario.createScenario(scenarioName);
+        scenario.applyDefaults(workload);
         workload.checkOptions();
         scenarioOptions.checkOptions();
         Path temporaryFile = null;
@@ -86,7 +94,8 @@ public abstract class BenchCommand implements Callable<Integer> {
         }
         Path path = historyFile != null ? historyFile : temporaryFile;
         BenchReport report;
-        try (ClusterControl cluster = openCluster()) {
+        try (scenario;
+                ClusterControl cluster = openCluster()) {
             report = runBenchmark(scenario, cluster, path);
         }
         if (path != null && !isVerificationSkipped) {
@@ -95,6 +104,9 @@ public abstract class BenchCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         output.print(isJson ? ReportFormatter.formatJson(report) : ReportFormatter.formatText(report));
         output.flush();
+        if (jsonFile != null) {
+            Files.writeString(jsonFile, ReportFormatter.formatJson(report));
+        }
         return report.computeExitCode();
     }
 
@@ -111,8 +123,13 @@ public abstract class BenchCommand implements Callable<Integer> {
                     dataset,
                     generatorIndex,
                     () -> history == null ? _ -> {} : history.createAppender()::appendOperation);
-            BenchRun.Options options =
-                    new BenchRun.Options(workload, scenarioOptions, connection, listProcesses(routers));
+            BenchRun.Options options = new BenchRun.Options(
+                    workload,
+                    scenarioOptions,
+                    connection,
+                    listProcesses(routers, cluster != null),
+                    listMonitors(),
+                    history != null);
             BenchRun run =
                     new BenchRun(options, context, cluster, spec.commandLine().getErr());
             BenchReport report = run.runScenario(scenarioName, scenario);
@@ -130,11 +147,24 @@ public abstract class BenchCommand implements Callable<Integer> {
                         dataset.getParameters(),
                         driver.getShardCount(),
                         workload.getGeneratorIndex(),
-                        workload.getGeneratorCount()));
+                        workload.getGeneratorCount(),
+                        dataset.getWriterId()));
     }
 
-    /** A router serves HTTP on the port after its RESP port. */
-    private List<ServerProcess> listProcesses(List<String> routers) {
+    private List<ServerProcess> listMonitors() {
+        return monitorAddresses.stream()
+                .map(address -> new ServerProcess(address, Role.STORAGE, -1, address, null))
+                .toList();
+    }
+
+    /**
+     * Lists the processes that a cluster may not know. A router serves HTTP on the port after its RESP port. Without a
+     * cluster, as for another database, the monitors report the CPU time.
+     */
+    private List<ServerProcess> listProcesses(List<String> routers, boolean hasCluster) {
+        if (!hasCluster && !monitorAddresses.isEmpty()) {
+            return listMonitors();
+        }
         if (!serverPids.isEmpty()) {
             return serverPids.stream()
                     .map(pid -> new ServerProcess("pid-" + pid, Role.STORAGE, pid, "", null))

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -89,14 +90,17 @@ public final class ConnectionOptions {
                 .setRefusalRetried(!isRefusalFinal)
                 .setMaxInFlightCount(Integer.MAX_VALUE)
                 .setPassword(password == null ? null : password.getText())
-                .setSslContext(
-                        trustedCertificatesFile == null
-                                ? null
-                                : new TlsContext(new TlsSettings(null, null, trustedCertificatesFile))
-                                        .getJdkClientContext());
+                .setSslContext(createSslContext());
     }
 
-    Driver openDriver(List<String> routerAddresses, int threadCount, Dataset dataset) throws IOException {
+    /** Returns null without {@code --client-tls-ca}. */
+    public @Nullable SSLContext createSslContext() {
+        return trustedCertificatesFile == null
+                ? null
+                : new TlsContext(new TlsSettings(null, null, trustedCertificatesFile)).getJdkClientContext();
+    }
+
+    public Driver openDriver(List<String> routerAddresses, int threadCount, Dataset dataset) throws IOException {
         OptionChecks.checkRange("--connections", connectionCount, 0, 60_000);
         ClientSettings settings = createSettings(routerAddresses).setThreadCount(threadCount);
         return Driver.findFactory(driverName).openDriver(settings, connectionCount, dataset);

@@ -23,6 +23,32 @@ public final class ScenarioOptions {
     @Option(names = "--move-interval", description = "Pause between moves. Default: 0s.")
     private Duration moveInterval = Duration.ZERO;
 
+    @Option(
+            names = "--after-switch",
+            description = "hot-shard: time after the switch that belongs to a move's window. Default: the move's"
+                    + " duration, from 2s to 10s; from 300ms after ten moves of small players.")
+    private @Nullable Duration afterSwitch;
+
+    @Option(
+            names = "--read-rate",
+            paramLabel = "N",
+            description = "hot-shard: small reads per second on the shard. Default: 1000; real players: 4000.")
+    private @Nullable Double readRate;
+
+    @Option(
+            names = "--login-rate",
+            paramLabel = "N",
+            description = "Logins of real players per second. Default: hot-shard: 30; real-players, scan-flood: 100.")
+    private @Nullable Double loginRate;
+
+    @Option(
+            names = "--phase",
+            split = ",",
+            paramLabel = "NAME",
+            description = "real-players: saturation, purchases, steady, cached-logins, cold-logins or"
+                    + " login-saturation. Default: all.")
+    private List<String> phaseNames = new ArrayList<>();
+
     @Option(names = "--max-freeze", description = "Limit of a move's write pause. Default: 50ms.")
     private Duration maxFreeze = Duration.ofMillis(50);
 
@@ -35,8 +61,11 @@ public final class ScenarioOptions {
     @Option(names = "--shard", paramLabel = "N", description = "hot-shard, stale-routers: the moved shard. Default: 0.")
     private int shardId;
 
-    @Option(names = "--shard-size", paramLabel = "SIZE", description = "hot-shard: profiles to preload. Default: 2MB.")
-    private ByteSize shardSize = new ByteSize(2_000_000);
+    @Option(
+            names = "--shard-size",
+            paramLabel = "SIZE",
+            description = "hot-shard: data to preload. Default: 2MB; real players: 2GB.")
+    private @Nullable ByteSize shardSize;
 
     @Option(
             names = "--background-rate",
@@ -115,8 +144,24 @@ public final class ScenarioOptions {
         return shardId;
     }
 
-    public long getShardBytes() {
-        return shardSize.byteCount();
+    public long getShardBytes(long defaultBytes) {
+        return shardSize == null ? defaultBytes : shardSize.byteCount();
+    }
+
+    public Duration getAfterSwitch(Duration defaultDuration) {
+        return Objects.requireNonNullElse(afterSwitch, defaultDuration);
+    }
+
+    public double getReadRate(double defaultRate) {
+        return Objects.requireNonNullElse(readRate, defaultRate);
+    }
+
+    public double getLoginRate(double defaultRate) {
+        return Objects.requireNonNullElse(loginRate, defaultRate);
+    }
+
+    public List<String> getPhaseNames() {
+        return phaseNames;
     }
 
     public double getBackgroundRate() {
@@ -138,6 +183,8 @@ public final class ScenarioOptions {
     void checkOptions() {
         checkRange("--move-count", moveCount, 1, 1_000_000);
         checkRange("--trial-count", trialCount, 1, 1_000);
+        checkRange("--read-rate", getReadRate(0), 0, 100_000_000);
+        checkRange("--login-rate", getLoginRate(0), 0, 1_000_000);
         checkRange("--spike-rate", spikeRate, 0, 100_000_000);
         checkRange("--background-rate", backgroundRate, 0, 100_000_000);
     }

@@ -69,7 +69,8 @@ public abstract class VerifyCommand implements Callable<Integer> {
 
     private List<Operation> readPlayers(HistoryVerifier verifier, List<String> routers)
             throws IOException, InterruptedException {
-        Dataset dataset = new Dataset(verifier.getHeader().dataset());
+        Dataset dataset =
+                new Dataset(verifier.getHeader().dataset(), verifier.getHeader().writerId());
         List<Operation> reads = Collections.synchronizedList(new ArrayList<>());
         try (Driver driver = connection.openDriver(routers, 1, dataset)) {
             if (driver.getShardCount() != verifier.getHeader().shardCount()) {
@@ -79,7 +80,7 @@ public abstract class VerifyCommand implements Callable<Integer> {
             }
             LoadContext context =
                     new LoadContext(driver, dataset, HistoryVerifier.LIVE_GENERATOR_INDEX, () -> reads::add);
-            new BlockingRequests(context, BenchRun.RECOVERY_TIMEOUT).readFinalStates(verifier.listPlayerIds());
+            new BlockingRequests(context, BenchRun.RECOVERY_TIMEOUT, 0).readFinalStates(verifier.listPlayerIds());
         }
         return reads;
     }

@@ -4,6 +4,8 @@ import static io.shardgate.bench.OptionChecks.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.bench.driver.Dataset;
+import io.shardgate.bench.load.ActivePlayers;
+import io.shardgate.bench.load.LoadContext;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Mix;
 import java.nio.file.Files;
@@ -18,11 +20,14 @@ import picocli.CommandLine.Option;
 public final class WorkloadOptions {
     private static final int RATE_PER_THREAD = 150_000;
     private static final int CONCURRENCY_PER_THREAD = 512;
+    private static final ByteSize REAL_PLAYER_SIZE = new ByteSize(300_000);
+    private static final ByteSize REAL_SAVE_SIZE = new ByteSize(4096);
+    private static final int PLAYERS_PER_ACTIVE_PLAYER = 20;
 
     @Option(
             names = "--rate",
             paramLabel = "N",
-            description = "Operations per second. Default: 2000; hot-shard: 8000; failover: 20000.")
+            description = "Operations per second. Default: 2000; hot-shard: 8000; failover: 20000; real-players: 6400.")
     private @Nullable Double rate;
 
     @Option(
@@ -31,8 +36,8 @@ public final class WorkloadOptions {
             description = "Closed loop: keep N operations in flight, to find saturation.")
     private @Nullable Integer concurrency;
 
-    @Option(names = "--duration", description = "Length of each measured phase. Default: 10s.")
-    private Duration duration = Duration.ofSeconds(10);
+    @Option(names = "--duration", description = "Length of each measured phase. Default: 10s; mass-deletion: 90s.")
+    private @Nullable Duration duration;
 
     @Option(names = "--stop-file", paramLabel = "FILE", description = "End a phase before --duration once FILE exists.")
     private @Nullable Path stopFile;
@@ -42,8 +47,45 @@ public final class WorkloadOptions {
             description = "Load before the first phase; checked, but not measured. Default: 3s; failover: 30s.")
     private @Nullable Duration warmUp;
 
-    @Option(names = "--players", paramLabel = "N", description = "Default: 10000.")
-    private int playerCount = 10_000;
+    @Option(
+            names = "--players",
+            paramLabel = "N",
+            description = "Default: 10000; hot-shard, on the other shards: 500 real ones.")
+    private @Nullable Integer playerCount;
+
+    @Option(
+            names = "--player-size",
+            paramLabel = "SIZE",
+            description = "Use real players of this mean size, with inventories of JSON items. Default: small"
+                    + " players; real-players and the overload scenarios: 300KB.")
+    private ByteSize playerSize = new ByteSize(0);
+
+    @Option(
+            names = "--active-players",
+            paramLabel = "N",
+            description = "Real players who are logged in at a time. Default: one in 20.")
+    private @Nullable Integer activePlayerCount;
+
+    @Option(names = "--cold-start", description = "The first active real players start without a login.")
+    private boolean isColdStart;
+
+    @Option(
+            names = "--load-concurrency",
+            paramLabel = "N",
+            description = "Players that are created or finally read at a time. Default: by their size.")
+    private int loadConcurrency;
+
+    @Option(
+            names = "--trade-share",
+            paramLabel = "X",
+            description = "Real players' writes that replace an item. Default: 0.32; hot-shard: 0.")
+    private @Nullable Double tradeShare;
+
+    @Option(
+            names = "--save-share",
+            paramLabel = "X",
+            description = "Real players' writes that save the game. Default: 0.02; hot-shard: 0.")
+    private @Nullable Double saveShare;
 
     @Option(
             names = "--sessions",
@@ -51,8 +93,12 @@ public final class WorkloadOptions {
             description = "Default: one for each player and thread; lag-spike: 2000000.")
     private @Nullable Integer sessionCount;
 
-    @Option(names = "--zipf", paramLabel = "X", description = "Skew, from 0 (uniform) to below 1. Default: 0.99.")
-    private double zipfExponent = 0.99;
+    @Option(
+            names = "--zipf",
+            paramLabel = "X",
+            description =
+                    "Skew, from 0 (uniform) to below 1." + " Default: 0.99; real players outside a hot shard: 0.6.")
+    private @Nullable Double zipfExponent;
 
     @Option(names = "--write-share", paramLabel = "X", description = "Share of purchases. Default: 0.15.")
     private double writeShare = 0.15;
@@ -66,14 +112,20 @@ public final class WorkloadOptions {
     @Option(names = "--other-read-share", paramLabel = "X", description = "Reads of other players. Default: 0.1.")
     private double otherReadShare = 0.1;
 
-    @Option(names = "--inventory-read-share", paramLabel = "X", description = "Reads of inventories. Default: 0.02.")
-    private double inventoryReadShare = 0.02;
+    @Option(
+            names = "--inventory-read-share",
+            paramLabel = "X",
+            description = "Reads of inventories. Default: 0.02; real players, who read one item: 0.5.")
+    private @Nullable Double inventoryReadShare;
 
     @Option(names = "--fresh-read-share", paramLabel = "X", description = "Reads with FRESH. Default: 0.01.")
     private double freshReadShare = 0.01;
 
-    @Option(names = "--login-share", paramLabel = "X", description = "Reads with the token NEW. Default: 0.01.")
-    private double loginShare = 0.01;
+    @Option(
+            names = "--login-share",
+            paramLabel = "X",
+            description = "Reads with the token NEW. Default: 0.01; real players: 0.0059.")
+    private @Nullable Double loginShare;
 
     @Option(names = "--resend-share", paramLabel = "X", description = "Purchases that are sent twice. Default: 0.01.")
     private double resendShare = 0.01;
@@ -87,8 +139,12 @@ public final class WorkloadOptions {
     @Option(names = "--inventory-items", paramLabel = "N", description = "Fields of an inventory. Default: 8.")
     private int itemCount = 8;
 
-    @Option(names = "--value-size", paramLabel = "SIZE", description = "Each purchase also writes a value this large.")
-    private ByteSize saveSize = new ByteSize(0);
+    @Option(
+            names = "--value-size",
+            paramLabel = "SIZE",
+            description = "Each purchase also writes a value this large."
+                    + " For real players, the size of the saved game. Default: 4KiB.")
+    private @Nullable ByteSize saveSize;
 
     @Option(
             names = "--dataset",
@@ -100,7 +156,7 @@ public final class WorkloadOptions {
     private @Nullable Integer threadCount;
 
     @Option(names = "--max-in-flight", paramLabel = "N", description = "Limit of the open loop. Default: 100000.")
-    private int maxInFlightCount = 100_000;
+    private int maxInFlightCount = LoadStream.DEFAULT_MAX_IN_FLIGHT_COUNT;
 
     @Option(names = "--generator-index", paramLabel = "I", description = "Only index 0 (default) moves and adds lag.")
     private int generatorIndex;
@@ -108,12 +164,39 @@ public final class WorkloadOptions {
     @Option(names = "--generator-count", paramLabel = "N", description = "Generators that share --dataset. Default: 1.")
     private int generatorCount = 1;
 
+    private int defaultConcurrency;
+
+    /** Makes real players the default. */
+    public void useRealPlayers() {
+        if (!hasRealPlayers()) {
+            playerSize = REAL_PLAYER_SIZE;
+        }
+    }
+
+    /** For a scenario that runs a closed loop even without {@code --concurrency}. */
+    public void setDefaultConcurrency(int defaultConcurrency) {
+        this.defaultConcurrency = defaultConcurrency;
+    }
+
+    public int getConcurrency() {
+        return requireNonNullElse(concurrency, defaultConcurrency);
+    }
+
+    /** Returns 0 for the default. */
+    public int getLoadConcurrency() {
+        return loadConcurrency;
+    }
+
     public boolean isStopRequested() {
         return stopFile != null && Files.exists(stopFile);
     }
 
     public Duration getDuration() {
-        return duration;
+        return getDuration(Duration.ofSeconds(10));
+    }
+
+    public Duration getDuration(Duration defaultDuration) {
+        return requireNonNullElse(duration, defaultDuration);
     }
 
     public Duration getWarmUp(Duration defaultWarmUp) {
@@ -121,7 +204,11 @@ public final class WorkloadOptions {
     }
 
     public int getPlayerCount() {
-        return playerCount;
+        return getPlayerCount(10_000);
+    }
+
+    public int getPlayerCount(int defaultCount) {
+        return requireNonNullElse(playerCount, defaultCount);
     }
 
     public int getGeneratorIndex() {
@@ -141,50 +228,79 @@ public final class WorkloadOptions {
     }
 
     public Mix createMix(double defaultRecentReadShare) {
-        return new Mix(
-                writeShare,
-                requireNonNullElse(recentReadShare, defaultRecentReadShare),
-                otherReadShare,
-                inventoryReadShare,
-                freshReadShare,
-                loginShare,
-                resendShare,
-                failedGuardShare,
-                zipfExponent);
+        return buildMix(defaultRecentReadShare, hasRealPlayers());
     }
 
-    /** {@code preparedSessionCount} sessions get a token before the load; with 0, sessions start at their first use. */
-    public LoadStream createStream(String name, int[] playerIds, double streamRate, int preparedSessionCount, Mix mix) {
+    /** Returns the mix of a hot shard, where by default real players too are highly skewed and only purchase. */
+    public Mix createHotMix() {
+        return buildMix(0, false);
+    }
+
+    /**
+     * Creates a stream. Of small players, {@code preparedSessionCount} sessions get a token before the load; with 0,
+     * sessions start at their first use.
+     */
+    public LoadStream createStream(
+            LoadContext context, String name, int[] playerIds, double streamRate, int preparedSessionCount, Mix mix) {
         int defaultSessionCount = (int) Math.min((long) playerIds.length * getThreadCount(), Integer.MAX_VALUE);
+        int activeCount =
+                requireNonNullElse(activePlayerCount, Math.ceilDiv(playerIds.length, PLAYERS_PER_ACTIVE_PLAYER));
         return new LoadStream(
                 name,
                 playerIds,
                 preparedSessionCount > 0 ? preparedSessionCount : getSessionCount(defaultSessionCount),
-                preparedSessionCount > 0,
+                hasRealPlayers() ? !isColdStart : preparedSessionCount > 0,
                 concurrency == null ? streamRate : 0,
                 requireNonNullElse(concurrency, maxInFlightCount),
                 getThreadCount(),
-                mix);
+                mix,
+                hasRealPlayers() ? new ActivePlayers(context, context.driver, playerIds, activeCount) : null);
+    }
+
+    private boolean hasRealPlayers() {
+        return playerSize.byteCount() > 0;
+    }
+
+    private Mix buildMix(double defaultRecentReadShare, boolean hasItemChurn) {
+        double recentShare = requireNonNullElse(recentReadShare, defaultRecentReadShare);
+        if (hasRealPlayers() && recentShare > 0) {
+            throw new IllegalArgumentException("--recent-read-share=" + recentShare + " must be 0 for real players");
+        }
+        return new Mix(
+                writeShare,
+                recentShare,
+                otherReadShare,
+                requireNonNullElse(inventoryReadShare, hasRealPlayers() ? 0.5 : 0.02),
+                freshReadShare,
+                requireNonNullElse(loginShare, hasRealPlayers() ? 0.0059 : 0.01),
+                resendShare,
+                failedGuardShare,
+                requireNonNullElse(zipfExponent, hasItemChurn ? 0.6 : 0.99),
+                requireNonNullElse(tradeShare, hasItemChurn ? 0.32 : 0),
+                requireNonNullElse(saveShare, hasItemChurn ? 0.02 : 0),
+                0);
     }
 
     int getThreadCount() {
-        double neededCount =
-                concurrency != null ? (double) concurrency / CONCURRENCY_PER_THREAD : getRate(0) / RATE_PER_THREAD;
+        double neededCount = getConcurrency() > 0
+                ? (double) getConcurrency() / CONCURRENCY_PER_THREAD
+                : getRate(0) / RATE_PER_THREAD;
         int maxCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
         return requireNonNullElse(threadCount, Math.clamp((long) Math.ceil(neededCount), 1, maxCount));
     }
 
     Dataset createDataset() {
         String name = requireNonNullElse(datasetName, HexFormat.of().toHexDigits(new SecureRandom().nextInt()));
-        return new Dataset(
-                new Dataset.Parameters(name, profileSize.toSaturatedInt(), itemCount, saveSize.toSaturatedInt()));
+        ByteSize size = requireNonNullElse(saveSize, hasRealPlayers() ? REAL_SAVE_SIZE : new ByteSize(0));
+        return new Dataset(new Dataset.Parameters(
+                name, profileSize.toSaturatedInt(), itemCount, size.toSaturatedInt(), playerSize.toSaturatedInt()));
     }
 
     void checkOptions() {
         checkRange("--rate", getRate(1), 1, 100_000_000);
         checkRange("--concurrency", requireNonNullElse(concurrency, 1), 1, 10_000_000);
-        checkRange("--duration in milliseconds", duration.toMillis(), 1, Integer.MAX_VALUE);
-        checkRange("--players", playerCount, 1, 100_000_000);
+        checkRange("--duration in milliseconds", getDuration().toMillis(), 1, Integer.MAX_VALUE);
+        checkRange("--players", getPlayerCount(), 1, 100_000_000);
         checkRange("--sessions", getSessionCount(1), 1, 100_000_000);
         checkRange("--threads", getThreadCount(), 1, 256);
         checkRange("--max-in-flight", maxInFlightCount, 1, 10_000_000);
@@ -193,13 +309,22 @@ public final class WorkloadOptions {
         checkRange("--write-share", writeShare, 0, 1);
         checkRange("--recent-read-share", requireNonNullElse(recentReadShare, 0.0), 0, 1);
         checkRange("--other-read-share", otherReadShare, 0, 1);
-        checkRange("--inventory-read-share", inventoryReadShare, 0, 1);
+        checkRange("--inventory-read-share", requireNonNullElse(inventoryReadShare, 0.0), 0, 1);
         checkRange("--fresh-read-share", freshReadShare, 0, 1);
-        checkRange("--login-share", loginShare, 0, 1);
+        checkRange("--login-share", requireNonNullElse(loginShare, 0.0), 0, 1);
+        checkRange("--trade-share", requireNonNullElse(tradeShare, 0.0), 0, 1);
+        checkRange("--save-share", requireNonNullElse(saveShare, 0.0), 0, 1);
+        checkRange("--active-players", requireNonNullElse(activePlayerCount, 1), 1, 100_000_000);
+        checkRange("--load-concurrency", loadConcurrency, 0, 100_000);
         checkRange("--resend-share", resendShare, 0, 1);
         checkRange("--failed-guard-share", failedGuardShare, 0, 1);
         createMix(0);
-        if (rate != null && concurrency != null) {
+        if (!hasRealPlayers()
+                && (activePlayerCount != null || isColdStart || tradeShare != null || saveShare != null)) {
+            throw new IllegalArgumentException(
+                    "--active-players, --cold-start, --trade-share and --save-share need --player-size");
+        }
+        if (rate != null && concurrency != null && defaultConcurrency == 0) {
             throw new IllegalArgumentException("--rate and --concurrency exclude each other");
         }
         if (generatorCount > 1 && datasetName == null) {

@@ -118,7 +118,7 @@ public final class MongoDriver extends BlockingDriver {
         player.putAll(records.createProfile(playerId));
         try {
             primaryPlayers.insertOne(session, player.append(INVENTORY, inventory));
-            return PlayerRecords.CREATED;
+            return records.createInitialAnswer();
         } catch (MongoWriteException e) {
             if (e.getError().getCategory() == ErrorCategory.DUPLICATE_KEY) {
                 return PlayerRecords.GUARD_FAILED;
@@ -188,6 +188,7 @@ public final class MongoDriver extends BlockingDriver {
                     case PURCHASE -> purchaseItem(session, request.playerId, request.getPurchase());
                     case READ_PROFILE, READ_INVENTORY, READ_PLAYER ->
                         readPlayer(session, request, request.isFresh || !isShardUsed);
+                    case READ_ITEM -> throw new IllegalArgumentException("small players have no items");
                 };
                 if (!answer.outcome().isError()) {
                     saveTimes(session, shardId);

@@ -107,6 +107,7 @@ public final class ValkeyDriver extends BlockingDriver {
             case READ_PROFILE -> records.checkProfile(playerId, client.hgetAll(createKey(playerId, "profile")));
             case READ_INVENTORY -> readInventory(client, playerId);
             case READ_PLAYER -> readPlayer(client, playerId);
+            case READ_ITEM -> throw new IllegalArgumentException("small players have no items");
         };
     }
 
@@ -115,7 +116,7 @@ public final class ValkeyDriver extends BlockingDriver {
         records.createProfile(playerId).forEach((name, value) -> arguments.addAll(List.of(name, value.toString())));
         Object createdCount = client.fcall("create_player", listKeys(playerId), arguments);
         waitUntilDurable(client);
-        return createdCount.equals(1L) ? PlayerRecords.CREATED : PlayerRecords.GUARD_FAILED;
+        return createdCount.equals(1L) ? records.createInitialAnswer() : PlayerRecords.GUARD_FAILED;
     }
 
     private Answer purchaseItem(Jedis client, int playerId, Purchase purchase) {

@@ -3,7 +3,6 @@ package io.shardgate.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.bench.driver.Outcome;
-import io.shardgate.bench.driver.PlayerRecords;
 import io.shardgate.bench.driver.Request;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.bench.driver.Request.RequestType;
@@ -19,8 +18,9 @@ class BlockingExecutorTest {
     void retriesUntilAnAttemptAnswers() {
         BlockingExecutor executor = new BlockingExecutor(1, Duration.ofMinutes(1));
         AtomicInteger attemptCount = new AtomicInteger();
-        Supplier<Answer> attempt = () -> attemptCount.incrementAndGet() < 3 ? failAttempt() : PlayerRecords.CREATED;
-        assertThat(runRequest(executor, RequestType.CREATE, attempt)).isEqualTo(PlayerRecords.CREATED);
+        Supplier<Answer> attempt =
+                () -> attemptCount.incrementAndGet() < 3 ? failAttempt() : Request.Answer.createState(0, 0, 0);
+        assertThat(runRequest(executor, RequestType.CREATE, attempt)).isEqualTo(Request.Answer.createState(0, 0, 0));
         assertThat(executor.getRetryCounts()).isEqualTo(Map.of("IllegalStateException", 2L));
     }
 

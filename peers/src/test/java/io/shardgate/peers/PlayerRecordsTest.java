@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlayerRecordsTest {
-    private final PlayerRecords records = new PlayerRecords(new Dataset(new Dataset.Parameters("test", 1024, 2, 0)));
+    private final PlayerRecords records = new PlayerRecords(new Dataset(new Dataset.Parameters("test", 1024, 2, 0, 0)));
 
     @Test
     void acceptsCountersAsNumbersOrStrings() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shardgate.protocol.Slots;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 
@@ -24,9 +25,12 @@ public final class Dataset {
 
     private static final int CONTENT_OFFSET_COUNT = 1 << 18;
     private static final int MAX_VALUE_BYTES = 8 << 20;
+    private static final int MAX_PLAYER_BYTES = 2 << 20;
 
     private final Parameters parameters;
     private final int attributeBytes;
+    private final int writerId;
+    private final Items items;
 
     /** Random printable bytes, of which every attribute and saved game is a range. */
     private final byte[] content;
@@ -35,10 +39,12 @@ public final class Dataset {
      * Everything that determines the keys and their content.
      *
      * @param name part of every key, so that runs do not share players by accident
-     * @param itemCount the number of fields in each inventory
-     * @param saveBytes the size of the saved game that each purchase also writes; 0 for none
+     * @param itemCount the number of counters in each inventory
+     * @param saveBytes the size of the saved game that each purchase also writes; 0 for none. Real players
+     *     write it only in saves
+     * @param playerBytes the mean size of real players, whose inventories also hold {@link Items}; 0 for small players
      */
-    public record Parameters(String name, int profileBytes, int itemCount, int saveBytes) {
+    public record Parameters(String name, int profileBytes, int itemCount, int saveBytes, int playerBytes) {
         public Parameters {
             if (!name.matches("[A-Za-z0-9_.-]{1,40}")) {
                 throw new IllegalArgumentException("dataset='" + name + "' must be 1 to 40 letters, digits or _.-");
@@ -46,6 +52,9 @@ public final class Dataset {
             checkRange("profile size", profileBytes, 128, MAX_VALUE_BYTES);
             checkRange("inventory item count", itemCount, 1, 100_000);
             checkRange("value size", saveBytes, 0, MAX_VALUE_BYTES);
+            if (playerBytes != 0) {
+                checkRange("player size", playerBytes, profileBytes + saveBytes, MAX_PLAYER_BYTES);
+            }
         }
 
         private static void checkRange(String name, int value, int min, int max) {
@@ -56,13 +65,37 @@ public final class Dataset {
     }
 
     public Dataset(Parameters parameters) {
+        this(parameters, new SecureRandom().nextInt(1, Items.WRITER_ID_LIMIT));
+    }
+
+    /** {@code writerId} distinguishes the items that one generator writes in one run from all others. */
+    public Dataset(Parameters parameters, int writerId) {
         this.parameters = parameters;
+        this.writerId = writerId;
         attributeBytes = (parameters.profileBytes - FIXED_PROFILE_BYTES) / ATTRIBUTE_COUNT;
         content = new byte[CONTENT_OFFSET_COUNT + Math.max(attributeBytes, parameters.saveBytes)];
         SplittableRandom random = new SplittableRandom(1);
         for (int index = 0; index < content.length; index++) {
             content[index] = (byte) random.nextInt('!', '~' + 1);
         }
+        items = new Items(this, parameters, writerId);
+    }
+
+    public boolean hasRealPlayers() {
+        return parameters.playerBytes > 0;
+    }
+
+    public Items getItems() {
+        return items;
+    }
+
+    public int getWriterId() {
+        return writerId;
+    }
+
+    /** Returns the approximate size of a new player's field names and values. */
+    public long estimatePlayerBytes(int playerId) {
+        return hasRealPlayers() ? items.estimatePlayerBytes(playerId) : parameters.profileBytes;
     }
 
     public Parameters getParameters() {

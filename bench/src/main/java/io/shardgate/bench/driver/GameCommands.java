@@ -10,6 +10,7 @@ import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RespReplyParser;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ public final class GameCommands {
     private static final byte[] MISSING = encodeText("MISSING");
     private static final byte[] GE = encodeText("GE");
     private static final byte[] HSET = encodeText("HSET");
+    private static final byte[] EXISTS = encodeText("EXISTS");
+    private static final byte[] HGET = encodeText("HGET");
+    private static final byte[] HDEL = encodeText("HDEL");
     private static final byte[] HINCRBY = encodeText("HINCRBY");
     private static final byte[] HGETALL = encodeText("HGETALL");
     private static final byte[] HMGET = encodeText("HMGET");
@@ -31,6 +35,7 @@ public final class GameCommands {
     private static final byte[] ZERO = encodeNumber(0);
     private static final byte[] ONE = encodeNumber(1);
     private static final byte[] TWO = encodeNumber(2);
+    private static final byte[] THREE = encodeNumber(3);
     private static final byte[] FOUR = encodeNumber(4);
     private static final byte[] FIVE = encodeNumber(5);
 
@@ -55,6 +60,11 @@ public final class GameCommands {
 
     /** Returns the command's arguments, starting with its name. */
     public byte[][] createArguments(Request request) {
+        if (request.type == Request.RequestType.READ_ITEM) {
+            return new byte[][] {
+                HGET, dataset.createKey(request.playerId, "inventory"), Items.createName(request.itemId)
+            };
+        }
         byte[] profile = dataset.createKey(request.playerId, "profile");
         if (request.type == Request.RequestType.READ_PROFILE) {
             return new byte[][] {HGETALL, profile};
@@ -85,6 +95,8 @@ public final class GameCommands {
         try {
             if (request.type == Request.RequestType.READ_PROFILE) {
                 return decodeProfile(request.playerId, reply);
+            } else if (request.type == Request.RequestType.READ_ITEM) {
+                return dataset.getItems().checkItem(request.playerId, request.itemId, reply.readBytes());
             }
             reply.readElementCount();
             if (reply.readInteger() == 0) {
@@ -92,9 +104,12 @@ public final class GameCommands {
             }
             reply.readElementCount();
             return switch (request.type) {
-                case CREATE -> PlayerRecords.CREATED;
+                case CREATE -> records.createInitialAnswer();
                 case READ_PLAYER ->
-                    records.checkPlayer(request.playerId, readFields(reply), readFields(reply), readFields(reply));
+                    dataset.hasRealPlayers()
+                            ? decodeRealPlayer(request.playerId, reply)
+                            : records.checkPlayer(
+                                    request.playerId, readFields(reply), readFields(reply), readFields(reply));
                 case PURCHASE -> decodePurchase(reply);
                 default -> decodeInventory(reply);
             };
@@ -111,10 +126,19 @@ public final class GameCommands {
             arguments.add(profileFields[index]);
             arguments.add(copyContent(playerId, index, dataset.getAttributeBytes()));
         }
-        arguments.addAll(List.of(encodeNumber(2 + 2L * itemFields.length), HSET, inventory));
+        Items items = dataset.getItems();
+        int itemCount = dataset.hasRealPlayers() ? items.countItems(playerId) : 0;
+        arguments.addAll(List.of(encodeNumber(2 + 2L * (itemFields.length + itemCount)), HSET, inventory));
         for (byte[] itemField : itemFields) {
             arguments.add(itemField);
             arguments.add(ZERO);
+        }
+        for (int position = 0; position < itemCount; position++) {
+            arguments.add(Items.createName(Items.getInitialId(position)));
+            arguments.add(items.createInitialValue(playerId, Items.getInitialId(position)));
+        }
+        if (dataset.hasRealPlayers()) {
+            Collections.addAll(arguments, createSaveStep(playerId, items.createInitialValue(playerId, Items.SAVE_ID)));
         }
         return arguments.toArray(byte[][]::new);
     }
@@ -126,7 +150,7 @@ public final class GameCommands {
             {FOUR, HINCRBY, profile, GOLD, encodeNumber(-purchase.price())},
             {FOUR, HINCRBY, profile, PURCHASES, ONE},
             {FOUR, HINCRBY, inventory, itemFields[purchase.itemIndex()], ONE},
-            createSaveStep(request)
+            createValueSteps(request, inventory)
         };
         int argumentCount = 1;
         for (byte[][] step : steps) {
@@ -142,13 +166,51 @@ public final class GameCommands {
         return arguments;
     }
 
-    private byte[][] createSaveStep(Request request) {
-        int saveBytes = dataset.getParameters().saveBytes();
-        if (saveBytes == 0) {
-            return new byte[0][];
+    /** Returns the steps of a purchase that write its item or its saved game. */
+    private byte[][] createValueSteps(Request request, byte[] inventory) {
+        long price = request.getPurchase().price();
+        if (request.itemId == Items.NO_ID) {
+            int saveBytes = dataset.getParameters().saveBytes();
+            return saveBytes == 0 || dataset.hasRealPlayers()
+                    ? new byte[0][]
+                    : createSaveStep(request.playerId, copyContent(request.playerId, price, saveBytes));
         }
-        byte[] save = copyContent(request.playerId, request.getPurchase().price(), saveBytes);
-        return new byte[][] {FOUR, HSET, dataset.createKey(request.playerId, "save"), DATA, save};
+        byte[] value = dataset.getItems().createValue(request.playerId, request.itemId, price);
+        if (request.itemId == Items.SAVE_ID) {
+            return createSaveStep(request.playerId, value);
+        }
+        byte[] name = Items.createName(request.itemId);
+        if (!Items.isTrade(request.itemId)) {
+            return new byte[][] {FOUR, HSET, inventory, name, value};
+        }
+        byte[] oldName = Items.createName(request.itemId - Items.ID_STEP);
+        return new byte[][] {
+            FOUR, REQUIRE, inventory, oldName, EXISTS, THREE, HDEL, inventory, oldName, FOUR, HSET, inventory, name,
+            value
+        };
+    }
+
+    private byte[][] createSaveStep(int playerId, byte[] savedGame) {
+        return new byte[][] {FOUR, HSET, dataset.createKey(playerId, "save"), DATA, savedGame};
+    }
+
+    /** Decodes the three hashes of a real player. */
+    private Answer decodeRealPlayer(int playerId, RespReplyParser reply) {
+        Answer profile = decodeProfile(playerId, reply);
+        if (profile.outcome() != Outcome.OK) {
+            return profile;
+        }
+        InventoryCheck check = new InventoryCheck(records, playerId);
+        for (int remainingCount = reply.readElementCount() / 2; remainingCount > 0; remainingCount--) {
+            byte[] name = reply.readBytes();
+            byte[] value = reply.readBytes();
+            if (name == null || value == null) {
+                return createCorruptAnswer("inventory has a null name or value");
+            }
+            check.addField(name, value);
+        }
+        boolean hasSave = reply.readElementCount() == 2 && reply.compareBytes(DATA, 0, DATA.length);
+        return check.createAnswer(profile, hasSave ? reply.readBytes() : null);
     }
 
     private Answer decodeProfile(int playerId, RespReplyParser reply) {

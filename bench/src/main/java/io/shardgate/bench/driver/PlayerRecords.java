@@ -16,17 +16,23 @@ public record PlayerRecords(Dataset dataset) {
     public static final String GOLD = "gold";
     public static final String PURCHASES = "purchases";
     public static final String SAVE_FIELD = "data";
-    public static final Answer CREATED =
-            Answer.createState(0, Dataset.INITIAL_GOLD, 0).withContent(new ContentSummary(0, ContentSummary.NO_SAVE));
     public static final Answer GUARD_FAILED = Answer.createWithoutState(Outcome.GUARD_FAILED, "");
     public static final Answer MISSING = Answer.createWithoutState(Outcome.MISSING, "MISSING no such player");
+
+    static final String ITEM_PREFIX = "item:";
 
     private static final List<String> ATTRIBUTE_NAMES = IntStream.range(0, Dataset.ATTRIBUTE_COUNT)
             .mapToObj(index -> (char) ('A' + index) + "_x")
             .toList();
 
     public static String getItemName(int itemIndex) {
-        return "item:" + itemIndex;
+        return ITEM_PREFIX + itemIndex;
+    }
+
+    /** Returns the answer of a request that has created a player. */
+    public Answer createInitialAnswer() {
+        long valueChecksum = dataset.hasRealPlayers() ? 0 : ContentSummary.NO_SAVE;
+        return Answer.createState(0, Dataset.INITIAL_GOLD, 0).withContent(new ContentSummary(0, valueChecksum));
     }
 
     public int getItemCount() {
@@ -82,9 +88,21 @@ public record PlayerRecords(Dataset dataset) {
     public Answer checkPlayer(
             int playerId, Map<String, ?> profile, Map<String, ?> inventory, Map<String, String> save) {
         Answer answer = checkProfile(playerId, profile);
-        if (answer.outcome() == Outcome.OK) {
-            answer = checkInventory(profile, inventory.values());
+        if (answer.outcome() != Outcome.OK) {
+            return answer;
         }
+        String data = save.get(SAVE_FIELD);
+        if (save.size() != (data == null ? 0 : 1)) {
+            return createCorruptAnswer("saved game has unexpected fields=" + save.keySet());
+        }
+        long checksum = data == null ? ContentSummary.NO_SAVE : Dataset.computeChecksum(ISO_8859_1.encode(data));
+        return checkCounters(answer, inventory, checksum);
+    }
+
+    /** Adds the total of the inventory's counters and the content summary to the checked {@code profile}. */
+    Answer checkCounters(Answer profile, Map<String, ?> inventory, long valueChecksum) {
+        Answer answer =
+                checkInventory(Map.of(PURCHASES, profile.purchaseCount(), GOLD, profile.gold()), inventory.values());
         if (answer.outcome() != Outcome.OK) {
             return answer;
         }
@@ -96,12 +114,7 @@ public record PlayerRecords(Dataset dataset) {
             }
             residue = Math.floorMod(residue - index * Long.parseLong(count.toString()), Dataset.PRICE_MODULUS);
         }
-        String data = save.get(SAVE_FIELD);
-        if (save.size() != (data == null ? 0 : 1)) {
-            return createCorruptAnswer("saved game has unexpected fields=" + save.keySet());
-        }
-        long checksum = data == null ? ContentSummary.NO_SAVE : Dataset.computeChecksum(ISO_8859_1.encode(data));
-        return answer.withContent(new ContentSummary(residue, checksum));
+        return answer.withContent(new ContentSummary(residue, valueChecksum));
     }
 
     public static Answer parseCounters(Map<String, ?> fields, long itemTotal) {

@@ -14,6 +14,9 @@ public abstract class Request {
     /** The read must see every acknowledged write, whatever its session has seen. */
     public final boolean isFresh;
 
+    /** The item that the request reads or writes, or {@link Items#NO_ID}. */
+    public final long itemId;
+
     private final @Nullable Purchase purchase;
 
     public enum RequestType {
@@ -25,18 +28,30 @@ public abstract class Request {
         READ_PROFILE,
         /** Reads the profile's two counters and the whole inventory at one point in time. */
         READ_INVENTORY,
+        /** Reads one item of a real player. The answer has only a {@link ContentSummary}. */
+        READ_ITEM,
         /** Reads every field of the player at one point in time. The answer has a {@link ContentSummary}. */
         READ_PLAYER
     }
 
-    /** Requests with the same {@code requestId}, a UUIDv7, must take effect once and get the same answer. */
-    public record Purchase(long id, String requestId, long price, int itemIndex) {}
+    /**
+     * Requests with the same {@code requestId}, a UUIDv7, must take effect once and get the same answer.
+     *
+     * @param itemIndex the inventory's counter to increment
+     * @param itemId the value of a real player that is also written; see {@link Items}
+     */
+    public record Purchase(long id, String requestId, long price, int itemIndex, long itemId) {
+        public Purchase withItemId(long newItemId) {
+            return new Purchase(id, requestId, price, itemIndex, newItemId);
+        }
+    }
 
     /**
      * The content of a reply.
      *
      * @param itemTotal the sum of the inventory's values, or {@link #NO_ITEM_TOTAL}
      * @param errorText starts with the kind of error; empty if there is none
+     * @param itemIds the item at each position, if the reply has a whole real player
      */
     public record Answer(
             Outcome outcome,
@@ -44,21 +59,35 @@ public abstract class Request {
             long gold,
             long itemTotal,
             String errorText,
-            @Nullable ContentSummary content) {
+            @Nullable ContentSummary content,
+            long @Nullable [] itemIds) {
         public static Answer createState(long purchaseCount, long gold, long itemTotal) {
-            return new Answer(Outcome.OK, purchaseCount, gold, itemTotal, "", null);
+            return new Answer(Outcome.OK, purchaseCount, gold, itemTotal, "", null, null);
         }
 
         public Answer withContent(ContentSummary summary) {
-            return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, summary);
+            return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, summary, itemIds);
+        }
+
+        public Answer withPurchaseCount(long newCount) {
+            return new Answer(outcome, newCount, gold, itemTotal, errorText, content, itemIds);
+        }
+
+        Answer withItemIds(long[] newItemIds) {
+            return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, content, newItemIds);
         }
 
         public static Answer createWithoutState(Outcome outcome, String errorText) {
-            return new Answer(outcome, 0, 0, NO_ITEM_TOTAL, errorText, null);
+            return new Answer(outcome, 0, 0, NO_ITEM_TOTAL, errorText, null, null);
         }
     }
 
     protected Request(RequestType type, int playerId, boolean isFresh, @Nullable Purchase purchase) {
+        this(type, playerId, isFresh, purchase, purchase == null ? Items.NO_ID : purchase.itemId);
+    }
+
+    protected Request(RequestType type, int playerId, boolean isFresh, @Nullable Purchase purchase, long itemId) {
+        this.itemId = itemId;
         this.type = type;
         this.playerId = playerId;
         this.isFresh = isFresh;

@@ -101,7 +101,7 @@ final class RespConnectionPool {
             requestId = switch (request.type) {
                 case PURCHASE -> request.getPurchase().requestId().getBytes(StandardCharsets.US_ASCII);
                 case CREATE -> RequestIds.generateUuidV7(System.currentTimeMillis(), ThreadLocalRandom.current());
-                case READ_PROFILE, READ_INVENTORY, READ_PLAYER -> null;
+                case READ_PROFILE, READ_INVENTORY, READ_ITEM, READ_PLAYER -> null;
             };
             deadlineNanos = System.nanoTime() + settings.getCallTimeout().toNanos();
         }

@@ -2,6 +2,7 @@ package io.shardgate.bench.history;
 
 import io.shardgate.bench.driver.ContentSummary;
 import io.shardgate.bench.driver.Dataset;
+import io.shardgate.bench.driver.Items;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.history.Operation.Kind;
 import java.nio.ByteBuffer;
@@ -15,16 +16,25 @@ import java.util.zip.CRC32C;
  */
 final class HistoryFormat {
     static final long MAGIC = 0x5347_4849_5354_5259L; // "SGHISTRY"
-    static final int VERSION = 2;
+    static final int VERSION = 3;
     static final int MAX_BLOCK_BYTES = 64 << 10;
     static final int MAX_OPERATION_BYTES = 160;
 
-    /** Set in an operation's first byte if a content summary follows. Version 1 differs only in never setting it. */
+    /** Set in an operation's first byte if a content summary follows. Version 1 never sets it. */
     private static final int CONTENT_FLAG = 0x80;
 
+    /** Set in an operation's first byte if an item ID follows. Versions 1 and 2 never set it. */
+    private static final int ITEM_FLAG = 0x08;
+
     // The index of a constant in these lists is its stored code.
-    private static final List<Kind> KINDS =
-            List.of(Kind.SESSION_READ, Kind.FRESH_READ, Kind.PURCHASE, Kind.RESEND, Kind.INITIAL_READ, Kind.FINAL_READ);
+    private static final List<Kind> KINDS = List.of(
+            Kind.SESSION_READ,
+            Kind.FRESH_READ,
+            Kind.PURCHASE,
+            Kind.RESEND,
+            Kind.INITIAL_READ,
+            Kind.FINAL_READ,
+            Kind.ITEM_READ);
     private static final List<Outcome> OUTCOMES = List.of(
             Outcome.OK, Outcome.GUARD_FAILED, Outcome.MISSING, Outcome.CORRUPT, Outcome.NOT_APPLIED, Outcome.UNKNOWN);
 
@@ -39,6 +49,7 @@ final class HistoryFormat {
     static void encodeOperation(Operation operation, long previousEndNanos, ByteBuffer output) {
         ContentSummary content = operation.content();
         output.put((byte) ((content == null ? 0 : CONTENT_FLAG)
+                | (operation.itemId() == Items.NO_ID ? 0 : ITEM_FLAG)
                 | KINDS.indexOf(operation.kind()) << 4
                 | OUTCOMES.indexOf(operation.outcome())));
         writeVarint(output, operation.shardId());
@@ -50,14 +61,17 @@ final class HistoryFormat {
             writeVarint(output, operation.purchaseId());
             writeVarint(output, operation.price());
         }
-        if (operation.hasState()) {
+        if (operation.outcome() == Outcome.OK) {
             writeVarint(output, operation.purchaseCount());
             writeVarint(output, Dataset.INITIAL_GOLD - operation.gold());
             writeVarint(output, operation.itemTotal() + 1);
         }
         if (content != null) {
             writeVarint(output, content.itemResidue());
-            writeVarint(output, content.saveChecksum() + 1);
+            writeVarint(output, content.valueChecksum() + 1);
+        }
+        if (operation.itemId() != Items.NO_ID) {
+            writeVarint(output, operation.itemId());
         }
     }
 
@@ -65,7 +79,7 @@ final class HistoryFormat {
     static Operation decodeOperation(int generatorIndex, long previousEndNanos, ByteBuffer input) {
         int tag = input.get() & 0xFF;
         Kind kind = KINDS.get((tag & ~CONTENT_FLAG) >> 4);
-        Outcome outcome = OUTCOMES.get(tag & 0xF);
+        Outcome outcome = OUTCOMES.get(tag & (ITEM_FLAG - 1));
         int shardId = Math.toIntExact(readVarint(input));
         int playerId = Math.toIntExact(readVarint(input));
         long sessionId = readVarint(input);
@@ -88,7 +102,8 @@ final class HistoryFormat {
                 hasState ? readVarint(input) : 0,
                 hasState ? Dataset.INITIAL_GOLD - readVarint(input) : 0,
                 hasState ? readVarint(input) - 1 : -1,
-                (tag & CONTENT_FLAG) == 0 ? null : new ContentSummary(readVarint(input), readVarint(input) - 1));
+                (tag & CONTENT_FLAG) == 0 ? null : new ContentSummary(readVarint(input), readVarint(input) - 1),
+                (tag & ITEM_FLAG) == 0 ? Items.NO_ID : readVarint(input));
     }
 
     private static void writeVarint(ByteBuffer output, long value) {

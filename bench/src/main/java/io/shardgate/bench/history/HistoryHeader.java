@@ -6,7 +6,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 
 /** Identifies the run that a history belongs to, and its generator. */
-public record HistoryHeader(Dataset.Parameters dataset, int shardCount, int generatorIndex, int generatorCount) {
+public record HistoryHeader(
+        Dataset.Parameters dataset, int shardCount, int generatorIndex, int generatorCount, int writerId) {
     public static final int MAX_GENERATOR_COUNT = 1024;
 
     public HistoryHeader {
@@ -19,10 +20,16 @@ public record HistoryHeader(Dataset.Parameters dataset, int shardCount, int gene
         }
     }
 
-    static HistoryHeader readHeader(DataInput input) throws IOException {
-        Dataset.Parameters dataset =
-                new Dataset.Parameters(input.readUTF(), input.readInt(), input.readInt(), input.readInt());
-        return new HistoryHeader(dataset, input.readInt(), input.readInt(), input.readInt());
+    static HistoryHeader readHeader(DataInput input, int version) throws IOException {
+        boolean hasItemFields = version >= 3;
+        Dataset.Parameters dataset = new Dataset.Parameters(
+                input.readUTF(),
+                input.readInt(),
+                input.readInt(),
+                input.readInt(),
+                hasItemFields ? input.readInt() : 0);
+        return new HistoryHeader(
+                dataset, input.readInt(), input.readInt(), input.readInt(), hasItemFields ? input.readInt() : 0);
     }
 
     void writeHeader(DataOutput output) throws IOException {
@@ -30,8 +37,10 @@ public record HistoryHeader(Dataset.Parameters dataset, int shardCount, int gene
         output.writeInt(dataset.profileBytes());
         output.writeInt(dataset.itemCount());
         output.writeInt(dataset.saveBytes());
+        output.writeInt(dataset.playerBytes());
         output.writeInt(shardCount);
         output.writeInt(generatorIndex);
         output.writeInt(generatorCount);
+        output.writeInt(writerId);
     }
 }

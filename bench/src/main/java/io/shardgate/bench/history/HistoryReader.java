@@ -85,7 +85,7 @@ public final class HistoryReader implements Closeable {
                         + HistoryFormat.VERSION);
             }
             int length = readBlock();
-            return HistoryHeader.readHeader(new DataInputStream(new ByteArrayInputStream(block, 0, length)));
+            return HistoryHeader.readHeader(new DataInputStream(new ByteArrayInputStream(block, 0, length)), version);
         } catch (EOFException e) {
             throw new IOException("history " + path + " is truncated: it ends inside its header", e);
         } catch (IllegalArgumentException e) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param purchaseId unique within the generator, and the same for a resend; 0 for a read
  * @param purchaseCount with {@code gold} and {@code itemTotal}, the state shown if the outcome is {@code OK}
  * @param itemTotal -1 if the reply does not include the inventory
- * @param content present if the operation created the player, or read all of it
+ * @param content present if the operation created the player, or read all of it or one item
+ * @param itemId the item of a real player that the operation wrote or read; otherwise 0
  */
 public record Operation(
         int generatorIndex,
@@ -29,7 +30,8 @@ public record Operation(
         long purchaseCount,
         long gold,
         long itemTotal,
-        @Nullable ContentSummary content) {
+        @Nullable ContentSummary content,
+        long itemId) {
 
     /** A new constant needs a code in HistoryFormat. */
     public enum Kind {
@@ -42,7 +44,9 @@ public record Operation(
         /** The creation of a player before the load, or a fresh read of one that an earlier run created. */
         INITIAL_READ,
         /** A fresh read after the load. */
-        FINAL_READ;
+        FINAL_READ,
+        /** A read of one item with the session's token. Its purchase count is the highest that the session had seen. */
+        ITEM_READ;
 
         public boolean isWrite() {
             return this == PURCHASE || this == RESEND;
@@ -50,7 +54,7 @@ public record Operation(
     }
 
     public boolean hasState() {
-        return outcome == Outcome.OK;
+        return outcome == Outcome.OK && kind != Kind.ITEM_READ;
     }
 
     /** Describes the operation in a violation. */

@@ -1,5 +1,6 @@
 package io.shardgate.bench.load;
 
+import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.driver.Request;
 import io.shardgate.bench.driver.Request.Answer;
@@ -22,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class BlockingRequests {
     private static final int MAX_PARALLEL_TASK_COUNT = 512;
     private static final int MAX_PARALLEL_BYTES = 4 << 20;
+    private static final int REAL_PLAYER_TASK_COUNT = 32;
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     private final LoadContext context;
     private final Duration timeout;
+    private final int concurrency;
     private final Consumer<Operation> history;
 
     /** One of the tasks of {@link #runTasks}. */
@@ -33,8 +36,14 @@ public final class BlockingRequests {
         void runTask(int index) throws IOException, InterruptedException;
     }
 
-    /** {@code timeout} is how long a request is repeated. */
-    public BlockingRequests(LoadContext context, Duration timeout) {
+    /** {@code timeout} is how long a request is repeated. A {@code concurrency} of 0 selects one by the players' size. */
+    public BlockingRequests(LoadContext context, Duration timeout, int concurrency) {
+        Dataset.Parameters parameters = context.dataset.getParameters();
+        int playerBytes = parameters.profileBytes() + parameters.saveBytes() + 16 * parameters.itemCount();
+        int defaultConcurrency = context.dataset.hasRealPlayers()
+                ? REAL_PLAYER_TASK_COUNT
+                : Math.clamp(MAX_PARALLEL_BYTES / playerBytes, 2, MAX_PARALLEL_TASK_COUNT);
+        this.concurrency = concurrency > 0 ? concurrency : defaultConcurrency;
         this.context = context;
         this.timeout = timeout;
         history = context.createHistorySink();
@@ -42,10 +51,7 @@ public final class BlockingRequests {
 
     /** Runs tasks in parallel, and stops at the first failure. {@code action} completes "cannot ...". */
     public void runTasks(String action, int taskCount, Task task) throws IOException, InterruptedException {
-        int playerBytes = context.dataset.getParameters().profileBytes()
-                + context.dataset.getParameters().saveBytes()
-                + 16 * context.dataset.getParameters().itemCount();
-        int threadCount = Math.min(taskCount, Math.clamp(MAX_PARALLEL_BYTES / playerBytes, 2, MAX_PARALLEL_TASK_COUNT));
+        int threadCount = Math.min(taskCount, concurrency);
         AtomicInteger nextIndex = new AtomicInteger();
         AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
         Runnable loop = () -> {
@@ -73,13 +79,29 @@ public final class BlockingRequests {
         }
     }
 
-    /** Creates a player unless it exists, and records its state. A negative ID is a marker, which is not recorded. */
-    public void createPlayer(int playerId) throws IOException, InterruptedException {
+    /**
+     * Creates a player unless it exists, and records its state. A negative ID is a marker, which is not recorded.
+     *
+     * @return whether this call created the player
+     */
+    public boolean createPlayer(int playerId) throws IOException, InterruptedException {
         GameSession session = context.createSession(context.driver);
         Kind kind = playerId >= 0 ? Kind.INITIAL_READ : null;
-        if (runOperation(kind, RequestType.CREATE, session, playerId, null).outcome() != Outcome.OK && kind != null) {
+        boolean isCreated =
+                runOperation(kind, RequestType.CREATE, session, playerId, null).outcome() == Outcome.OK;
+        if (!isCreated && kind != null) {
             runOperation(kind, RequestType.READ_PLAYER, session, playerId, null);
         }
+        return isCreated;
+    }
+
+    /** Returns whether the player has an intact profile, and if so records its counters as {@link #createPlayer} does. */
+    boolean probePlayer(int playerId) throws IOException, InterruptedException {
+        GameSession session = context.createSession(context.driver);
+        Kind kind = playerId >= 0 ? Kind.INITIAL_READ : null;
+        return runOperation(kind, RequestType.READ_PROFILE, session, playerId, null)
+                        .outcome()
+                == Outcome.OK;
     }
 
     public void readFinalStates(int[] playerIds) throws IOException, InterruptedException {
@@ -89,7 +111,7 @@ public final class BlockingRequests {
         });
     }
 
-    /** Records every attempt in the history as {@code kind}, unless that is null or a creation did nothing. */
+    /** Records every attempt in the history as {@code kind}, unless that is null or {@link #createPlayer} gets no state. */
     public Answer runOperation(
             @Nullable Kind kind, RequestType type, GameSession session, int playerId, @Nullable Purchase purchase)
             throws IOException, InterruptedException {
@@ -107,7 +129,9 @@ public final class BlockingRequests {
             session.driverSession().submitRequest(request);
             Answer answer = future.join();
             long endNanos = System.nanoTime();
-            if (attemptKind != null && (type != RequestType.CREATE || answer.outcome() == Outcome.OK)) {
+            boolean isProbe =
+                    type == RequestType.CREATE || (kind == Kind.INITIAL_READ && type == RequestType.READ_PROFILE);
+            if (attemptKind != null && (!isProbe || answer.outcome() == Outcome.OK)) {
                 int shardId = context.computeShardId(playerId);
                 history.accept(context.createOperation(
                         attemptKind, request, shardId, session.id(), startNanos, endNanos, answer));

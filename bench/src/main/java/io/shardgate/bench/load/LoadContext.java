@@ -3,11 +3,13 @@ package io.shardgate.bench.load;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
 import io.shardgate.bench.driver.Driver.DriverSession;
+import io.shardgate.bench.driver.Items;
 import io.shardgate.bench.driver.Request;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.bench.driver.Request.Purchase;
 import io.shardgate.bench.history.Operation;
 import io.shardgate.bench.history.Operation.Kind;
+import io.shardgate.bench.load.LatencyLog.StreamLogs;
 import io.shardgate.protocol.RequestIds;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -31,12 +33,16 @@ public final class LoadContext {
     public final LongAdder answerCount = new LongAdder();
     public final LongAdder errorCount = new LongAdder();
 
+    /** The successful logins of cold real players. */
+    public final LongAdder loginCount = new LongAdder();
+
     private final Supplier<Consumer<Operation>> historySinks;
     private final long originNanos = System.nanoTime();
     private final AtomicLong lastSessionId = new AtomicLong();
     private final AtomicLong lastPurchaseId = new AtomicLong();
     private final AtomicReferenceArray<@Nullable WriteWindow> windowsByShard;
     private final Map<String, Double> rateFactors = new ConcurrentHashMap<>();
+    private final Map<String, StreamLogs> logsByStream = new ConcurrentHashMap<>();
     private volatile Phase phase = new Phase();
     private volatile List<Integer> shardGroupIds = List.of();
 
@@ -65,7 +71,8 @@ public final class LoadContext {
                 lastPurchaseId.incrementAndGet(),
                 new String(requestId, StandardCharsets.US_ASCII),
                 isAffordable ? price : 2 * Dataset.INITIAL_GOLD,
-                itemIndex);
+                itemIndex,
+                Items.NO_ID);
     }
 
     public int computeShardId(int playerId) {
@@ -76,9 +83,23 @@ public final class LoadContext {
         this.phase = phase;
     }
 
-    /** Multiplies the rate of an open-loop stream from now on. Its requests that are overdue then are never sent. */
+    /**
+     * Multiplies the rate of an open-loop stream from now on. Its requests that are overdue then are never sent. The
+     * factor 0 also pauses a closed loop.
+     */
     public void setRateFactor(String streamName, double factor) {
         rateFactors.put(streamName, factor);
+    }
+
+    /** Logs each answered request of a stream. Call it before the stream's workers are created. */
+    public StreamLogs enableLatencyLogs(String streamName) {
+        return logsByStream.computeIfAbsent(
+                streamName, _ -> new StreamLogs(new LatencyLog(), new LatencyLog(), new LatencyLog()));
+    }
+
+    @Nullable
+    StreamLogs findLatencyLogs(String streamName) {
+        return logsByStream.get(streamName);
     }
 
     double getRateFactor(String streamName) {
@@ -137,6 +158,7 @@ public final class LoadContext {
                 answer.purchaseCount(),
                 answer.gold(),
                 answer.itemTotal(),
-                answer.content());
+                answer.content(),
+                request.itemId);
     }
 }

@@ -5,13 +5,15 @@ import io.shardgate.bench.driver.Request;
 import io.shardgate.bench.driver.Request.RequestType;
 import io.shardgate.bench.history.Operation.Kind;
 import io.shardgate.bench.load.LoadContext.GameSession;
-import io.shardgate.bench.load.Worker.Population;
+import io.shardgate.bench.load.SmallPlayerWorker.Population;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Creates the players of some streams, runs their workers, and reads them at the end. */
 public final class LoadGenerator {
@@ -29,30 +31,44 @@ public final class LoadGenerator {
         this.streams = streams;
         this.requests = requests;
         for (LoadStream stream : streams) {
-            int sessionCount = Math.ceilDiv(stream.sessionCount(), stream.threadCount());
-            double exponent = stream.mix().zipfExponent();
-            Population population = new Population(
-                    Arrays.stream(stream.playerIds())
-                            .map(context::computeShardId)
-                            .toArray(),
-                    sessionCount,
-                    new ZipfSampler(sessionCount, exponent),
-                    new ZipfSampler(stream.playerIds().length, exponent));
-            for (int index = 0; index < stream.threadCount(); index++) {
-                workers.add(new Worker(context, stream, population));
+            ActivePlayers activePlayers = stream.activePlayers();
+            Supplier<Worker> factory;
+            if (activePlayers == null) {
+                Population population = Population.createPopulation(context, stream);
+                factory = () -> new SmallPlayerWorker(context, stream, population);
+            } else {
+                factory = () -> new RealPlayerWorker(context, stream, activePlayers);
             }
+            Stream.generate(factory).limit(stream.threadCount()).forEach(workers::add);
         }
     }
 
-    /** Creates this generator's share of the players, and waits until every generator has done so. */
-    public void createPlayers(int generatorCount, Duration timeout) throws IOException, InterruptedException {
+    /** Creates this generator's share of the players, and returns the size of those that did not exist. */
+    public long createPlayers(int generatorCount) throws IOException, InterruptedException {
+        // Sending and reading every real player of an earlier run again would take as long as the first load.
+        boolean isReused = context.dataset.hasRealPlayers() && requests.probePlayer(-1 - context.generatorIndex);
+        BitSet ownIds = new BitSet();
         for (LoadStream stream : streams) {
-            int[] playerIds = stream.playerIds();
-            int[] ownIds = new int[Math.ceilDiv(playerIds.length - context.generatorIndex, generatorCount)];
-            Arrays.setAll(ownIds, index -> playerIds[index * generatorCount + context.generatorIndex]);
-            Arrays.stream(ownIds).forEach(createdPlayerIds::set);
-            requests.runTasks("create the players", ownIds.length, index -> requests.createPlayer(ownIds[index]));
+            for (int index = context.generatorIndex; index < stream.playerIds().length; index += generatorCount) {
+                ownIds.set(stream.playerIds()[index]);
+            }
         }
+        int[] playerIds = ownIds.stream().toArray();
+        LongAdder createdBytes = new LongAdder();
+        requests.runTasks("create the players", playerIds.length, index -> {
+            int playerId = playerIds[index];
+            if (!isReused || !requests.probePlayer(playerId)) {
+                createdBytes.add(requests.createPlayer(playerId) ? context.dataset.estimatePlayerBytes(playerId) : 0);
+                synchronized (createdPlayerIds) {
+                    createdPlayerIds.set(playerId);
+                }
+            }
+        });
+        return createdBytes.sum();
+    }
+
+    /** Waits until every generator has created its players. */
+    public void awaitGenerators(int generatorCount, Duration timeout) throws IOException, InterruptedException {
         // The player with the ID -1 - n marks that generator n has finished.
         requests.createPlayer(-1 - context.generatorIndex);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -71,12 +87,8 @@ public final class LoadGenerator {
     }
 
     public void prepareSessions() throws IOException, InterruptedException {
-        for (LoadStream stream : streams) {
-            for (Worker worker : workers) {
-                if (stream.areSessionsPrepared() && worker.getStreamName().equals(stream.name())) {
-                    worker.prepareSessions(requests);
-                }
-            }
+        for (Worker worker : workers) {
+            worker.prepareSessions(requests);
         }
     }
 

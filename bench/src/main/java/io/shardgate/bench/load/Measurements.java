@@ -1,6 +1,7 @@
 package io.shardgate.bench.load;
 
 import io.shardgate.bench.driver.Request.Answer;
+import io.shardgate.bench.driver.Request.RequestType;
 import io.shardgate.client.ShardgateException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +14,10 @@ public final class Measurements {
 
     public final Histogram readMicros = createHistogram();
     public final Histogram writeMicros = createHistogram();
+
+    /** Reads of a whole player, which {@link #readMicros} does not include. */
+    public final Histogram loginMicros = createHistogram();
+
     public final Histogram failureMicros = createHistogram();
 
     /** The part of the latency that passed before the generator submitted the request. */
@@ -31,14 +36,22 @@ public final class Measurements {
         histogram.recordValue(Math.clamp(nanos / 1000, 0, MAX_MICROS));
     }
 
-    synchronized void recordAnswer(boolean isWrite, Answer answer, long sendDelayNanos, long latencyNanos) {
+    static <T> T selectByType(RequestType type, T forReads, T forWrites, T forLogins) {
+        return switch (type) {
+            case READ_PROFILE, READ_INVENTORY, READ_ITEM -> forReads;
+            case CREATE, PURCHASE -> forWrites;
+            case READ_PLAYER -> forLogins;
+        };
+    }
+
+    synchronized void recordAnswer(RequestType type, Answer answer, long sendDelayNanos, long latencyNanos) {
         recordNanos(sendDelayMicros, sendDelayNanos);
         if (answer.errorText().isEmpty()) {
-            recordNanos(isWrite ? writeMicros : readMicros, latencyNanos);
+            recordNanos(selectByType(type, readMicros, writeMicros, loginMicros), latencyNanos);
             return;
         }
         recordNanos(failureMicros, latencyNanos);
-        String kind = (isWrite ? "write " : "read ") + answer.outcome() + " "
+        String kind = selectByType(type, "read ", "write ", "login ") + answer.outcome() + " "
                 + ShardgateException.parseErrorCode(answer.errorText());
         errorCounts.merge(kind, 1L, Long::sum);
         errorExamples.putIfAbsent(kind, answer.errorText());
@@ -47,6 +60,7 @@ public final class Measurements {
     synchronized void addTo(Measurements total) {
         total.readMicros.add(readMicros);
         total.writeMicros.add(writeMicros);
+        total.loginMicros.add(loginMicros);
         total.failureMicros.add(failureMicros);
         total.sendDelayMicros.add(sendDelayMicros);
         errorCounts.forEach((kind, count) -> total.errorCounts.merge(kind, count, Long::sum));

@@ -1,11 +1,14 @@
 package io.shardgate.bench.load;
 
+import io.shardgate.bench.driver.Items;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.driver.Request;
+import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.bench.driver.Request.Purchase;
 import io.shardgate.bench.driver.Request.RequestType;
 import io.shardgate.bench.history.Operation;
 import io.shardgate.bench.history.Operation.Kind;
+import io.shardgate.bench.load.LatencyLog.StreamLogs;
 import io.shardgate.bench.load.LoadContext.GameSession;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -17,12 +20,16 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** One thread of a {@link LoadStream}. It sends each request at its intended time, whatever is still unanswered. */
-final class Worker {
+/**
+ * One thread of a {@link LoadStream}. It sends each request at its intended time, whatever is still unanswered, and
+ * records its answer. A subclass chooses the requests.
+ */
+abstract class Worker {
     private static final int MAX_UNKNOWN_PURCHASE_COUNT = 100_000;
-    private static final int MAX_RECENT_WRITER_COUNT = 1 << 16;
     private static final long MAX_PARK_NANOS = 10_000_000;
 
     /** Read these only after the thread has ended. */
@@ -35,19 +42,18 @@ final class Worker {
     /** What ended the thread early. */
     volatile @Nullable Throwable failure;
 
-    private final LoadContext context;
-    private final LoadStream stream;
-    private final Mix mix;
-    private final Population population;
-    private final @Nullable GameSession[] sessions;
-    private final RecentWriters recentWriters;
+    final LoadContext context;
+    final LoadStream stream;
+    final Mix mix;
+    final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+
     private final Consumer<Operation> history;
-    private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    private final @Nullable StreamLogs logs;
     private final int maxInFlightCount;
     private final double meanIntervalNanos;
 
     /** Bounded, because each element comes from a request, and sending one takes priority over a new request. */
-    private final Queue<GameRequest> dueResends = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> dueResends = new ConcurrentLinkedQueue<>();
 
     private volatile boolean isStopped;
     private volatile boolean isAtLimit;
@@ -58,21 +64,18 @@ final class Worker {
     private double rateFactor = 1;
     private long skippedCount;
 
-    /** What the workers of a stream share. {@code shardIds} has the order of the stream's {@code playerIds}. */
-    record Population(int[] shardIds, int sessionsPerWorker, ZipfSampler sessionRanks, ZipfSampler playerRanks) {}
+    /** The session that sends a request, and the player whom the request names. */
+    record Target(GameSession session, int playerId, int shardId) {}
 
-    Worker(LoadContext context, LoadStream stream, Population population) {
+    Worker(LoadContext context, LoadStream stream) {
         this.context = context;
         this.stream = stream;
-        this.population = population;
         mix = stream.mix();
-        sessions = new GameSession[population.sessionsPerWorker];
+        logs = context.findLatencyLogs(stream.name());
         history = context.createHistorySink();
         double rate = stream.rate() / stream.threadCount();
         meanIntervalNanos = rate == 0 ? 0 : 1e9 / rate;
         maxInFlightCount = Math.ceilDiv(stream.maxInFlightCount(), stream.threadCount());
-        recentWriters = new RecentWriters(
-                rate == 0 ? 1024 : Math.clamp((long) (rate * mix.writeShare()), 16, MAX_RECENT_WRITER_COUNT));
         phase = context.getPhase();
         measurements = new Measurements();
         thread = Thread.ofPlatform()
@@ -86,12 +89,44 @@ final class Worker {
         return stream.name();
     }
 
-    /** Gives every session a token, before the thread starts. */
-    void prepareSessions(BlockingRequests requests) throws IOException, InterruptedException {
-        requests.runTasks("start sessions", sessions.length, index -> {
-            int playerId = stream.playerIds()[index % stream.playerIds().length];
-            requests.runOperation(Kind.SESSION_READ, RequestType.READ_PROFILE, getSession(index), playerId, null);
-        });
+    /** Runs before the thread starts. */
+    abstract void prepareSessions(BlockingRequests requests) throws IOException, InterruptedException;
+
+    abstract void sendWrite();
+
+    abstract void sendRead();
+
+    final Purchase createPurchase() {
+        return context.createPurchase(random, random.nextDouble() >= mix.failedGuardShare());
+    }
+
+    /**
+     * Sends a purchase, and sometimes a duplicate of it, at once or after its reply.
+     *
+     * @param resendTarget is called on this thread for a duplicate that follows the reply
+     * @param listener gets the first attempt's answer on any thread, and returns the answer to record
+     */
+    final void submitPurchase(
+            Target target, Purchase purchase, Supplier<Target> resendTarget, UnaryOperator<Answer> listener) {
+        GameRequest request =
+                new GameRequest(Kind.PURCHASE, RequestType.PURCHASE, target, purchase, purchase.itemId(), listener);
+        boolean isResent = random.nextDouble() < mix.resendShare();
+        boolean isResentAfterReply = isResent && random.nextBoolean();
+        if (isResentAfterReply) {
+            request.laterResend = () -> resendPurchase(resendTarget.get(), purchase);
+        }
+        request.submitRequest();
+        if (isResent && !isResentAfterReply) {
+            resendPurchase(target, purchase);
+        }
+    }
+
+    final void submitRead(Kind kind, RequestType type, Target target, UnaryOperator<Answer> listener) {
+        new GameRequest(kind, type, target, null, Items.NO_ID, listener).submitRequest();
+    }
+
+    final void submitItemRead(Target target, long itemId, UnaryOperator<Answer> listener) {
+        new GameRequest(Kind.ITEM_READ, RequestType.READ_ITEM, target, null, itemId, listener).submitRequest();
     }
 
     void stopLoad() {
@@ -126,7 +161,7 @@ final class Worker {
                 sendNextRequest();
                 intendedNanos += (long) (random.nextExponential() * meanIntervalNanos / rateFactor + 0.5);
             } else {
-                LockSupport.parkNanos(intendedNanos - nowNanos);
+                LockSupport.parkNanos(Math.min(MAX_PARK_NANOS, intendedNanos - nowNanos));
             }
         }
     }
@@ -145,102 +180,72 @@ final class Worker {
             phase = currentPhase;
             measurements = currentPhase.getMeasurements(this);
         }
-        GameRequest original = dueResends.poll();
-        if (original != null) {
-            // A duplicate must not give a new session an old sequence.
-            if (random.nextBoolean()) {
-                sessions[original.sessionIndex] = null;
-            }
-            resendPurchase(original);
+        Runnable resend = dueResends.poll();
+        if (resend != null) {
+            resend.run();
         } else if (random.nextDouble() < mix.writeShare()) {
-            sendPurchase(population.sessionRanks.drawRank(random));
+            sendWrite();
         } else {
             sendRead();
         }
     }
 
-    private void sendPurchase(int sessionIndex) {
-        Purchase purchase = context.createPurchase(random, random.nextDouble() >= mix.failedGuardShare());
-        GameRequest request =
-                new GameRequest(Kind.PURCHASE, RequestType.PURCHASE, sessionIndex, sessionIndex, purchase);
-        boolean isResent = random.nextDouble() < mix.resendShare();
-        request.isResentAfterReply = isResent && random.nextBoolean();
-        request.submitRequest();
-        if (isResent && !request.isResentAfterReply) {
-            resendPurchase(request);
-        }
-    }
-
-    private void resendPurchase(GameRequest original) {
-        int sessionIndex = original.sessionIndex;
-        new GameRequest(Kind.RESEND, RequestType.PURCHASE, sessionIndex, sessionIndex, original.getPurchase())
+    private void resendPurchase(Target target, Purchase purchase) {
+        new GameRequest(
+                        Kind.RESEND,
+                        RequestType.PURCHASE,
+                        target,
+                        purchase,
+                        purchase.itemId(),
+                        UnaryOperator.identity())
                 .submitRequest();
-    }
-
-    private void sendRead() {
-        double choice = random.nextDouble() - mix.recentReadShare();
-        int sessionIndex = choice < 0 ? recentWriters.drawWriter(random, nowNanos) : -1;
-        if (sessionIndex < 0) {
-            sessionIndex = population.sessionRanks.drawRank(random);
-        }
-        Kind kind = Kind.SESSION_READ;
-        RequestType type = RequestType.READ_PROFILE;
-        int playerRank = sessionIndex;
-        double inventoryEnd = mix.otherReadShare() + mix.inventoryReadShare();
-        if (choice >= inventoryEnd + mix.freshReadShare()) {
-            if (choice < inventoryEnd + mix.freshReadShare() + mix.loginShare()) {
-                sessions[sessionIndex] = null;
-            }
-        } else if (choice >= inventoryEnd) {
-            kind = Kind.FRESH_READ;
-        } else if (choice >= mix.otherReadShare()) {
-            type = RequestType.READ_INVENTORY;
-        } else if (choice >= 0) {
-            playerRank = population.playerRanks.drawRank(random);
-        }
-        new GameRequest(kind, type, sessionIndex, playerRank, null).submitRequest();
-    }
-
-    private GameSession getSession(int sessionIndex) {
-        GameSession session = sessions[sessionIndex];
-        if (session == null) {
-            session = context.createSession(context.driver);
-            sessions[sessionIndex] = session;
-        }
-        return session;
     }
 
     private final class GameRequest extends Request {
         private final Kind kind;
-        private final int sessionIndex;
         private final int shardId;
         private final GameSession session;
+        private final UnaryOperator<Answer> listener;
         private final Measurements phaseMeasurements = measurements;
         private final long dueNanos = intendedNanos;
         private final long startNanos = nowNanos;
         private final @Nullable WriteWindow windowAtStart;
-        private boolean isResentAfterReply;
+        private @Nullable Runnable laterResend;
 
-        GameRequest(Kind kind, RequestType type, int sessionIndex, int playerRank, @Nullable Purchase purchase) {
-            super(type, stream.playerIds()[playerRank % stream.playerIds().length], kind == Kind.FRESH_READ, purchase);
+        GameRequest(
+                Kind kind,
+                RequestType type,
+                Target target,
+                @Nullable Purchase purchase,
+                long itemId,
+                UnaryOperator<Answer> listener) {
+            super(type, target.playerId, kind == Kind.FRESH_READ, purchase, itemId);
             this.kind = kind;
-            this.sessionIndex = sessionIndex;
-            shardId = population.shardIds[playerRank % population.shardIds.length];
-            session = getSession(sessionIndex);
+            this.listener = listener;
+            shardId = target.shardId;
+            session = target.session;
             windowAtStart = kind == Kind.PURCHASE ? context.findWindow(shardId) : null;
         }
 
         void submitRequest() {
-            touchedPlayerIds.set(playerId);
+            // A login has itself checked the whole player.
+            if (type != RequestType.READ_PLAYER) {
+                touchedPlayerIds.set(playerId);
+            }
             inFlightCount.incrementAndGet();
             session.driverSession().submitRequest(this);
         }
 
         @Override
-        public void completeRequest(Answer answer) {
+        public void completeRequest(Answer reply) {
             long endNanos = System.nanoTime();
+            Answer answer = listener.apply(reply);
             history.accept(context.createOperation(kind, this, shardId, session.id(), startNanos, endNanos, answer));
-            phaseMeasurements.recordAnswer(kind.isWrite(), answer, startNanos - dueNanos, endNanos - dueNanos);
+            phaseMeasurements.recordAnswer(type, answer, startNanos - dueNanos, endNanos - dueNanos);
+            if (logs != null && answer.errorText().isEmpty()) {
+                Measurements.selectByType(type, logs.reads(), logs.writes(), logs.logins())
+                        .addSample(dueNanos, endNanos - dueNanos);
+            }
             (answer.errorText().isEmpty() ? context.answerCount : context.errorCount).increment();
             if (kind == Kind.PURCHASE && !answer.outcome().isError()) {
                 recordAcknowledgement(endNanos);
@@ -261,11 +266,8 @@ final class Worker {
             if (window != null) {
                 window.recordWrite(endNanos, endNanos - dueNanos);
             }
-            if (mix.recentReadShare() > 0) {
-                recentWriters.addWriter(sessionIndex, endNanos);
-            }
-            if (isResentAfterReply) {
-                dueResends.add(this);
+            if (laterResend != null) {
+                dueResends.add(laterResend);
             }
         }
     }

@@ -28,6 +28,10 @@ public final class WriteWindow {
         endGap(endNanos);
     }
 
+    public long getStartNanos() {
+        return startNanos;
+    }
+
     public synchronized long getDurationNanos() {
         return durationNanos;
     }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param errorCount operations without an answer after their retries, the warm-up included
  * @param unsentCount operations that were due and unsent at the end, because the generator was at its limit
  * @param figures the scenario's figures that have no limit
+ * @param latencies of intervals other than the phases
+ * @param series figures with one value for each move or trial
  * @param verdict null with {@code --no-verify}
  */
 public record BenchReport(
@@ -24,6 +26,8 @@ public record BenchReport(
         List<PhaseReport> phases,
         MovesReport moves,
         Map<String, Double> figures,
+        Map<String, Latency> latencies,
+        Map<String, List<Double>> series,
         List<Check> checks,
         @Nullable Verdict verdict) {
 
@@ -39,8 +43,17 @@ public record BenchReport(
                 phases,
                 moves,
                 figures,
+                latencies,
+                series,
                 newChecks,
                 newVerdict);
+    }
+
+    public PhaseReport findPhase(String name) {
+        return phases.stream()
+                .filter(phase -> phase.name().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns 1 for a wrong answer or an incomplete history, 3 for a missed requirement, and otherwise 0. */

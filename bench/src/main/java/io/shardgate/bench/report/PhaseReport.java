@@ -3,6 +3,7 @@ package io.shardgate.bench.report;
 import io.shardgate.bench.load.Measurements;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The figures of one interval of a run.
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param operationsPerSecond of the operations that were sent in the interval and got an answer
  * @param retryCounts the driver's retries, by cause
  * @param longestWriteGapMillis between two acknowledged writes
+ * @param disk null without {@code --monitor}
  */
 public record PhaseReport(
         String name,
@@ -20,6 +22,7 @@ public record PhaseReport(
         double longestWriteGapMillis,
         Map<Integer, Double> longestWriteGapMillisByGroup,
         ServerUsage servers,
+        @Nullable DiskUsage disk,
         double generatorCpuSeconds) {
 
     /** The figures of one stream. {@code sendDelay} is the generator's own share of the latencies. */
@@ -27,6 +30,7 @@ public record PhaseReport(
             String name,
             Latency reads,
             Latency writes,
+            Latency logins,
             Latency failures,
             Latency sendDelay,
             Map<String, Long> errorCounts,
@@ -36,6 +40,7 @@ public record PhaseReport(
                     name,
                     Latency.summarizeMicros(measurements.readMicros),
                     Latency.summarizeMicros(measurements.writeMicros),
+                    Latency.summarizeMicros(measurements.loginMicros),
                     Latency.summarizeMicros(measurements.failureMicros),
                     Latency.summarizeMicros(measurements.sendDelayMicros),
                     measurements.errorCounts,

@@ -37,6 +37,11 @@ public final class ReportFormatter {
             appendMoves(report.moves());
         }
         text.format("%n");
+        if (!report.latencies().isEmpty()) {
+            appendLatencyHeader();
+            report.latencies().forEach(this::appendLatency);
+            text.format("%n");
+        }
         report.figures().forEach((name, value) -> text.format("%s: %.2f%n", name, value));
         for (Check check : report.checks()) {
             text.format(
@@ -58,9 +63,11 @@ public final class ReportFormatter {
                 "%nPhase %s: %.1f s, %,.0f operations/s%n", phase.name(), phase.seconds(), phase.operationsPerSecond());
         appendLatencyHeader();
         for (StreamReport stream : phase.streams()) {
-            String prefix = phase.streams().size() > 1 ? stream.name() + " " : "";
+            String prefix =
+                    phase.streams().size() > 1 && !stream.name().equals(phase.name()) ? stream.name() + " " : "";
             appendLatency(prefix + "reads", stream.reads());
             appendLatency(prefix + "writes", stream.writes());
+            appendLatency(prefix + "logins", stream.logins());
             appendLatency(prefix + "failures", stream.failures());
             appendLatency(prefix + "send delay", stream.sendDelay());
             stream.errorCounts()
@@ -78,6 +85,12 @@ public final class ReportFormatter {
                 .collect(Collectors.joining());
         text.format("  Longest write gap: %.1f ms%s%n", phase.longestWriteGapMillis(), worstGroups);
         appendServers(phase.servers());
+        DiskUsage disk = phase.disk();
+        if (disk != null) {
+            text.format(
+                    "  Disks: %,.0f MB read, %,.0f MB written, %,.0f MB of tables%n",
+                    disk.readBytes() / 1e6, disk.writtenBytes() / 1e6, disk.tableBytes() / 1e6);
+        }
         text.format("  Generator CPU: %.1f s%n", phase.generatorCpuSeconds());
     }
 
@@ -119,13 +132,13 @@ public final class ReportFormatter {
     }
 
     private void appendLatencyHeader() {
-        text.format("  %-22s %12s %8s %8s %8s %8s %9s%n", "(ms)", "count", "p50", "p90", "p99", "p99.9", "max");
+        text.format("  %-32s %12s %8s %8s %8s %8s %9s%n", "(ms)", "count", "p50", "p90", "p99", "p99.9", "max");
     }
 
     private void appendLatency(String name, Latency latency) {
         if (latency.count() > 0) {
             text.format(
-                    "  %-22s %,12d %8.2f %8.2f %8.2f %8.2f %9.2f%n",
+                    "  %-32s %,12d %8.2f %8.2f %8.2f %8.2f %9.2f%n",
                     name,
                     latency.count(),
                     latency.p50Millis(),

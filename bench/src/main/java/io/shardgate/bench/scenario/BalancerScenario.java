@@ -45,9 +45,11 @@ final class BalancerScenario implements Scenario {
         if (playerIds.length == 0) {
             throw new IllegalArgumentException("groups=" + regionGroupIds + " have no player; increase --players");
         }
-        LoadStream world = GameScenario.createGameStream(run.workloadOptions, 0, 0);
+        LoadStream world = GameScenario.createGameStream(run, 0, 0);
         run.getContext().setRateFactor("region", 0);
-        return List.of(world, run.workloadOptions.createStream("region", playerIds, world.rate(), 0, world.mix()));
+        return List.of(
+                world,
+                run.workloadOptions.createStream(run.getContext(), "region", playerIds, world.rate(), 0, world.mix()));
     }
 
     @Override
@@ -71,8 +73,8 @@ final class BalancerScenario implements Scenario {
                 moveCount += newMoveCount;
                 lastMoveNanos = newMoveCount > 0 ? System.nanoTime() : lastMoveNanos;
             }
-            run.addFigure("moves of the balancer", moveCount);
-            run.addFigure("seconds until the last move", (lastMoveNanos - startNanos) / 1e9);
+            run.figures.addValue("moves of the balancer", moveCount);
+            run.figures.addValue("seconds until the last move", (lastMoveNanos - startNanos) / 1e9);
             Topology balanced = run.refreshTopology();
             finalImbalance = measureImbalance(run, "balanced");
             boolean isQuiet = System.nanoTime() - lastMoveNanos >= QUIET_DURATION.toNanos();
@@ -104,7 +106,7 @@ final class BalancerScenario implements Scenario {
                 })
                 .summaryStatistics();
         double imbalance = loads.getMax() / loads.getAverage();
-        run.addFigure(phaseName + ": busiest group / mean", imbalance);
+        run.figures.addValue(phaseName + ": busiest group / mean", imbalance);
         return imbalance;
     }
 

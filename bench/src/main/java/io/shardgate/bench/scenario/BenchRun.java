@@ -15,14 +15,13 @@ import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.MovesReport;
 import io.shardgate.bench.report.ServerSample;
+import io.shardgate.bench.report.ServerSampler;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +39,7 @@ public final class BenchRun {
     final ConnectionOptions connectionOptions;
     final ShardMover mover = new ShardMover(this);
     final BlockingRequests requests;
+    final Figures figures = new Figures();
 
     /** Players that a scenario used outside its streams. */
     final BitSet extraPlayerIds = new BitSet();
@@ -49,7 +49,9 @@ public final class BenchRun {
     private final List<ServerProcess> extraProcesses;
     private final PrintWriter progress;
     private final List<PhaseRecorder> phases = new ArrayList<>();
-    private final Map<String, Double> figures = new LinkedHashMap<>();
+    private final List<ServerProcess> monitors;
+    private final boolean hasHistory;
+    private final ServerSampler sampler;
     private final long startNanos = System.nanoTime();
     private @Nullable PhaseRecorder currentPhase;
     private volatile String activity = "creating players";
@@ -61,17 +63,22 @@ public final class BenchRun {
             WorkloadOptions workload,
             ScenarioOptions scenario,
             ConnectionOptions connection,
-            List<ServerProcess> extraProcesses) {}
+            List<ServerProcess> extraProcesses,
+            List<ServerProcess> monitors,
+            boolean hasHistory) {}
 
     public BenchRun(Options options, LoadContext context, @Nullable ClusterControl cluster, PrintWriter progress) {
         workloadOptions = options.workload;
         scenarioOptions = options.scenario;
         connectionOptions = options.connection;
         extraProcesses = options.extraProcesses;
+        monitors = options.monitors;
+        hasHistory = options.hasHistory;
+        sampler = new ServerSampler(connectionOptions.createSslContext());
         this.context = context;
         this.cluster = cluster;
         this.progress = progress;
-        requests = new BlockingRequests(context, RECOVERY_TIMEOUT);
+        requests = new BlockingRequests(context, RECOVERY_TIMEOUT, workloadOptions.getLoadConcurrency());
     }
 
     /** Returns the report without checks and verdict. */
@@ -89,7 +96,8 @@ public final class BenchRun {
         try {
             timers.scheduleAtFixedRate(() -> printStatus(generator), 1, 1, SECONDS);
             timers.scheduleWithFixedDelay(this::pollCluster, 1, 1, SECONDS);
-            generator.createPlayers(workloadOptions.getGeneratorCount(), OTHER_GENERATORS_TIMEOUT);
+            createPlayers(generator);
+            generator.awaitGenerators(workloadOptions.getGeneratorCount(), OTHER_GENERATORS_TIMEOUT);
             activity = "starting sessions";
             generator.prepareSessions();
             // The first sample loads the HTTP client's classes, which would disturb a measured phase.
@@ -102,7 +110,9 @@ public final class BenchRun {
             }
             activity = "final reads";
             generator.awaitAnswers(connectionOptions.getCallTimeout().plus(RECOVERY_TIMEOUT));
-            generator.readFinalStates(extraPlayerIds);
+            if (hasHistory) {
+                generator.readFinalStates(extraPlayerIds);
+            }
         } finally {
             timers.shutdownNow();
         }
@@ -116,7 +126,9 @@ public final class BenchRun {
                 unsentCount,
                 phases.stream().map(phase -> phase.createReport(streams)).toList(),
                 MovesReport.summarizeMoves(mover.listMoves()),
-                figures,
+                figures.values,
+                figures.latencies,
+                figures.series,
                 List.of(),
                 null);
     }
@@ -143,7 +155,11 @@ public final class BenchRun {
         if (processes.stream().allMatch(process -> process.clientAddress() == null)) {
             processes.addAll(extraProcesses);
         }
-        return ServerSample.takeSample(processes);
+        return sampler.takeSample(processes);
+    }
+
+    ServerSample sampleMonitors() {
+        return sampler.takeSample(monitors);
     }
 
     /** Ends the current phase, if any, and begins a measured one. */
@@ -153,11 +169,6 @@ public final class BenchRun {
         currentPhase = new PhaseRecorder(name, this);
         phases.add(currentPhase);
         return currentPhase;
-    }
-
-    /** Reports a figure that has no limit. */
-    void addFigure(String name, double value) {
-        figures.put(name, value);
     }
 
     /** Until the next phase, operations are checked and not measured. */
@@ -171,18 +182,22 @@ public final class BenchRun {
 
     /** Runs a phase of {@code --duration}. */
     void runPhase(String name, boolean hasMoves) throws IOException, InterruptedException {
+        runPhase(name, hasMoves, workloadOptions.getDuration());
+    }
+
+    void runPhase(String name, boolean hasMoves, Duration duration) throws IOException, InterruptedException {
         beginPhase(name);
         if (hasMoves) {
-            mover.moveConstantly();
+            mover.moveConstantly(duration);
         } else {
-            waitForPhaseEnd();
+            waitForPhaseEnd(duration);
         }
         endPhase();
     }
 
-    /** Waits for {@code --duration} or for {@code --stop-file}. */
-    void waitForPhaseEnd() throws InterruptedException {
-        long remainingNanos = workloadOptions.getDuration().toNanos();
+    /** Waits for {@code duration} or for {@code --stop-file}. */
+    void waitForPhaseEnd(Duration duration) throws InterruptedException {
+        long remainingNanos = duration.toNanos();
         long deadlineNanos = System.nanoTime() + remainingNanos;
         while (remainingNanos > 0 && !workloadOptions.isStopRequested()) {
             Thread.sleep(Duration.ofNanos(Math.min(remainingNanos, STOP_POLL_INTERVAL.toNanos())));
@@ -193,6 +208,18 @@ public final class BenchRun {
     void printProgress(String text) {
         progress.printf("%5.0f s  %s%n", (System.nanoTime() - startNanos) / 1e9, text);
         progress.flush();
+    }
+
+    private void createPlayers(LoadGenerator generator) throws IOException, InterruptedException {
+        long loadStartNanos = System.nanoTime();
+        long createdBytes = generator.createPlayers(workloadOptions.getGeneratorCount());
+        if (createdBytes > 0 && context.dataset.hasRealPlayers()) {
+            figures.addValue("bulk load (MB/s)", createdBytes * 1e3 / (System.nanoTime() - loadStartNanos));
+            figures.addValue("bulk load: retries after TIMEOUT", 0);
+            context.driver
+                    .getRetryCounts()
+                    .forEach((cause, count) -> figures.addValue("bulk load: retries after " + cause, (double) count));
+        }
     }
 
     private void runLoad(Scenario scenario) throws IOException, InterruptedException {

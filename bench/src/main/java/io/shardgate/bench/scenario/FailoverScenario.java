@@ -5,6 +5,9 @@ import static io.shardgate.bench.report.Check.createTarget;
 import io.shardgate.bench.ClusterControl.Group;
 import io.shardgate.bench.ClusterControl.Topology;
 import io.shardgate.bench.WorkloadOptions;
+import io.shardgate.bench.load.LatencyLog;
+import io.shardgate.bench.load.LatencyLog.Interval;
+import io.shardgate.bench.load.LatencyLog.StreamLogs;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
@@ -31,6 +34,11 @@ final class FailoverScenario implements Scenario {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final double MAX_P99_RATIO = 1.2;
 
+    /** From this time after a kill, the group's p99 must be within {@link #MAX_RECOVERED_P99_RATIO} of that before. */
+    private static final Duration RECOVERY_TIME = Duration.ofSeconds(1);
+
+    private static final double MAX_RECOVERED_P99_RATIO = 2;
+
     private enum Fault {
         /** The control: how much the figures differ between two phases on this machine anyway. */
         NONE("no fault", Double.POSITIVE_INFINITY, false),
@@ -50,6 +58,7 @@ final class FailoverScenario implements Scenario {
         }
     }
 
+    private final List<Long> killNanos = new ArrayList<>();
     private int groupId;
 
     /** While the servers still compile, the phases before a fault are slow, which would hide its effect. */
@@ -72,6 +81,7 @@ final class FailoverScenario implements Scenario {
             throw new IllegalArgumentException(
                     "the failover scenario needs shards on groupId=" + groupId + " and on another group");
         }
+        run.getContext().enableLatencyLogs(FAULTY_STREAM);
         IntPredicate isFaulty = shardId -> shardGroupIds.get(shardId) == groupId;
         return List.of(createStream(run, FAULTY_STREAM, isFaulty), createStream(run, OTHER_STREAM, isFaulty.negate()));
     }
@@ -103,14 +113,36 @@ final class FailoverScenario implements Scenario {
             checks.addAll(compareP99(fault, "read", StreamReport::reads, trials, baselines));
             checks.addAll(compareP99(fault, "write", StreamReport::writes, trials, baselines));
         }
+        StreamLogs logs = run.getContext().enableLatencyLogs(FAULTY_STREAM);
+        checks.add(checkRecovery(run, "read", logs.reads()));
+        checks.add(checkRecovery(run, "write", logs.writes()));
         return checks;
+    }
+
+    private Check checkRecovery(BenchRun run, String kind, LatencyLog log) {
+        Latency before = summarizeAroundKills(log, PHASE_DURATION.negated(), FAULT_DELAY.negated());
+        Latency after = summarizeAroundKills(log, RECOVERY_TIME, PHASE_DURATION.minus(FAULT_DELAY));
+        double ratio = Check.divideP99(after, before);
+        return new Check(
+                Fault.KILLED_PRIMARY.phaseName + ": " + kind + " p99 from 1 s after the kill / before",
+                run.getContext().dataset.hasRealPlayers(),
+                ratio,
+                MAX_RECOVERED_P99_RATIO,
+                ratio <= MAX_RECOVERED_P99_RATIO);
+    }
+
+    private Latency summarizeAroundKills(LatencyLog log, Duration startOffset, Duration endOffset) {
+        return Latency.summarizeMicros(log.createHistogram(killNanos.stream()
+                .map(nanos -> new Interval(nanos + startOffset.toNanos(), nanos + endOffset.toNanos()))
+                .toList()));
     }
 
     private static LoadStream createStream(BenchRun run, String name, IntPredicate isShardIncluded) {
         WorkloadOptions options = run.workloadOptions;
         int[] playerIds =
                 HotShardScenario.selectPlayers(run.getContext(), (options.getPlayerCount() + 1) / 2, isShardIncluded);
-        return options.createStream(name, playerIds, options.getRate(DEFAULT_RATE) / 2, 0, options.createMix(0));
+        return options.createStream(
+                run.getContext(), name, playerIds, options.getRate(DEFAULT_RATE) / 2, 0, options.createMix(0));
     }
 
     private void runTrial(BenchRun run, Fault fault, Group group) throws IOException, InterruptedException {
@@ -128,6 +160,7 @@ final class FailoverScenario implements Scenario {
             }
             case KILLED_PRIMARY -> {
                 findProcess(run, group.primary()).destroyForcibly();
+                killNanos.add(System.nanoTime());
                 finishPhase(run);
                 run.getCluster().startNode(group.primary());
             }

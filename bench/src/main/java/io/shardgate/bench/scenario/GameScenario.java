@@ -5,7 +5,6 @@ import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -13,8 +12,10 @@ import java.util.stream.IntStream;
 final class GameScenario implements Scenario {
     static final double DEFAULT_RATE = 2000;
 
-    static LoadStream createGameStream(WorkloadOptions options, int preparedSessionCount, double recentReadShare) {
+    static LoadStream createGameStream(BenchRun run, int preparedSessionCount, double recentReadShare) {
+        WorkloadOptions options = run.workloadOptions;
         return options.createStream(
+                run.getContext(),
                 "game",
                 IntStream.range(0, options.getPlayerCount()).toArray(),
                 options.getRate(DEFAULT_RATE),
@@ -30,17 +31,13 @@ final class GameScenario implements Scenario {
         if (run.scenarioOptions.getLagModes(LagMode.APPLY).size() > 1) {
             throw new IllegalArgumentException("the game scenario takes one --lag-mode; lag-spike takes several");
         }
-        return List.of(createGameStream(run.workloadOptions, 0, 0));
+        return List.of(createGameStream(run, 0, 0));
     }
 
     @Override
     public void runPhases(BenchRun run) throws IOException, InterruptedException {
         try (LagInjector injector = new LagInjector(run)) {
-            Duration lag = run.scenarioOptions.getLag(Duration.ZERO);
-            if (!lag.isZero()) {
-                injector.injectLag(
-                        run.scenarioOptions.getLagModes(LagMode.APPLY).getFirst(), lag);
-            }
+            injector.injectRequestedLag();
             run.runPhase("load", run.scenarioOptions.hasMoves());
         }
     }

@@ -4,27 +4,41 @@ import static io.shardgate.bench.report.Check.createRequirement;
 import static io.shardgate.bench.report.Check.createTarget;
 
 import io.shardgate.bench.WorkloadOptions;
+import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.load.LoadContext;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Mix;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import io.shardgate.bench.report.MovesReport;
+import io.shardgate.bench.report.MovesReport.MoveReport;
 import io.shardgate.bench.report.PhaseReport;
 import io.shardgate.bench.report.PhaseReport.StreamReport;
+import io.shardgate.bench.scenario.MoveWindows.Window;
+import io.shardgate.bench.scenario.ShardMover.Move;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** One shard takes only purchases and moves repeatedly, while the other shards take the mixed workload. */
+/**
+ * One shard takes mostly purchases, while the other shards take the mixed workload. Moves of that shard alternate with
+ * equally long control windows, so that both see the same noise of the machine.
+ */
 final class HotShardScenario implements Scenario {
     private static final double DEFAULT_RATE = 8000;
     private static final String HOT_STREAM = "hot";
     private static final String BACKGROUND_STREAM = "background";
     private static final String REFUSED_WRITE = "write NOT_APPLIED TRYAGAIN";
 
+    private static final Duration MAX_AFTER_SWITCH = Duration.ofSeconds(10);
+
+    /** Keeps 200 moves of a small shard within a few minutes. */
+    private static final Duration SHORT_AFTER_SWITCH = Duration.ofMillis(300);
+
+    private final MoveWindows windows = new MoveWindows();
     private int shardId;
 
     /** Returns the lowest {@code playerCount} player IDs whose shard {@code isShardIncluded} accepts. */
@@ -48,35 +62,67 @@ final class HotShardScenario implements Scenario {
         LoadContext context = run.getContext();
         WorkloadOptions options = run.workloadOptions;
         shardId = run.scenarioOptions.getShardId(context.driver.getShardCount());
-        long hotCount = Math.max(
-                1,
-                run.scenarioOptions.getShardBytes()
-                        / context.dataset.getParameters().profileBytes());
-        Mix mix = options.createMix(0);
+        boolean hasRealPlayers = context.dataset.hasRealPlayers();
+        Dataset.Parameters parameters = context.dataset.getParameters();
+        long hotCount = hasRealPlayers
+                ? run.scenarioOptions.getShardBytes(2_000_000_000) / parameters.playerBytes()
+                : run.scenarioOptions.getShardBytes(2_000_000) / parameters.profileBytes();
+        double writeRate = options.getRate(DEFAULT_RATE);
+        double loginRate = hasRealPlayers ? run.scenarioOptions.getLoginRate(30) : 0;
+        double readRate = run.scenarioOptions.getReadRate(hasRealPlayers ? 4000 : 1000) + loginRate;
+        Mix mix = options.createHotMix().withWriteShare(writeRate / (writeRate + readRate));
+        if (hasRealPlayers && readRate > 0) {
+            mix = mix.withLoginShare(loginRate / readRate);
+        }
         List<LoadStream> streams = new ArrayList<>();
-        int[] hotIds = selectPlayers(context, hotCount, id -> id == shardId);
-        streams.add(options.createStream(HOT_STREAM, hotIds, options.getRate(DEFAULT_RATE), 0, mix.withWriteShare(1)));
-        if (run.scenarioOptions.getBackgroundRate() > 0 && context.driver.getShardCount() > 1) {
-            int[] otherIds = selectPlayers(context, options.getPlayerCount(), id -> id != shardId);
-            streams.add(
-                    options.createStream(BACKGROUND_STREAM, otherIds, run.scenarioOptions.getBackgroundRate(), 0, mix));
+        int[] hotIds = selectPlayers(context, Math.max(1, hotCount), id -> id == shardId);
+        streams.add(options.createStream(run.getContext(), HOT_STREAM, hotIds, writeRate + readRate, 0, mix));
+        context.enableLatencyLogs(HOT_STREAM);
+        double backgroundRate = run.scenarioOptions.getBackgroundRate();
+        if (backgroundRate > 0 && context.driver.getShardCount() > 1) {
+            int otherCount = hasRealPlayers ? options.getPlayerCount(500) : options.getPlayerCount();
+            int[] otherIds = selectPlayers(context, otherCount, id -> id != shardId);
+            streams.add(options.createStream(
+                    run.getContext(), BACKGROUND_STREAM, otherIds, backgroundRate, 0, options.createMix(0)));
         }
         return streams;
     }
 
     @Override
     public void runPhases(BenchRun run) throws IOException, InterruptedException {
-        run.runPhase("without moves", false);
-        run.beginPhase("with moves");
-        for (int index = 0; index < run.scenarioOptions.getMoveCount(); index++) {
-            // With three groups the order is A, B, C, B, C, A: it reaches every group and returns to former owners.
-            run.mover.moveShard(shardId, index % 4 == 2 ? -1 : 1);
+        try (LagInjector injector = new LagInjector(run)) {
+            injector.injectRequestedLag();
+            long baselineStartNanos = System.nanoTime();
+            run.runPhase("without moves", false);
+            PhaseRecorder phase = run.beginPhase("with moves");
+            for (int index = 0; index < run.scenarioOptions.getMoveCount(); index++) {
+                Window window = runMove(run, index, baselineStartNanos);
+                windows.addWindow(window);
+                phase.runControlInterval(window.endNanos() - window.startNanos());
+                baselineStartNanos = window.endNanos();
+            }
         }
+    }
+
+    /** Moves the shard, and waits until the move's window ends. */
+    private Window runMove(BenchRun run, int index, long baselineStartNanos) throws InterruptedException {
+        // With three groups the order is A, B, C, B, C, A: it reaches every group and returns to former owners.
+        Move move = run.mover.runMove(shardId, index % 4 == 2 ? -1 : 1);
+        long moveNanos = move.window().getDurationNanos();
+        long startNanos = move.window().getStartNanos();
+        long switchNanos = startNanos + (move.switchNanos() == 0 ? moveNanos : move.switchNanos());
+        boolean isShortened = index >= MoveChecks.FIRST_MOVE_COUNT
+                && !run.getContext().dataset.hasRealPlayers();
+        Duration minimum = isShortened ? SHORT_AFTER_SWITCH : MoveWindows.READ_INTERVAL;
+        Duration afterSwitch = run.scenarioOptions.getAfterSwitch(
+                Duration.ofNanos(Math.clamp(moveNanos, minimum.toNanos(), MAX_AFTER_SWITCH.toNanos())));
+        Thread.sleep(afterSwitch);
+        long copyEndNanos = move.copyNanos() == 0 ? switchNanos : startNanos + move.copyNanos();
+        return new Window(baselineStartNanos, startNanos, copyEndNanos, switchNanos, System.nanoTime());
     }
 
     @Override
     public List<Check> evaluateChecks(BenchRun run, BenchReport report) {
-        PhaseReport baseline = report.phases().get(0);
         PhaseReport moving = report.phases().get(1);
         StreamReport hot = moving.findStream(HOT_STREAM);
         MovesReport moves = report.moves();
@@ -99,12 +145,22 @@ final class HotShardScenario implements Scenario {
                                 / Math.max(1, refusedCount + hot.writes().count()),
                         0),
                 createTarget("freeze p50 (ms)", moves.freeze().p50Millis(), 3),
-                createTarget("freeze p99 (ms)", moves.freeze().p99Millis(), 10),
-                createTarget(
-                        "slowest write per move, p99 (ms)", moves.slowestWrite().p99Millis(), 15)));
-        if (moving.streams().size() > 1) {
-            checks.addAll(Check.compareP99(
-                    "other shards", moving.findStream(BACKGROUND_STREAM), baseline.findStream(BACKGROUND_STREAM), 1.2));
+                createTarget("freeze p99 (ms)", moves.freeze().p99Millis(), 10)));
+        LoadContext context = run.getContext();
+        checks.addAll(new MoveChecks(
+                        windows, context.enableLatencyLogs(HOT_STREAM), context.dataset.hasRealPlayers(), run.figures)
+                .evaluateChecks(moves));
+        if (!run.scenarioOptions.getLag(Duration.ZERO).isZero() && !context.dataset.hasRealPlayers()) {
+            double longestMillis = moves.details().stream()
+                    .mapToDouble(MoveReport::durationMillis)
+                    .max()
+                    .orElseThrow();
+            checks.add(createRequirement("longest move under lag (ms)", longestMillis, 1000));
+            checks.add(createTarget("longest move under lag (ms)", longestMillis, 150));
+        }
+        if (moving.streams().stream().anyMatch(stream -> stream.name().equals(BACKGROUND_STREAM))) {
+            StreamReport control = moving.findStream(BACKGROUND_STREAM + PhaseRecorder.CONTROL_SUFFIX);
+            checks.addAll(Check.compareP99("other shards", moving.findStream(BACKGROUND_STREAM), control, 1.2));
         }
         return checks;
     }

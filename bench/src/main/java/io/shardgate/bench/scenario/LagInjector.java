@@ -18,6 +18,14 @@ final class LagInjector implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
+    /** Injects the lag of {@code --lag}, if any. */
+    void injectRequestedLag() throws IOException {
+        Duration lag = run.scenarioOptions.getLag(Duration.ZERO);
+        if (!lag.isZero()) {
+            injectLag(run.scenarioOptions.getLagModes(LagMode.APPLY).getFirst(), lag);
+        }
+    }
+
     void injectLag(LagMode mode, Duration lag) throws IOException {
         Duration applyDelay = mode == LagMode.RECEIVE ? Duration.ZERO : lag;
         Duration receiveDelay = mode == LagMode.APPLY ? Duration.ZERO : lag;

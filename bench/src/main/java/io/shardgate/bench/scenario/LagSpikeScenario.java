@@ -36,7 +36,7 @@ final class LagSpikeScenario implements Scenario {
             }
         }
         int sessionCount = run.workloadOptions.getSessionCount(DEFAULT_SESSION_COUNT);
-        return List.of(GameScenario.createGameStream(run.workloadOptions, sessionCount, DEFAULT_RECENT_READ_SHARE));
+        return List.of(GameScenario.createGameStream(run, sessionCount, DEFAULT_RECENT_READ_SHARE));
     }
 
     @Override

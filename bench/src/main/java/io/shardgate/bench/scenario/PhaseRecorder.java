@@ -3,6 +3,7 @@ package io.shardgate.bench.scenario;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Measurements;
 import io.shardgate.bench.load.Phase;
+import io.shardgate.bench.report.DiskUsage;
 import io.shardgate.bench.report.PhaseReport;
 import io.shardgate.bench.report.PhaseReport.StreamReport;
 import io.shardgate.bench.report.ServerSample;
@@ -30,7 +31,8 @@ final class PhaseRecorder {
     private @Nullable Phase controlPhase;
     private @Nullable Sample end;
 
-    private record Sample(ServerSample servers, Map<String, Long> retryCounts, double generatorCpuSeconds) {}
+    private record Sample(
+            ServerSample servers, ServerSample monitors, Map<String, Long> retryCounts, double generatorCpuSeconds) {}
 
     /** Begins the phase. */
     PhaseRecorder(String name, BenchRun run) {
@@ -77,7 +79,9 @@ final class PhaseRecorder {
         extraMeasurements.forEach((streamName, measurements) ->
                 streamReports.add(StreamReport.summarizeStream(streamName, measurements)));
         long operationCount = streamReports.stream()
-                .mapToLong(stream -> stream.reads().count() + stream.writes().count())
+                .mapToLong(stream -> stream.reads().count()
+                        + stream.writes().count()
+                        + stream.logins().count())
                 .sum();
         Map<String, Long> retryCounts = new TreeMap<>(last.retryCounts);
         retryCounts.replaceAll((cause, count) -> count - start.retryCounts.getOrDefault(cause, 0L));
@@ -94,12 +98,14 @@ final class PhaseRecorder {
                 phase.getAllWrites().getLongestGapNanos() / 1e6,
                 gapsByGroup,
                 ServerUsage.computeUsage(start.servers, last.servers, operationCount),
+                DiskUsage.computeUsage(start.monitors, last.monitors),
                 last.generatorCpuSeconds - start.generatorCpuSeconds);
     }
 
     private Sample takeSample() {
         return new Sample(
                 run.sampleServers(),
+                run.sampleMonitors(),
                 run.getContext().driver.getRetryCounts(),
                 ServerSample.readCpuSeconds(ProcessHandle.current().pid()));
     }

@@ -1,5 +1,6 @@
 package io.shardgate.bench.scenario;
 
+import io.shardgate.bench.WorkloadOptions;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
@@ -8,7 +9,13 @@ import java.time.Duration;
 import java.util.List;
 
 /** A named load with the actions on the cluster that accompany it. An instance serves one run. */
-public interface Scenario {
+public interface Scenario extends AutoCloseable {
+    String NAMES = "game, real-players, hot-shard, stale-routers, lag-spike, failover, balancer, wide, login-burst,"
+            + " scan-flood, batch-job, hash-churn, key-listing or mass-deletion";
+
+    /** Runs before the options are checked and the dataset is created. */
+    default void applyDefaults(WorkloadOptions options) {}
+
     /** Returns the routers that get the streams' load. */
     default List<String> selectRouters(List<String> routers) {
         return routers;
@@ -27,18 +34,26 @@ public interface Scenario {
     /** Compares the figures of {@link #runPhases} with their limits. */
     List<Check> evaluateChecks(BenchRun run, BenchReport report);
 
+    @Override
+    default void close() {}
+
     static Scenario createScenario(String name) {
         return switch (name) {
             case "game" -> new GameScenario();
+            case "real-players" -> new RealPlayersScenario();
             case "hot-shard" -> new HotShardScenario();
             case "stale-routers" -> new StaleRoutersScenario();
             case "lag-spike" -> new LagSpikeScenario();
             case "failover" -> new FailoverScenario();
             case "balancer" -> new BalancerScenario();
             case "wide" -> new WideScenario();
-            default ->
-                throw new IllegalArgumentException("scenario='" + name
-                        + "' must be game, hot-shard, stale-routers, lag-spike, failover, balancer or wide");
+            case "login-burst" -> new LoginBurstScenario();
+            case "scan-flood" -> new ScanFloodScenario();
+            case "batch-job" -> new BatchJobScenario();
+            case "hash-churn" -> new HashChurnScenario();
+            case "key-listing" -> new KeyListingScenario();
+            case "mass-deletion" -> new MassDeletionScenario();
+            default -> throw new IllegalArgumentException("scenario='" + name + "' must be " + NAMES);
         };
     }
 }

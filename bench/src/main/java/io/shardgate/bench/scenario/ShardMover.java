@@ -25,8 +25,20 @@ final class ShardMover {
     private final BenchRun run;
     private final Queue<Move> moves = new ConcurrentLinkedQueue<>();
 
-    /** The report is made at the end of the run, because a write can end after its move. */
-    private record Move(int shardId, int sourceId, int targetId, MoveState state, long copyNanos, WriteWindow window) {
+    /**
+     * The report is made at the end of the run, because a write can end after its move.
+     *
+     * @param copyNanos from the start until the first report after the copy, or 0 if there was none before the end
+     * @param switchNanos the same for the first report after the switch
+     */
+    record Move(
+            int shardId,
+            int sourceId,
+            int targetId,
+            MoveState state,
+            long copyNanos,
+            long switchNanos,
+            WriteWindow window) {
         MoveReport createReport() {
             return new MoveReport(
                     shardId,
@@ -65,33 +77,43 @@ final class ShardMover {
 
     /** Moves a shard to the group {@code groupOffset} positions after its own, and returns whether that completed. */
     boolean moveShard(int shardId, int groupOffset) throws InterruptedException {
+        return runMove(shardId, groupOffset).state.isCompleted();
+    }
+
+    /** Like {@link #moveShard}, and returns the times of the move. */
+    Move runMove(int shardId, int groupOffset) throws InterruptedException {
         int sourceId = -1;
         int targetId = -1;
         MoveState state;
         AtomicLong copyNanos = new AtomicLong();
+        AtomicLong switchNanos = new AtomicLong();
         WriteWindow window = run.getContext().beginWindow(shardId);
+        long startNanos = window.getStartNanos();
         try {
             Topology topology = run.refreshTopology();
             List<Integer> groupIds = topology.groups().stream().map(Group::id).toList();
             sourceId = topology.shardGroupIds().get(shardId);
             targetId = groupIds.get(Math.floorMod(groupIds.indexOf(sourceId) + groupOffset, groupIds.size()));
-            long startNanos = System.nanoTime();
             state = run.getCluster().moveShard(run.scenarioOptions.createMoveRequest(shardId, targetId), progress -> {
                 if (!progress.phase().equals("COPYING")) {
                     copyNanos.compareAndSet(0, System.nanoTime() - startNanos);
+                }
+                if (progress.phase().equals("SWITCHED")) {
+                    switchNanos.compareAndSet(0, System.nanoTime() - startNanos);
                 }
             });
         } catch (IOException e) {
             state = new MoveState("ERROR", 0, List.of(), String.valueOf(e.getMessage()));
         }
         run.getContext().endWindow(shardId, window);
-        moves.add(new Move(shardId, sourceId, targetId, state, copyNanos.get(), window));
+        Move move = new Move(shardId, sourceId, targetId, state, copyNanos.get(), switchNanos.get(), window);
+        moves.add(move);
         Thread.sleep(state.isCompleted() ? run.scenarioOptions.getMoveInterval() : FAILURE_BACKOFF);
-        return state.isCompleted();
+        return move;
     }
 
     /** Moves the shards of busy players to another group and back until the phase ends. */
-    void moveConstantly() throws IOException, InterruptedException {
+    void moveConstantly(Duration duration) throws IOException, InterruptedException {
         int groupCount = run.refreshTopology().groups().size();
         AtomicBoolean isStopped = new AtomicBoolean();
         FutureTask<Boolean> task = new FutureTask<>(() -> {
@@ -102,7 +124,7 @@ final class ShardMover {
         });
         Thread thread = Thread.ofPlatform().name("bench-moves").daemon().start(task);
         try {
-            run.waitForPhaseEnd();
+            run.waitForPhaseEnd(duration);
             run.endPhase();
             isStopped.set(true);
             if (!thread.join(LAST_MOVE_TIMEOUT)) {

@@ -99,7 +99,7 @@ final class StaleRoutersScenario implements Scenario {
             throw new IllegalArgumentException("--shard=" + shardId + " has no player; increase --players");
         }
         run.extraPlayerIds.set(playerId);
-        return List.of(GameScenario.createGameStream(run.workloadOptions, 0, 0));
+        return List.of(GameScenario.createGameStream(run, 0, 0));
     }
 
     @Override
@@ -148,7 +148,8 @@ final class StaleRoutersScenario implements Scenario {
             ServerSample start = run.sampleServers();
             long startNanos = System.nanoTime();
             sendPurchases(run);
-            run.addFigure(round.name + ": ms until all routers have finished", (System.nanoTime() - startNanos) / 1e6);
+            run.figures.addValue(
+                    round.name + ": ms until all routers have finished", (System.nanoTime() - startNanos) / 1e6);
             addChecks(run, round, start, run.sampleServers());
         } finally {
             setMapsHeld(false);
@@ -220,7 +221,7 @@ final class StaleRoutersScenario implements Scenario {
         DoubleSummaryStatistics receivedRefusals = summarizeRouters(start, end, ROUTER_REFUSALS_METRIC);
         double refusalCount =
                 ServerUsage.sumIncrease(start, end, process -> process.role() == Role.STORAGE, REFUSALS_METRIC);
-        run.addFigure(round.name + ": stale writes refused", refusalCount);
+        run.figures.addValue(round.name + ": stale writes refused", refusalCount);
         checks.add(createRequirement(round.name + ": most extra hops of one router", hopCounts.getMax(), (double)
                 round.countEpochChanges()));
         // A router that has seen its primary's connection close asks the other members, and sends no stale write.

@@ -3,7 +3,6 @@ package io.shardgate.bench.scenario;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.shardgate.bench.driver.MultiplexDriver;
 import io.shardgate.bench.driver.PipelinedConnection;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Measurements;
@@ -14,22 +13,15 @@ import io.shardgate.bench.report.PhaseReport.StreamReport;
 import io.shardgate.bench.wide.Step;
 import io.shardgate.bench.wide.WideCase;
 import io.shardgate.bench.wide.WideCase.Script;
-import io.shardgate.client.Command;
-import io.shardgate.client.Session;
-import io.shardgate.client.ShardgateClient;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -61,8 +53,8 @@ final class WideScenario implements Scenario {
 
     @Override
     public List<LoadStream> createStreams(BenchRun run) {
-        getClient(run);
-        return List.of(GameScenario.createGameStream(run.workloadOptions, 0, 0));
+        ClientCalls.requireJavaClient(run);
+        return List.of(GameScenario.createGameStream(run, 0, 0));
     }
 
     @Override
@@ -70,11 +62,11 @@ final class WideScenario implements Scenario {
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         try (PipelinedConnection connection =
                 new PipelinedConnection(run.connectionOptions.createSettings(routers), eventLoops.next())) {
-            Session session = getClient(run).createSession();
+            ClientCalls calls = new ClientCalls(run);
             run.runPhase("alone", false);
             for (WideCase wideCase : run.scenarioOptions.getWideCases()) {
                 runCase(run, wideCase, true, commands -> executePipeline(connection, commands));
-                runCase(run, wideCase, false, commands -> executeConcurrently(session, commands));
+                runCase(run, wideCase, false, calls::executeConcurrently);
             }
         } finally {
             eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -95,13 +87,6 @@ final class WideScenario implements Scenario {
                     "beside " + phase.name() + ", with its control as baseline", game, control, MAX_P99_RATIO));
         }
         return checks;
-    }
-
-    private static ShardgateClient getClient(BenchRun run) {
-        if (run.getContext().driver instanceof MultiplexDriver driver) {
-            return driver.getClient();
-        }
-        throw new IllegalArgumentException("wide uses both clients by itself, and needs --driver multiplex");
     }
 
     /** After a warm-up, intervals with and without rounds alternate, so that both see the same noise of the machine. */
@@ -178,25 +163,5 @@ final class WideScenario implements Scenario {
                 RequestIds.generateUuidV7(System.currentTimeMillis(), ThreadLocalRandom.current());
         System.arraycopy(command, 0, arguments, SESSION_PREFIX.length + 1, command.length);
         return arguments;
-    }
-
-    /** Concurrent calls have no order, so integer replies are sorted. */
-    private static List<@Nullable Object> executeConcurrently(Session session, List<byte[][]> commands)
-            throws IOException, InterruptedException {
-        List<CompletableFuture<Optional<Object>>> futures = new ArrayList<>();
-        for (byte[][] arguments : commands) {
-            futures.add(session.submitCommand(
-                    Command.createCommand(arguments, reply -> Optional.ofNullable(reply.readValue()))));
-        }
-        List<@Nullable Object> replies = new ArrayList<>();
-        try {
-            for (CompletableFuture<Optional<Object>> future : futures) {
-                replies.add(future.get().orElse(null));
-            }
-        } catch (ExecutionException e) {
-            throw new IOException(String.valueOf(e.getCause()), e);
-        }
-        replies.sort(Comparator.comparingLong(reply -> reply instanceof Long number ? number : 0));
-        return replies;
     }
 }

@@ -6,20 +6,19 @@ import io.shardgate.bench.driver.ContentSummary;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.history.Operation;
 import java.util.List;
-import java.util.function.LongFunction;
 
 /** Checks that the items and the saved game in each read of a whole player are those that its purchases wrote. */
-record ContentChecker(Dataset dataset, Findings findings) {
-    /**
-     * Checks the operations of one player.
-     *
-     * @param pricesByCount lists the possible prices of the purchase that produced a count; none if they are unknown
-     */
-    void checkContents(List<Operation> operations, LongFunction<List<Long>> pricesByCount) {
+record ContentChecker(Dataset dataset, int liveWriterIndex, Findings findings) {
+    /** Checks the operations of one player. */
+    void checkContents(List<Operation> operations, PlayerChecker player) {
+        if (dataset.hasRealPlayers()) {
+            new ItemChecker(player, liveWriterIndex, findings).checkItems(operations);
+            return;
+        }
         Operation previousRead = null;
         for (Operation read : operations) {
             if (read.content() != null) {
-                checkSave(read, pricesByCount.apply(read.purchaseCount()));
+                checkSave(read, player.listPossiblePrices(read.purchaseCount()));
                 if (previousRead != null) {
                     compareReads(previousRead, read);
                 }
@@ -29,7 +28,7 @@ record ContentChecker(Dataset dataset, Findings findings) {
     }
 
     private void checkSave(Operation read, List<Long> lastPrices) {
-        long checksum = requireNonNull(read.content()).saveChecksum();
+        long checksum = requireNonNull(read.content()).valueChecksum();
         boolean isExpected = dataset.getParameters().saveBytes() > 0 && read.purchaseCount() > 0;
         if (checksum == ContentSummary.NO_SAVE) {
             if (isExpected) {

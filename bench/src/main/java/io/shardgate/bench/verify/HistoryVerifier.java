@@ -99,7 +99,8 @@ public final class HistoryVerifier {
         };
         readOperations(collector);
         liveReads.forEach(collector);
-        ContentChecker contentChecker = new ContentChecker(new Dataset(header.dataset()), findings);
+        ContentChecker contentChecker =
+                new ContentChecker(new Dataset(header.dataset()), header.generatorIndex(), findings);
         shards.parallelStream()
                 .forEach(operations -> new ShardChecker(operations, isPartial, findings).checkShard(contentChecker));
     }

@@ -1,6 +1,7 @@
 package io.shardgate.bench.verify;
 
 import io.shardgate.bench.driver.Dataset;
+import io.shardgate.bench.driver.Items;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.history.Operation;
 import io.shardgate.bench.history.Operation.Kind;
@@ -54,11 +55,40 @@ final class PlayerChecker {
         if (!isPartial) {
             checkUnacknowledgedPurchases();
         }
-        contentChecker.checkContents(operations, this::listPossiblePrices);
+        contentChecker.checkContents(operations, this);
         checkFinalReads();
     }
 
-    private List<Long> listPossiblePrices(long purchaseCount) {
+    long getInitialCount() {
+        return initialCount;
+    }
+
+    /** Returns the highest purchase count in any reply. */
+    long getLastCount() {
+        return statesByCount.isEmpty() ? 0 : statesByCount.lastKey();
+    }
+
+    boolean isPartial() {
+        return isPartial;
+    }
+
+    /** Returns the purchase that produced {@code purchaseCount}: an acknowledged one, or the only unknown one that fits. */
+    @Nullable
+    Operation findWrite(long purchaseCount) {
+        Operation origin = findOrigin(purchaseCount);
+        if (origin != null || isPartial) {
+            return origin;
+        }
+        List<Long> prices = listPossiblePrices(purchaseCount);
+        List<Operation> candidates = purchasesByKey.values().stream()
+                .filter(purchase -> purchase.isUnknown() && prices.contains(purchase.firstAttempt.price()))
+                .map(purchase -> purchase.firstAttempt)
+                .toList();
+        return candidates.size() == 1 ? candidates.getFirst() : null;
+    }
+
+    /** Lists the possible prices of the purchase that produced {@code purchaseCount}; none if they are unknown. */
+    List<Long> listPossiblePrices(long purchaseCount) {
         State before = statesByCount.get(purchaseCount - 1);
         State after = statesByCount.get(purchaseCount);
         if (before != null && after != null) {
@@ -94,11 +124,13 @@ final class PlayerChecker {
         }
         // No run spends a noticeable share of the initial gold.
         boolean isAffordable = operation.price() <= Dataset.INITIAL_GOLD;
+        // Of two concurrent trades of one item, the second fails its guard.
+        boolean isRefusedTrade = operation.outcome() == Outcome.GUARD_FAILED && Items.isTrade(operation.itemId());
         if (operation.outcome() == Outcome.MISSING) {
             findings.addViolation(ViolationKind.LOST_WRITE, operation, "the player was created before");
         } else if (operation.outcome() == Outcome.CORRUPT) {
             findings.addViolation(ViolationKind.WRONG_ANSWER, operation, "every field must have its written value");
-        } else if (operation.outcome() == (isAffordable ? Outcome.GUARD_FAILED : Outcome.OK)) {
+        } else if (operation.outcome() == (isAffordable ? Outcome.GUARD_FAILED : Outcome.OK) && !isRefusedTrade) {
             findings.addViolation(ViolationKind.WRONG_ANSWER, operation, "the guard must have the opposite result");
         } else if (operation.hasState()) {
             checkState(operation);

@@ -10,10 +10,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a hash with 100 bytes for each item, and the checks of the replies that list it. */
-final class Inventory {
+public final class Inventory {
     private final Map<String, String> items = new LinkedHashMap<>();
 
-    Inventory(int itemCount) {
+    public Inventory(int itemCount) {
         for (int index = 0; index < itemCount; index++) {
             items.put(
                     "item:" + index,
@@ -32,7 +32,7 @@ final class Inventory {
         return List.copyOf(items.values());
     }
 
-    List<String> listPairs() {
+    public List<String> listPairs() {
         List<String> pairs = new ArrayList<>();
         items.forEach((name, value) -> {
             pairs.add(name);
@@ -41,7 +41,7 @@ final class Inventory {
         return pairs;
     }
 
-    boolean hasAllPairs(@Nullable Object reply) {
+    public boolean hasAllPairs(@Nullable Object reply) {
         return countMatchingPairs(reply) == items.size();
     }
 

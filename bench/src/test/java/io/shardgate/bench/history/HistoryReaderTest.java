@@ -72,13 +72,14 @@ class HistoryReaderTest {
                         5,
                         -8,
                         -1,
-                        index % 2 == 0 ? null : new ContentSummary(index, index - 2L)))
+                        index % 2 == 0 ? null : new ContentSummary(index, index - 2L),
+                        index % 3))
                 .toList();
     }
 
     private byte[] writeHistory(int operationCount) throws IOException {
         Path path = directory.resolve("written");
-        HistoryHeader header = new HistoryHeader(new Dataset.Parameters("test", 1024, 8, 0), 4, 1, 2);
+        HistoryHeader header = new HistoryHeader(new Dataset.Parameters("test", 1024, 8, 0, 0), 4, 1, 2, 7);
         try (HistoryWriter writer = new HistoryWriter(path, header)) {
             createOperations(operationCount).forEach(writer.createAppender()::appendOperation);
             writer.finishHistory();

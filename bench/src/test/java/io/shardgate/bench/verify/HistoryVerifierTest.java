@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Each operation lasts 5 ns. A purchase's ID is its price, and {@code spent} is the sum of the prices so far. */
 class HistoryVerifierTest {
-    private static final Dataset.Parameters DATASET = new Dataset.Parameters("test", 1024, 8, 0);
+    private static final Dataset.Parameters DATASET = new Dataset.Parameters("test", 1024, 8, 0, 0);
 
     @TempDir
     Path directory;
@@ -230,7 +230,7 @@ class HistoryVerifierTest {
         for (int index = 0; index <= generatorIndex; index++) {
             paths.add(directory.resolve("history-" + index));
             try (HistoryWriter writer =
-                    new HistoryWriter(paths.getLast(), new HistoryHeader(DATASET, 2, index, generatorIndex + 1))) {
+                    new HistoryWriter(paths.getLast(), new HistoryHeader(DATASET, 2, index, generatorIndex + 1, 0))) {
                 HistoryWriter.Appender appender = writer.createAppender();
                 for (Operation operation : operations) {
                     if (operation.generatorIndex() == index) {
@@ -272,6 +272,7 @@ class HistoryVerifierTest {
                 purchaseCount,
                 Dataset.INITIAL_GOLD - spent,
                 itemTotal,
-                null));
+                null,
+                0));
     }
 }
