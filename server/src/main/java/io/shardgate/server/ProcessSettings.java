@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress the first of the process's consecutive ports
  * @param advertisedAddress how other processes reach {@code listenAddress}
  * @param memoryBytes the memory of the whole process, from which its caches and limits derive
- * @param batchInterval the shortest time between two polls of a busy event loop. 400 us saves a fifth of the CPU time at
- *     half of saturation and 7% at saturation, but adds 1 to 2 ms to every request and freeze, so the default is zero. Set
- *     it where CPU time matters more than median latency (journal/throughput.md).
+ * @param batchInterval the longest time for which a router holds a request in order to batch it (journal/request-batching.md)
  */
 public record ProcessSettings(
         String nodeId,

@@ -15,9 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,12 +24,9 @@ public final class RouterProcess extends ServerProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(RouterProcess.class);
     private static final Duration MAXIMUM_DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
-    /** The time for which the event loop keeps running after the stop report, so that it flushes the report. */
-    private static final Duration STOP_REPORT_DELAY = Duration.ofMillis(100);
-
     private final RouterProcessSettings settings;
     private @Nullable RespServer respServer;
-    private Supplier<CountDownLatch> stopReporter = () -> new CountDownLatch(0);
+    private Runnable stopReporter = () -> {};
 
     private RouterProcess(RouterProcessSettings settings, LearnedCoordinators learned) {
         super(settings.process(), learned);
@@ -59,6 +53,7 @@ public final class RouterProcess extends ServerProcess {
             NettyEnvironment environment = settings.eventLoopCount() == 1
                     ? createEnvironment(name, Service.STORAGE)
                     : createEnvironment(name, Service.STORAGE, "event_loop", name);
+            environment.prioritizeThreads();
             Router router =
                     environment.startStateMachine(() -> new Router(environment, settings.createRouterSettings()));
             loops.add(new RouterLoop(environment, router));
@@ -69,14 +64,7 @@ public final class RouterProcess extends ServerProcess {
         RouterHeartbeats heartbeats =
                 new RouterHeartbeats(firstEnvironment, settings.process().coordinatorAddresses());
         firstEnvironment.execute(heartbeats::sendPeriodically);
-        stopReporter = () -> {
-            CountDownLatch reportSent = new CountDownLatch(1);
-            firstEnvironment.execute(() -> {
-                heartbeats.reportStop();
-                firstEnvironment.scheduleTask(STOP_REPORT_DELAY.toNanos(), reportSent::countDown);
-            });
-            return reportSent;
-        };
+        stopReporter = () -> firstEnvironment.execute(heartbeats::reportStop);
         httpServer.setReadinessCheck(() -> loops.stream()
                 .map(loop -> loop.environment().callAsync(loop.router()::canServe))
                 .reduce(
@@ -86,15 +74,12 @@ public final class RouterProcess extends ServerProcess {
 
     @Override
     void drainComponents() {
-        CountDownLatch reportSent = stopReporter.get();
+        stopReporter.run();
         Duration timeout =
                 Duration.ofMillis(Math.min(2 * settings.requestTimeout().toMillis(), MAXIMUM_DRAIN_TIMEOUT.toMillis()));
         try {
             if (!requireNonNull(respServer).drainConnections(timeout)) {
                 LOGGER.warn("Closing the client connections that still have replies after {} ms", timeout.toMillis());
-            }
-            if (!reportSent.await(2, TimeUnit.SECONDS)) {
-                LOGGER.warn("The event loop has not reported the stop to the coordinators within 2 s");
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

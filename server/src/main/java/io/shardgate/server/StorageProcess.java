@@ -3,6 +3,7 @@ package io.shardgate.server;
 import io.shardgate.commands.EngineWarmUp;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.runtime.Metrics;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.disk.DiskSettings;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.StorageNode;
@@ -97,6 +98,8 @@ public final class StorageProcess extends ServerProcess {
         transferEnvironment.startListener(settings.process().listenAddress().addPortOffset(TRANSFER_PORT_OFFSET));
         registerDiskGauges(transferEnvironment.getMetrics());
         NettyEnvironment environment = createEnvironment("storage", Service.STORAGE);
+        environment.prioritizeThreads(WorkerLane.LOG);
+        environment.startWorkers(WorkerLane.APPLY, WorkerLane.MAINTENANCE, WorkerLane.READ);
         environment.execute(watchdog::beginRecovery);
         StorageNode node = environment.startStateMachine(
                 () -> new StorageNode(environment, disk, settings.createStorageSettings()));

@@ -29,7 +29,7 @@ final class BatchingEventLoop extends SingleThreadIoEventLoop {
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
     private final Consumer<Runnable> taskRunner;
     private final IoHandlerContext ioContext = new TimedIoContext();
-    private final PollPacer pacer = new PollPacer();
+    private final RequestBatcher requestBatcher = new RequestBatcher(this);
     private long windowStartNanos = System.nanoTime();
     private long windowIdleNanos;
     private long retainedBytes;
@@ -63,8 +63,8 @@ final class BatchingEventLoop extends SingleThreadIoEventLoop {
         return oversizedBytes;
     }
 
-    PollPacer getPacer() {
-        return pacer;
+    RequestBatcher getRequestBatcher() {
+        return requestBatcher;
     }
 
     double getUtilization() {
@@ -80,12 +80,8 @@ final class BatchingEventLoop extends SingleThreadIoEventLoop {
     protected int runIo() {
         long startNanos = System.nanoTime();
         iterationStartNanos = startNanos;
-        long pauseNanos = pacer.computePauseNanos(startNanos);
-        if (pauseNanos > 0 && ioContext.canBlock()) {
-            LockSupport.parkNanos(pauseNanos);
-            pacer.recordPoll(System.nanoTime());
-        } else {
-            pacer.recordPoll(startNanos);
+        if (requestBatcher.canSkipPolling() && ioContext.canBlock()) {
+            LockSupport.parkNanos(delayNanos(startNanos));
         }
         int eventCount = ioHandler().run(ioContext);
         long endNanos = System.nanoTime();
@@ -93,7 +89,7 @@ final class BatchingEventLoop extends SingleThreadIoEventLoop {
         long windowNanos = endNanos - windowStartNanos;
         if (windowNanos >= UTILIZATION_WINDOW_NANOS) {
             utilization = Math.clamp(1 - (double) windowIdleNanos / windowNanos, 0, 1);
-            pacer.endWindow(windowNanos);
+
             windowStartNanos = endNanos;
             windowIdleNanos = 0;
         }
@@ -107,10 +103,15 @@ final class BatchingEventLoop extends SingleThreadIoEventLoop {
                 taskRunner.accept(deferredTasks.remove());
             }
         }
+        requestBatcher.endIteration();
+        flushConnections();
+        super.afterRunningAllTasks();
+    }
+
+    void flushConnections() {
         for (int remainingCount = unflushedConnections.size(); remainingCount > 0; remainingCount--) {
             unflushedConnections.remove().flushOutput();
         }
-        super.afterRunningAllTasks();
     }
 
     /** Subtracts the time in channel handlers from the time in the I/O handler, which leaves the idle time. */

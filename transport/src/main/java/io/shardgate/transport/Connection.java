@@ -14,6 +14,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.Future;
 import io.shardgate.core.message.DataMessage;
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.WorkerLane;
@@ -55,6 +56,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     /** A connection stops reading while more than one large message, and more than this, waits to be decoded. */
     private static final int MAX_DECODING_BYTES = 8 << 20;
 
+    /** A larger request costs more than the wake-ups that a batch would save. */
+    private static final int MAX_HELD_REQUEST_BYTES = 16 << 10;
+
     private static final int HANDSHAKE_TIMEOUT_SECONDS = 5;
 
     private final NettyEnvironment environment;
@@ -77,6 +81,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private @Nullable ByteBuf output;
     private int outputCapacity = INITIAL_OUTPUT_BYTES;
     private boolean isFlushScheduled;
+    private boolean hasHeldRequests;
     private boolean isReadPaused;
     private boolean isClosed;
 
@@ -143,9 +148,27 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
             closeConnection(new CorruptedFrameException(message.getClass().getSimpleName() + " of payloadBytes="
                     + payloadBytes + " exceeds " + MessageFrames.MAXIMUM_PAYLOAD_BYTES));
         } else if (role != null) {
-            scheduleFlush();
+            if (message instanceof DataRequest) {
+                holdRequest();
+            }
+            if (!(message instanceof DataRequest) || payloadBytes > MAX_HELD_REQUEST_BYTES) {
+                scheduleFlush();
+            }
             writeFullOutput();
         }
+    }
+
+    private void holdRequest() {
+        eventLoop.getRequestBatcher().countRequest();
+        if (!hasHeldRequests) {
+            hasHeldRequests = true;
+            eventLoop.getRequestBatcher().addConnection(this);
+        }
+    }
+
+    void releaseRequests() {
+        hasHeldRequests = false;
+        scheduleFlush();
     }
 
     /** Returns the length of the payload. */

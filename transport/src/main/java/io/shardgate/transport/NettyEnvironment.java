@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
+import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
@@ -46,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class NettyEnvironment implements Environment, Executor, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(NettyEnvironment.class);
     private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long FLUSH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final String name;
@@ -219,9 +222,24 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
         return location;
     }
 
-    /** Sets the shortest time between two polls of the sockets while many messages arrive. Callable from any thread. */
+    /** Sets the longest time for which the {@link RequestBatcher} holds a request. Callable from any thread. */
     public void setBatchInterval(Duration interval) {
-        execute(() -> eventLoop.getPacer().setIntervalNanos(interval.toNanos()));
+        execute(() -> eventLoop.getRequestBatcher().setIntervalNanos(interval.toNanos()));
+    }
+
+    /** Lets the event loop and the threads of {@code serialLanes} preempt background threads. Callable from any thread. */
+    public void prioritizeThreads(WorkerLane... serialLanes) {
+        execute(ThreadScheduling::requestShortSlice);
+        for (WorkerLane lane : serialLanes) {
+            execute(() -> workerPools.getLane(lane).execute(ThreadScheduling::requestShortSlice));
+        }
+    }
+
+    /** Starts the threads of {@code lanes} before their first use, because each start blocks the event loop. */
+    public void startWorkers(WorkerLane... lanes) {
+        for (WorkerLane lane : lanes) {
+            execute(() -> workerPools.startThreads(lane));
+        }
     }
 
     public boolean isStopped() {
@@ -325,7 +343,9 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     }
 
     void deliverMessage(Peer sender, Message message) {
-        eventLoop.getPacer().countMessage();
+        if (message instanceof DataReply || message instanceof DataRefusal) {
+            eventLoop.getRequestBatcher().countResponse(message instanceof DataRefusal);
+        }
         if (!isStopped()) {
             try {
                 requireNonNull(stateMachine).handleMessage(sender, message);
@@ -352,17 +372,29 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
         }
     }
 
+    /** Passes the messages of the tasks that were queued before this call to their sockets. */
+    private void flushMessages() {
+        callAsync(() -> {
+                    eventLoop.flushConnections();
+                    return true;
+                })
+                .completeOnTimeout(false, FLUSH_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+                .exceptionally(_ -> false)
+                .join();
+    }
+
     private void shutDownEventLoop() {
         eventLoop.execute(() -> peers.values().forEach(OutboundPeer::closeConnection));
         var _ = eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
     /**
-     * Closes every channel, discards the queued tasks and waits for the running ones, so that the owner may then close
+     * Flushes and closes every channel, discards the queued tasks and waits for the running ones, so that the owner may then close
      * what they use. Throws IllegalStateException if one is still running after 30 s.
      */
     @Override
     public void close() {
+        flushMessages();
         if (isStopped.compareAndSet(false, true)) {
             shutDownEventLoop();
         }

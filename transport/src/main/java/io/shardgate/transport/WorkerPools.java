@@ -29,12 +29,21 @@ final class WorkerPools {
         ExecutorService pool = lanes.get(lane);
         if (pool == null) {
             pool = WorkerThread.createPool(
-                    getNamePrefix(lane.name().toLowerCase(Locale.ROOT)),
-                    lane.isSerial() ? 1 : READ_THREAD_COUNT,
-                    threads);
+                    getNamePrefix(lane.name().toLowerCase(Locale.ROOT)), getThreadCount(lane), threads);
             lanes.put(lane, pool);
         }
         return pool;
+    }
+
+    /** A pool starts another thread for each task until it has all of them. */
+    void startThreads(WorkerLane lane) {
+        for (int index = 0; index < getThreadCount(lane); index++) {
+            getLane(lane).execute(() -> {});
+        }
+    }
+
+    private static int getThreadCount(WorkerLane lane) {
+        return lane.isSerial() ? 1 : READ_THREAD_COUNT;
     }
 
     /** Returns a pool with a thread for each pending lookup, so that one slow host name delays no other. */

@@ -58,7 +58,7 @@ public final class CommonServerOptions {
     @Option(
             names = "--batch-interval",
             paramLabel = "DURATION",
-            description = "Collect requests for this long while busy, to save CPU time. Default: 0.")
+            description = "A router collects requests for up to this long, to save CPU time. Default: 0.")
     Duration batchInterval = Duration.ZERO;
 
     @Option(
