@@ -9,8 +9,11 @@ import io.shardgate.protocol.MalformedReplyException;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.admission.ReplySizeEstimator;
+import io.shardgate.protocol.command.DataCommand;
 import java.lang.System.Logger.Level;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +28,21 @@ final class Call<T extends @Nullable Object> {
     private static final byte[] TRUE = {'1'};
     private static final byte[] FALSE = {'0'};
     private static final byte[] NO_REQUEST_ID = {};
-    private static final int ENVELOPE_ARGUMENT_COUNT = 5;
+    private static final int ENVELOPE_ARGUMENT_COUNT = 6;
 
     final int shardId;
     final long deadlineNanos;
     int retryCount;
     boolean hasUnknownAttempt;
     volatile boolean isFinished;
+
+    /** The {@link ReplySizeEstimator}'s shape of a read. */
+    int shape;
+
+    /** What the {@link BulkReadLimit} counts for the current attempt, or 0. */
+    int bulkBytes;
+
+    long bulkSendNanos;
 
     /** The router of the last attempt, which a retry avoids. */
     @Nullable
@@ -71,14 +82,19 @@ final class Call<T extends @Nullable Object> {
         return command.data.isWrite();
     }
 
+    DataCommand getCommand() {
+        return command.data;
+    }
+
     /** {@code digits} is scratch space of at least 20 bytes. */
-    void encodeRequest(int callId, RespWriter output, byte[] digits) {
+    void encodeRequest(int callId, RespWriter output, byte[] digits, long nowNanos) {
         byte[][] arguments = command.data.arguments();
         output.writeArrayHeader(ENVELOPE_ARGUMENT_COUNT + (long) arguments.length)
                 .writeBulkString(CALL_NAME);
         writeDecimal(callId, output, digits);
         writeDecimal(sequence, output, digits);
         output.writeBulkString(command.isFresh ? TRUE : FALSE).writeBulkString(requestId);
+        writeDecimal(Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - nowNanos)), output, digits);
         for (byte[] argument : arguments) {
             output.writeBulkString(argument);
         }

@@ -4,12 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
+import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.admission.ReplySizeEstimator;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,11 +34,16 @@ final class CallDispatcher {
     private static final long TIMER_INTERVAL_MILLIS = 50;
     private static final int MAX_BATCH_BYTES = 32 << 10;
     private static final String CLOSED_ERROR = ShardgateException.CLOSED + " the client is closed";
+    private static final String BULK_READ_ERROR =
+            RetryPolicy.TRYAGAIN + " the client has more reads of large values than it and the cluster can complete";
 
-    /** Bounds all three queues. */
+    /** Bounds all queues. */
     final AtomicInteger inFlightCount = new AtomicInteger();
 
     final EventLoop eventLoop;
+
+    /** Tells the routers which connections belong to one client. */
+    final String clientName;
 
     /** Decodes large replies and runs their callbacks. */
     private final Executor largeReplyExecutor;
@@ -50,6 +58,9 @@ final class CallDispatcher {
     private final Queue<Retry> delayedRetries =
             new PriorityBlockingQueue<>(1, Comparator.comparingLong(Retry::dueNanos));
     private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
+    private final ReplySizeEstimator replySizes = new ReplySizeEstimator();
+    private final BulkReadLimit bulkLimit = new BulkReadLimit(System.nanoTime());
+    private final BulkReadQueue bulkReads;
     private final AtomicBoolean isSendScheduled = new AtomicBoolean();
     private final AtomicBoolean isTimerStarted = new AtomicBoolean();
     private final Runnable sendTask = this::runSendTask;
@@ -76,12 +87,22 @@ final class CallDispatcher {
             Executor largeReplyExecutor,
             ClientSettings settings,
             ClusterIdentity identity,
-            RetryCounts retryCounts) {
+            RetryCounts retryCounts,
+            String clientName) {
         this.eventLoop = eventLoop;
         this.largeReplyExecutor = largeReplyExecutor;
         this.settings = settings;
         this.identity = identity;
         this.retryCounts = retryCounts;
+        this.clientName = clientName;
+        long timeoutNanos = settings.getCallTimeout().toNanos();
+        // A read that was sent at the very end of its timeout would use capacity, and still fail.
+        long maxWaitNanos = timeoutNanos - timeoutNanos / 16;
+        bulkReads = new BulkReadQueue(
+                timeoutNanos,
+                settings.isRefusalRetried()
+                        ? maxWaitNanos
+                        : Math.min(maxWaitNanos, AdmissionLimits.MAX_QUEUE_WAIT_NANOS));
         List<InetSocketAddress> routers = new ArrayList<>(settings.getRouters());
         Collections.shuffle(routers);
         unusedRouters = new ArrayDeque<>(routers);
@@ -102,11 +123,7 @@ final class CallDispatcher {
     void submitCall(Call<?> call) {
         submittedCalls.add(call);
         if (!isClosed && !isSendScheduled.get() && isSendScheduled.compareAndSet(false, true)) {
-            try {
-                eventLoop.execute(sendTask);
-            } catch (RejectedExecutionException e) {
-                isClosed = true;
-            }
+            runOnEventLoop(sendTask);
         }
         if (isClosed) {
             failSubmittedCalls();
@@ -120,11 +137,14 @@ final class CallDispatcher {
         }
         isSending = true;
         try {
-            sendRetries();
+            sendRetries(System.nanoTime());
             if (affinity == null) {
                 sendSubmittedCalls();
             } else {
-                sendCallsByShard(affinity);
+                sendCallsByShard();
+            }
+            if (!bulkReads.isEmpty()) {
+                sendBulkReads(System.nanoTime());
             }
         } finally {
             isSending = false;
@@ -150,16 +170,32 @@ final class CallDispatcher {
         }
     }
 
-    void recordAnswer() {
-        retryBudget.recordAnswer();
+    /** Records the end of an attempt, with {@code replyBytes} 0 for an error. */
+    void recordAttemptEnd(Call<?> call, int replyBytes) {
+        if (replyBytes > 0) {
+            retryBudget.recordAnswer();
+            if (!call.isWrite()) {
+                replySizes.recordReply(call.shape, replyBytes);
+            }
+        }
+        if (call.bulkBytes > 0) {
+            bulkLimit.recordCompletion(call.bulkBytes, call.bulkSendNanos, replyBytes > 0, System.nanoTime());
+            call.bulkBytes = 0;
+        }
     }
 
-    /** Passes the call to the thread that decodes large replies. */
-    void handleLargeReply(Call<?> call, long newSequence, byte[][] replyParts) {
+    /** Passes the call to the thread that decodes large replies. Its attempt ends only then, which bounds that thread's queue. */
+    void handleLargeReply(Call<?> call, long newSequence, byte[][] replyParts, int replyBytes) {
         undecodedCalls.add(call);
         Runnable completion = () -> {
-            call.completeLargeCall(newSequence, replyParts);
+            if (!call.isFinished) {
+                call.completeLargeCall(newSequence, replyParts);
+            }
             undecodedCalls.remove(call);
+            runOnEventLoop(() -> {
+                recordAttemptEnd(call, replyBytes);
+                sendCalls();
+            });
         };
         try {
             largeReplyExecutor.execute(completion);
@@ -176,6 +212,7 @@ final class CallDispatcher {
         if (nowNanos - lastTimerNanos > MILLISECONDS.toNanos(TimeoutWatchdog.INTERVAL_MILLIS)) {
             connections.forEach(connection -> connection.failOverdueCalls(nowNanos, reason));
             delayedRetries.iterator().forEachRemaining(retry -> retry.call.failIfOverdue(nowNanos, reason));
+            bulkReads.visitReads(call -> call.failIfOverdue(nowNanos, reason));
             submittedCalls.removeIf(call -> call.failIfOverdue(nowNanos, reason));
         }
     }
@@ -209,6 +246,7 @@ final class CallDispatcher {
         for (Retry retry = delayedRetries.poll(); retry != null; retry = delayedRetries.poll()) {
             retry.call.failCall(CLOSED_ERROR);
         }
+        bulkReads.visitReads(call -> call.failCall(CLOSED_ERROR));
         failSubmittedCalls();
     }
 
@@ -223,17 +261,24 @@ final class CallDispatcher {
         sendCalls();
     }
 
-    private void sendRetries() {
+    private void runOnEventLoop(Runnable task) {
+        try {
+            eventLoop.execute(task);
+        } catch (RejectedExecutionException e) {
+            isClosed = true;
+        }
+    }
+
+    private void sendRetries(long nowNanos) {
         if (delayedRetries.isEmpty()) {
             return;
         }
-        long nowNanos = System.nanoTime();
         while (!delayedRetries.isEmpty() && nowNanos - delayedRetries.element().dueNanos >= 0) {
             RouterConnection connection = selectConnection(delayedRetries.element().call.lastConnection);
             if (connection == null || !retryBudget.tryAcquireRetry(nowNanos)) {
                 break;
             }
-            if (connection.writeCall(delayedRetries.remove().call) >= MAX_BATCH_BYTES) {
+            if (writeOrQueueCall(connection, delayedRetries.remove().call, nowNanos) >= MAX_BATCH_BYTES) {
                 connection.flushOutput();
             }
         }
@@ -246,18 +291,18 @@ final class CallDispatcher {
             if (connection == null) {
                 return;
             }
+            long nowNanos = System.nanoTime();
             Call<?> call = submittedCalls.poll();
-            while (call != null && connection.writeCall(call) < MAX_BATCH_BYTES) {
+            while (call != null && writeOrQueueCall(connection, call, nowNanos) < MAX_BATCH_BYTES) {
                 call = submittedCalls.poll();
             }
             connection.flushOutput();
         }
     }
 
-    private void sendCallsByShard(ShardAffinity shardAffinity) {
+    private void sendCallsByShard() {
         for (Call<?> next = submittedCalls.peek(); next != null; next = submittedCalls.peek()) {
-            RouterConnection preferred = shardAffinity.findConnection(next.shardId);
-            RouterConnection connection = preferred != null ? preferred : selectConnection(null);
+            RouterConnection connection = selectConnectionForCall(next);
             Call<?> call = connection == null ? null : submittedCalls.poll();
             if (connection == null || call == null) {
                 break;
@@ -265,11 +310,47 @@ final class CallDispatcher {
             if (!unflushedConnections.contains(connection)) {
                 unflushedConnections.add(connection);
             }
-            if (connection.writeCall(call) >= MAX_BATCH_BYTES) {
+            if (writeOrQueueCall(connection, call, System.nanoTime()) >= MAX_BATCH_BYTES) {
                 flushConnections();
             }
         }
         flushConnections();
+    }
+
+    /** Returns the number of bytes that {@code connection} has buffered, or 0 for a bulk read, which is queued instead. */
+    private int writeOrQueueCall(RouterConnection connection, Call<?> call, long nowNanos) {
+        if (!call.isWrite()) {
+            call.shape = replySizes.getShape(call.getCommand());
+            if (replySizes.estimateBytes(call.shape) >= AdmissionLimits.BULK_BYTES) {
+                bulkReads.addRead(call);
+                return 0;
+            }
+        }
+        return connection.writeCall(call, nowNanos);
+    }
+
+    private void sendBulkReads(long nowNanos) {
+        bulkReads.removeExpired(
+                nowNanos, call -> call.failCall(canSendCall() ? BULK_READ_ERROR : formatUnavailableError()));
+        while (!bulkReads.isEmpty() && canSendCall() && bulkLimit.checkCapacity(nowNanos)) {
+            Call<?> call = bulkReads.removeNext(nowNanos);
+            RouterConnection connection = Objects.requireNonNull(selectConnectionForCall(call));
+            call.bulkBytes = replySizes.estimateBytes(call.shape);
+            call.bulkSendNanos = nowNanos;
+            bulkLimit.recordSend(call.bulkBytes, nowNanos);
+            connection.writeCall(call, nowNanos);
+            connection.flushOutput();
+        }
+    }
+
+    private boolean canSendCall() {
+        return connections.stream().anyMatch(RouterConnection::canSendCall);
+    }
+
+    private @Nullable RouterConnection selectConnectionForCall(Call<?> call) {
+        RouterConnection preferred =
+                affinity == null || call.lastConnection != null ? null : affinity.findConnection(call.shardId);
+        return preferred != null ? preferred : selectConnection(call.lastConnection);
     }
 
     private void flushConnections() {
@@ -340,12 +421,12 @@ final class CallDispatcher {
             expiredCalls.add(new Retry(nowNanos, call, null));
         }
         for (Retry expired : expiredCalls) {
-            expired.call.failCall(
-                    expired.refusalText != null
-                            ? expired.refusalText
-                            : ShardgateException.UNAVAILABLE + " no router accepted the call within callTimeout="
-                                    + settings.getCallTimeout().toMillis() + " ms; last connection error: "
-                                    + lastConnectionError);
+            expired.call.failCall(expired.refusalText != null ? expired.refusalText : formatUnavailableError());
         }
+    }
+
+    private String formatUnavailableError() {
+        return ShardgateException.UNAVAILABLE + " no router accepted the call within callTimeout="
+                + settings.getCallTimeout().toMillis() + " ms; last connection error: " + lastConnectionError;
     }
 }

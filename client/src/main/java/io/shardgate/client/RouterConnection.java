@@ -48,7 +48,7 @@ final class RouterConnection extends RespConnection {
     }
 
     /** Buffers the call until {@link #flushOutput}, and returns the number of buffered bytes. */
-    int writeCall(Call<?> call) {
+    int writeCall(Call<?> call, long nowNanos) {
         if (call.isFinished) {
             return getOutput().getSize();
         }
@@ -61,7 +61,7 @@ final class RouterConnection extends RespConnection {
         int callId = freeIds[pendingCount++];
         callsById[callId] = call;
         call.lastConnection = this;
-        call.encodeRequest(callId, getOutput(), digits);
+        call.encodeRequest(callId, getOutput(), digits, nowNanos);
         return getOutput().getSize();
     }
 
@@ -89,7 +89,7 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        sendCommand("MULTIPLEX", "FRAGMENTS");
+        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "CLIENT", dispatcher.clientName);
     }
 
     @Override
@@ -118,11 +118,11 @@ final class RouterConnection extends RespConnection {
         }
         String errorText = reply.isError() ? reply.readError() : null;
         freeCallId((int) callId);
+        dispatcher.recordAttemptEnd(call, errorText == null ? reply.getRemainingBytes() : 0);
         if (call.isFinished) {
             return;
         }
         if (errorText == null) {
-            dispatcher.recordAnswer();
             call.completeCall(newSequence, reply);
         } else {
             dispatcher.handleCallError(call, errorText, newSequence);
@@ -143,12 +143,11 @@ final class RouterConnection extends RespConnection {
             return;
         }
         byte[][] replyParts = fragments.toArray(byte[][]::new);
+        int replyBytes = (int) fragmentBytes;
         fragments.clear();
         fragmentBytes = 0;
         freeCallId(callId);
-        if (!call.isFinished) {
-            dispatcher.handleLargeReply(call, newSequence, replyParts);
-        }
+        dispatcher.handleLargeReply(call, newSequence, replyParts, replyBytes);
     }
 
     private void freeCallId(int callId) {
@@ -171,7 +170,11 @@ final class RouterConnection extends RespConnection {
         pendingCount = 0;
         fragments.clear();
         for (Call<?> call : calls) {
-            if (call != null && !call.isFinished) {
+            if (call == null) {
+                continue;
+            }
+            dispatcher.recordAttemptEnd(call, 0);
+            if (!call.isFinished) {
                 dispatcher.handleCallError(
                         call, RetryPolicy.DISCONNECTED + " before the reply: " + errorText, NO_SEQUENCE);
             }

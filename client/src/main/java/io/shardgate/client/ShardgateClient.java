@@ -13,6 +13,7 @@ import io.shardgate.protocol.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -47,14 +48,16 @@ public final class ShardgateClient implements AutoCloseable {
                 settings.getThreadCount() + 1,
                 new DefaultThreadFactory("shardgate-client", true),
                 NioIoHandler.newFactory());
+        String clientName = "java-" + UUID.randomUUID();
         EventLoop largeCallLoop = eventLoops.next();
         for (EventExecutor executor : eventLoops) {
             if (!executor.equals(largeCallLoop)) {
-                dispatchers.add(
-                        new CallDispatcher((EventLoop) executor, largeCallLoop, settings, identity, retryCounts));
+                dispatchers.add(new CallDispatcher(
+                        (EventLoop) executor, largeCallLoop, settings, identity, retryCounts, clientName));
             }
         }
-        largeCallDispatcher = new CallDispatcher(largeCallLoop, Runnable::run, settings, identity, retryCounts);
+        largeCallDispatcher =
+                new CallDispatcher(largeCallLoop, Runnable::run, settings, identity, retryCounts, clientName);
         TimeoutWatchdog watchdog =
                 new TimeoutWatchdog(Stream.concat(dispatchers.stream(), Stream.of(largeCallDispatcher))
                         .toList());

@@ -36,7 +36,7 @@ final class FakeRouter implements AutoCloseable {
         }
 
         String getCommand() {
-            return String.join(" ", arguments.subList(5, arguments.size()));
+            return String.join(" ", arguments.subList(6, arguments.size()));
         }
 
         void sendFragment(long newSequence, int remainingBytes, String fragment) {

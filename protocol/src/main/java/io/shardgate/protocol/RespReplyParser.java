@@ -97,6 +97,11 @@ public final class RespReplyParser {
         return true;
     }
 
+    /** Returns the size of the part of the current reply that has not been read. */
+    public int getRemainingBytes() {
+        return replyEnd - position;
+    }
+
     public boolean isError() {
         return peekType() == '-';
     }

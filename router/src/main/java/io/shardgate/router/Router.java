@@ -19,6 +19,7 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.router.dispatch.CallDispatcher;
 import io.shardgate.router.dispatch.CallMonitor;
 import io.shardgate.router.dispatch.CallResult;
@@ -47,9 +48,6 @@ public final class Router implements StateMachine {
     private static final long PRECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(5_000);
 
     private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-
-    /** How long a plain write waits after a stall, so that the router reads a close that its client has sent meanwhile. */
-    public static final long CLOSE_DETECTION_NANOS = MILLISECONDS.toNanos(50);
 
     private final Environment environment;
     private final RouterSettings settings;
@@ -125,6 +123,10 @@ public final class Router implements StateMachine {
 
     public PipelineWindow getPipelineWindow() {
         return pipelineWindow;
+    }
+
+    public ReplySizeEstimator getReplySizes() {
+        return dispatcher.getReplySizes();
     }
 
     public SequenceFloors getSequenceFloors() {

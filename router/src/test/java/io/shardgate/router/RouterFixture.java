@@ -50,6 +50,9 @@ public final class RouterFixture {
     public final Router router;
     public final List<CallResult> results = new ArrayList<>();
 
+    /** The client that {@link #submitCommand} acts for. */
+    public int clientHash;
+
     public RouterFixture() {
         this(RouterSettings.createDefault(COORDINATORS).allowPlainIncrements());
     }
@@ -108,7 +111,9 @@ public final class RouterFixture {
                         requestId == null ? null : requestId.getBytes(ISO_8859_1),
                         router.computeDeadlineNanos(),
                         false,
-                        null),
+                        null,
+                        clientHash,
+                        router.computeDeadlineNanos()),
                 results::add);
     }
 

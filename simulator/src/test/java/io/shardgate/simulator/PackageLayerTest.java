@@ -23,6 +23,7 @@ class PackageLayerTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
             coordinator | root > admin > placement, health, balance > membership > recovery > move > state > runtime, zookeeper > metadata
+            router      | server > connection > root > dispatch > routing
             """)
     void packagesUseOnlyLowerLayers(String moduleName, String layers) {
         JavaClasses classes = importModule(moduleName);

@@ -28,6 +28,9 @@ public final class AdmissionLimits {
     /** A router sends a read to another member after this long. */
     public static final long READ_RESEND_NANOS = REQUEST_TIMEOUT_NANOS * 2 / 5;
 
+    /** A router keeps no more requests on a node than that node answers in this time. It exceeds any round trip. */
+    public static final long MAX_NODE_DELAY_NANOS = READ_RESEND_NANOS * 2 / 3;
+
     /** A shorter queue is slow because of a pause or of cold code, and refusing its requests would save little. */
     public static final int MIN_SHEDDING_LENGTH = MAX_QUEUE_LENGTH / 32;
 

@@ -40,6 +40,16 @@ public interface ClientChannel {
         return false;
     }
 
+    /** Returns the size of the replies that the socket has not accepted. */
+    default long getUnsentBytes() {
+        return 0;
+    }
+
+    /** Returns a hash of the client's host address. */
+    default int getHostHash() {
+        return 0;
+    }
+
     /** Returns the number of bytes received so far. */
     default long getReceivedBytes() {
         return 0;

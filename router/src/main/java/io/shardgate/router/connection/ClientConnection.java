@@ -36,9 +36,9 @@ public final class ClientConnection {
         this.router = router;
         this.channel = channel;
         memory = new ConnectionMemory(channel);
-        state = new ClientState(router.getSettings().clientPassword(), clientId);
+        state = new ClientState(router.getSettings().clientPassword(), clientId, channel.getHostHash());
         pipeline = new CommandPipeline(router, channel, memory, this::handleProgress);
-        dataCommands = new DataCommands(router, pipeline, memory);
+        dataCommands = new DataCommands(router, pipeline, memory, state);
         transaction = new TransactionCommands(router, pipeline, dataCommands);
     }
 
@@ -51,9 +51,10 @@ public final class ClientConnection {
         if (isInputEnded || refusedCommands != null) {
             return !isInputEnded;
         }
-        return channel.isWritable()
-                && pipeline.hasCapacity()
-                && (multiplexedCalls == null || multiplexedCalls.hasCapacity());
+        if (multiplexedCalls == null) {
+            return channel.isWritable() && pipeline.hasCapacity();
+        }
+        return multiplexedCalls.isAcceptingCalls() && (pipeline.isEmpty() || pipeline.hasCapacity());
     }
 
     /** Returns the approximate size of the requests and unwritten replies that the connection holds. */
@@ -142,7 +143,8 @@ public final class ClientConnection {
     /** Returns a task for any thread, whose result saves {@link #handleCommand} the parsing of {@code arguments}. */
     public Callable<CommandParser> createParseTask(byte[][] arguments) {
         long clusterId = router.getClusterId();
-        return () -> CommandParser.parseInAdvance(arguments, clusterId);
+        int callCommandIndex = multiplexedCalls == null ? 0 : multiplexedCalls.getCommandIndex();
+        return () -> CommandParser.parseInAdvance(arguments, clusterId, callCommandIndex);
     }
 
     public void handleCommand(byte[][] arguments, CommandParser parser) {
@@ -303,19 +305,17 @@ public final class ClientConnection {
     }
 
     private byte[] executeMultiplex(byte[][] arguments) {
-        boolean isFragmenting = arguments.length == 2 && Arguments.isKeyword(arguments[1], "FRAGMENTS");
-        if (arguments.length > 1 && !isFragmenting) {
-            throw new CommandException("ERR syntax error; expected MULTIPLEX [FRAGMENTS]");
-        }
+        MultiplexOptions options = MultiplexOptions.parseOptions(arguments);
         DataCommands.checkReady(router);
         if (!pipeline.isEmpty()) {
             throw new CommandException("ERR MULTIPLEX must wait for the replies of earlier data commands");
         }
         if (multiplexedCalls == null) {
-            multiplexedCalls = new MultiplexedCalls(router, channel, memory, this::handleProgress);
+            multiplexedCalls = new MultiplexedCalls(router, channel, memory, state, this::handleProgress);
         }
-        if (isFragmenting) {
-            multiplexedCalls.enableFragments();
+        multiplexedCalls.enableOptions(options);
+        if (options.clientName() != null) {
+            state.setName(options.clientName());
         }
         state.switchToResp3();
         return new RespWriter()

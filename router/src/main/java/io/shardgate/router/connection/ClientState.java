@@ -19,11 +19,14 @@ final class ClientState {
 
     private final byte @Nullable [] password;
     private final long clientId;
+    private final int hostHash;
     private boolean isAuthenticated;
     private boolean isResp3;
     private byte @Nullable [] name;
+    private int nameHash;
 
-    ClientState(@Nullable String password, long clientId) {
+    ClientState(@Nullable String password, long clientId, int hostHash) {
+        this.hostHash = hostHash;
         this.password = password == null ? null : password.getBytes(UTF_8);
         this.clientId = clientId;
         isAuthenticated = password == null;
@@ -39,6 +42,16 @@ final class ClientState {
 
     void switchToResp3() {
         isResp3 = true;
+    }
+
+    void setName(byte @Nullable [] newName) {
+        name = newName;
+        nameHash = Arrays.hashCode(newName);
+    }
+
+    /** The connections of one host with one name, or without a name, count as one client in every queue. */
+    int getClientHash() {
+        return hostHash * 0x9E3779B9 + nameHash;
     }
 
     byte[] executeAuth(byte[][] arguments) {
@@ -79,7 +92,7 @@ final class ClientState {
                     + " the HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client and"
                     + " select the RESP protocol version at the same time");
         }
-        name = newName;
+        setName(newName);
         isResp3 = version == 3;
         RespWriter reply = new RespWriter().writeMapHeader(7);
         reply.writeBulkString("server").writeBulkString("redis");
@@ -94,7 +107,7 @@ final class ClientState {
     byte[] executeClient(byte[][] arguments) {
         byte[] subcommand = arguments[1];
         if (Arguments.isKeyword(subcommand, "SETNAME") && arguments.length == 3) {
-            name = parseName(arguments[2]);
+            setName(parseName(arguments[2]));
             return RespValues.OK;
         }
         if (Arguments.isKeyword(subcommand, "SETINFO") && arguments.length == 4) {
@@ -123,7 +136,7 @@ final class ClientState {
         isAuthenticated = true;
     }
 
-    private static byte @Nullable [] parseName(byte[] text) {
+    static byte @Nullable [] parseName(byte[] text) {
         if (text.length > MAX_NAME_BYTES) {
             throw new CommandException(Limits.formatSizeError("client name", text.length, MAX_NAME_BYTES));
         }

@@ -31,6 +31,7 @@ final class CommandBatcher {
     private final Router router;
     private final CommandPipeline pipeline;
     private final ConnectionMemory memory;
+    private final ClientState client;
     private final ObjIntConsumer<CallResult> resultListener;
 
     /** {@code resultListener} gets the result and the slot of each batch, before its commands complete. */
@@ -38,10 +39,12 @@ final class CommandBatcher {
             Router router,
             CommandPipeline pipeline,
             ConnectionMemory memory,
+            ClientState client,
             ObjIntConsumer<CallResult> resultListener) {
         this.router = router;
         this.pipeline = pipeline;
         this.memory = memory;
+        this.client = client;
         this.resultListener = resultListener;
     }
 
@@ -86,7 +89,9 @@ final class CommandBatcher {
                 null,
                 first.deadlineNanos,
                 true,
-                first.isPlainWrite() ? pipeline.getStallGuard()::isClientClosed : null);
+                first.isPlainWrite() ? pipeline.getStallGuard()::isClientClosed : null,
+                client.getClientHash(),
+                first.deadlineNanos);
         router.submitRequest(request, received -> {
             CallResult result = memory.admitResult(received, exec.isWrite());
             resultListener.accept(result, exec.slot());

@@ -18,11 +18,11 @@ public final class CommandParser {
     }
 
     /** Callable from any thread. An invalid request is parsed again later, so that its errors keep their precedence. */
-    static CommandParser parseInAdvance(byte[][] arguments, long clusterId) {
+    static CommandParser parseInAdvance(byte[][] arguments, long clusterId, int callCommandIndex) {
         RouterCommand wrapper = RouterCommand.findCommand(arguments[0]);
         try {
             if (wrapper == RouterCommand.CALL) {
-                return new CommandParser(INLINE.parseCall(arguments));
+                return new CommandParser(INLINE.parseCall(arguments, callCommandIndex));
             }
             int commandIndex = wrapper == RouterCommand.SESSION
                     ? SessionOptions.parseOptions(arguments, clusterId).commandIndex()
@@ -34,11 +34,11 @@ public final class CommandParser {
     }
 
     /** Returns the command inside the {@code CALL} request {@code arguments}. */
-    DataCommand parseCall(byte[][] arguments) {
+    DataCommand parseCall(byte[][] arguments, int commandIndex) {
         if (parsedCommand != null) {
             return parsedCommand;
         }
-        byte[][] commandArguments = Arrays.copyOfRange(arguments, MultiplexedCalls.COMMAND_INDEX, arguments.length);
+        byte[][] commandArguments = Arrays.copyOfRange(arguments, commandIndex, arguments.length);
         CallCursors.convertArguments(commandArguments);
         return CommandTable.parseCommand(commandArguments);
     }

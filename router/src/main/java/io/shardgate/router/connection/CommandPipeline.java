@@ -98,7 +98,7 @@ final class CommandPipeline {
                 && pendingCommands.size() < MAX_PENDING_COUNT
                 && congestionWindow.hasCapacity()
                 && router.getPipelineWindow().hasCapacity(unfinishedCount, unfinishedBytes)
-                && memory.hasCapacity(pendingCommands.size(), pendingCommands.size());
+                && memory.hasCapacity(pendingCommands.size());
     }
 
     /** Reports new input while all earlier input has been handled. */

@@ -1,10 +1,10 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.router.dispatch.CallResult;
 
 /** Counts the request and reply bytes that one connection holds, and predicts the size of its outstanding replies. */
 public final class ConnectionMemory {
-    private static final long MAX_BUFFERED_BYTES = 16 << 20;
     private static final int ARGUMENT_OVERHEAD_BYTES = 24;
 
     private final ClientChannel channel;
@@ -57,10 +57,10 @@ public final class ConnectionMemory {
     }
 
     /**
-     * Returns whether the connection may start another command beside {@code pendingCount} unanswered ones, of which
-     * {@code readCount} may have a large reply.
+     * Returns whether the connection may start another command beside {@code pendingCount} unanswered ones.
      */
-    boolean hasCapacity(int pendingCount, int readCount) {
-        return pendingCount == 0 || bufferedBytes + readCount * estimatedReplyBytes < MAX_BUFFERED_BYTES;
+    boolean hasCapacity(int pendingCount) {
+        return pendingCount == 0
+                || bufferedBytes + pendingCount * estimatedReplyBytes < AdmissionLimits.CONNECTION_WINDOW_BYTES;
     }
 }

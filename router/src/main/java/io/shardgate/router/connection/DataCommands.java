@@ -30,6 +30,7 @@ final class DataCommands {
     private final Router router;
     private final CommandPipeline pipeline;
     private final ConnectionMemory memory;
+    private final ClientState client;
     private final SequenceFloors floors;
     private final BooleanSupplier isClientClosed;
     private final CommandBatcher batcher;
@@ -37,13 +38,14 @@ final class DataCommands {
     /** Until a command has completed, no read has to follow one. */
     private boolean needsFloors;
 
-    DataCommands(Router router, CommandPipeline pipeline, ConnectionMemory memory) {
+    DataCommands(Router router, CommandPipeline pipeline, ConnectionMemory memory, ClientState client) {
+        this.client = client;
         this.router = router;
         this.pipeline = pipeline;
         this.memory = memory;
         floors = router.getSequenceFloors();
         isClientClosed = pipeline.getStallGuard()::isClientClosed;
-        batcher = new CommandBatcher(router, pipeline, memory, (result, slot) -> recordFloor(slot, result));
+        batcher = new CommandBatcher(router, pipeline, memory, client, (result, slot) -> recordFloor(slot, result));
     }
 
     /** Throws {@code TRYAGAIN} unless the router has a shard map. */
@@ -113,7 +115,9 @@ final class DataCommands {
                     session == null ? null : session.requestId(),
                     pending.deadlineNanos,
                     pipeline.isPipelining(),
-                    pending.isPlainWrite() ? isClientClosed : null);
+                    pending.isPlainWrite() ? isClientClosed : null,
+                    client.getClientHash(),
+                    pending.deadlineNanos);
             router.submitRequest(request, received -> {
                 CallResult result = memory.admitResult(received, part.command().isWrite());
                 for (int slot : slots) {

@@ -1,25 +1,38 @@
 package io.shardgate.router.connection;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+import static io.shardgate.protocol.admission.AdmissionLimits.BULK_BYTES;
+import static io.shardgate.protocol.admission.AdmissionLimits.CONNECTION_WINDOW_BYTES;
+import static io.shardgate.protocol.admission.AdmissionLimits.MAX_QUEUE_LENGTH;
+import static io.shardgate.protocol.admission.AdmissionLimits.TIME_SLICE_NANOS;
 
+import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.ShardRequest;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Runs {@code CALL <call-id> <sequence> <fresh> <request-id> <command> [argument ...]}. Each call is answered as soon
+ * Runs {@code CALL <call-id> <sequence> <fresh> <request-id> [timeout-ms] <command> [argument ...]}. Each call is answered as soon
  * as it completes, with {@code [call-id, new-sequence, reply]}.
+ *
+ * <p>A read waits while the connection has no memory for its expected reply, and is refused after half of the request timeout.
  */
 final class MultiplexedCalls {
-    static final int COMMAND_INDEX = 5;
-    private static final int MAX_PENDING_COUNT = 32_768;
+    private static final int TIMEOUT_INDEX = 5;
+    private static final int MAX_PENDING_COUNT = 2 * MAX_QUEUE_LENGTH;
+    private static final int MAX_WAITING_COUNT = MAX_QUEUE_LENGTH;
+    private static final long MAX_BUFFERED_BYTES = 2 * CONNECTION_WINDOW_BYTES;
+    private static final CallResult OVERLOADED =
+            CallResult.createError(CallResult.Status.TRYAGAIN, "the connection has too many unanswered calls");
 
     private final Router router;
     private final ClientChannel channel;
@@ -27,21 +40,37 @@ final class MultiplexedCalls {
     private final Runnable progressListener;
     private final RespWriter prefixWriter = new RespWriter();
     private final ReplyFragments fragments;
+    private final ClientState client;
+    private final ReplySizeEstimator replySizes;
+    private final ArrayDeque<PendingCall> waitingReads = new ArrayDeque<>(0);
+    private final CoalescedTask timedResumeTask;
     private boolean isFragmenting;
+    private boolean hasDeadlines;
     private int pendingCount;
-    private int pendingReadCount;
+    private long smallRequestBytes;
+    private long largeRequestBytes;
+    private long reservedReplyBytes;
     private boolean isClosed;
 
-    MultiplexedCalls(Router router, ClientChannel channel, ConnectionMemory memory, Runnable progressListener) {
+    MultiplexedCalls(
+            Router router,
+            ClientChannel channel,
+            ConnectionMemory memory,
+            ClientState client,
+            Runnable progressListener) {
         this.router = router;
         this.channel = channel;
         this.memory = memory;
         this.progressListener = progressListener;
+        this.client = client;
+        replySizes = router.getReplySizes();
+        timedResumeTask = new CoalescedTask(router.getEnvironment(), this::resumeReads);
         fragments = new ReplyFragments(channel, memory);
     }
 
-    void enableFragments() {
-        isFragmenting = true;
+    void enableOptions(MultiplexOptions options) {
+        isFragmenting |= options.isFragmenting();
+        hasDeadlines |= options.hasDeadlines();
     }
 
     boolean hasFragments() {
@@ -57,9 +86,17 @@ final class MultiplexedCalls {
         return pendingCount == 0 && !hasFragments();
     }
 
-    boolean hasCapacity() {
-        return pendingCount < MAX_PENDING_COUNT
-                && memory.hasCapacity(pendingCount + fragments.getReplyCount(), pendingReadCount);
+    /**
+     * Calls that wait in the socket would run after their client has abandoned them, and no other call could overtake them. So
+     * reading stops only if the client reads no replies, or for large requests, which would be sent again after a refusal.
+     */
+    boolean isAcceptingCalls() {
+        return largeRequestBytes < CONNECTION_WINDOW_BYTES
+                && (channel.isWritable() || channel.getUnsentBytes() < MAX_BUFFERED_BYTES);
+    }
+
+    int getCommandIndex() {
+        return hasDeadlines ? TIMEOUT_INDEX + 1 : TIMEOUT_INDEX;
     }
 
     void closeCalls() {
@@ -78,11 +115,46 @@ final class MultiplexedCalls {
             return;
         }
         long requestBytes = ConnectionMemory.estimateBytes(arguments);
-        memory.addBytes(requestBytes);
-        int readCount = request.command().isWrite() ? 0 : 1;
-        pendingCount++;
-        pendingReadCount += readCount;
-        router.submitRequest(request, new ResultHandler(callId, request, requestBytes, readCount));
+        if (pendingCount >= MAX_PENDING_COUNT || smallRequestBytes >= CONNECTION_WINDOW_BYTES) {
+            writeReply(callId, NO_SEQUENCE, OVERLOADED.reply());
+            return;
+        }
+        PendingCall call = new PendingCall(callId, request, requestBytes);
+        call.countRequest(1);
+        int replyBytes = call.estimateReplyBytes();
+        if ((replyBytes < BULK_BYTES || waitingReads.isEmpty()) && hasReplyMemory(replyBytes)) {
+            call.submitRequest(replyBytes);
+        } else if (waitingReads.size() >= MAX_WAITING_COUNT) {
+            call.accept(OVERLOADED);
+        } else {
+            waitingReads.add(call);
+            timedResumeTask.scheduleRun(TIME_SLICE_NANOS);
+        }
+    }
+
+    /** Bulk reads may use only a part of the memory, so that the rest is free for small ones. */
+    private boolean hasReplyMemory(int replyBytes) {
+        long usedBytes = memory.getBufferedBytes() - smallRequestBytes - largeRequestBytes + reservedReplyBytes;
+        return replyBytes < BULK_BYTES
+                ? replyBytes == 0 || usedBytes < MAX_BUFFERED_BYTES
+                : usedBytes + channel.getUnsentBytes() < CONNECTION_WINDOW_BYTES;
+    }
+
+    private void resumeReads() {
+        long nowNanos = router.getEnvironment().getNanoTime();
+        long lateDeadlineNanos = nowNanos + (router.computeDeadlineNanos() - nowNanos) / 2;
+        while (!waitingReads.isEmpty()) {
+            PendingCall call = waitingReads.element();
+            int replyBytes = call.estimateReplyBytes();
+            if (isClosed || call.request.deadlineNanos() - lateDeadlineNanos < 0) {
+                waitingReads.remove().accept(OVERLOADED);
+            } else if (hasReplyMemory(replyBytes)) {
+                waitingReads.remove().submitRequest(replyBytes);
+            } else {
+                timedResumeTask.scheduleRun(TIME_SLICE_NANOS);
+                return;
+            }
+        }
     }
 
     /** Answers a call whose frame was discarded. Returns false if {@code callIdText} is not an integer. */
@@ -96,7 +168,7 @@ final class MultiplexedCalls {
     }
 
     private ShardRequest parseRequest(byte[][] arguments, CommandParser parser) {
-        if (arguments.length <= COMMAND_INDEX) {
+        if (arguments.length <= getCommandIndex()) {
             throw new CommandException(Arguments.formatArityError("call"));
         }
         long sequence = Arguments.parseInteger(arguments[2]);
@@ -109,7 +181,10 @@ final class MultiplexedCalls {
         if (requestId != null) {
             Arguments.checkRequestId(requestId);
         }
-        DataCommand command = parser.parseCall(arguments);
+        long deadlineNanos = router.computeDeadlineNanos();
+        long clientDeadlineNanos =
+                hasDeadlines ? parseDeadline(arguments[TIMEOUT_INDEX], deadlineNanos) : deadlineNanos;
+        DataCommand command = parser.parseCall(arguments, getCommandIndex());
         List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getShardCount());
         if (parts.size() > 1) {
             throw new CommandException("CROSSSLOT the keys of a CALL must be in one shard, not in " + parts.size());
@@ -122,9 +197,21 @@ final class MultiplexedCalls {
                 NO_SEQUENCE,
                 freshFlag == 1,
                 requestId,
-                router.computeDeadlineNanos(),
+                deadlineNanos,
                 false,
-                null);
+                null,
+                client.getClientHash(),
+                clientDeadlineNanos);
+    }
+
+    private long parseDeadline(byte[] timeoutText, long routerDeadlineNanos) {
+        long timeoutMillis = Arguments.parseInteger(timeoutText, "ERR timeout-ms must be an integer");
+        if (timeoutMillis < 0) {
+            throw new CommandException("ERR timeout-ms=" + timeoutMillis + " must not be negative");
+        }
+        return routerDeadlineNanos
+                - TimeUnit.MILLISECONDS.toNanos(
+                        Math.max(0, router.getSettings().requestTimeoutMillis() - timeoutMillis));
     }
 
     private void writeReply(long callId, long newSequence, byte[] reply) {
@@ -141,35 +228,60 @@ final class MultiplexedCalls {
         channel.writeBytes(reply);
     }
 
-    /**
-     * Writes the result of one call. It copies what it needs from the request, which has left the CPU cache by then. It is
-     * not a lambda, because the servers' trap limit of 0 makes the JVM allocate a capturing lambda through a native call.
-     */
-    private final class ResultHandler implements Consumer<CallResult> {
+    /** One unanswered call. It copies what its result needs from the request, which has left the CPU cache by then. */
+    private final class PendingCall implements Consumer<CallResult> {
         private final long callId;
+        private final ShardRequest request;
         private final long tokenSequence;
         private final long requestBytes;
-        private final int readCount;
-        private final @Nullable DataCommand scanCommand;
+        private final boolean isWrite;
+        private final boolean hasScan;
+        private int reservedBytes;
 
-        ResultHandler(long callId, ShardRequest request, long requestBytes, int readCount) {
+        PendingCall(long callId, ShardRequest request, long requestBytes) {
             this.callId = callId;
+            this.request = request;
             this.tokenSequence = request.tokenSequence();
             this.requestBytes = requestBytes;
-            this.readCount = readCount;
-            this.scanCommand = CallCursors.hasScan(request.command()) ? request.command() : null;
+            this.isWrite = request.command().isWrite();
+            this.hasScan = CallCursors.hasScan(request.command());
+        }
+
+        int estimateReplyBytes() {
+            if (isWrite) {
+                return 0;
+            }
+            int replyBytes = replySizes.estimateBytes(replySizes.getShape(request.command()));
+            return replyBytes == ReplySizeEstimator.UNKNOWN_BYTES ? (int) memory.getEstimatedReplyBytes() : replyBytes;
+        }
+
+        /** Adds the call to the connection's counts, or with {@code sign} -1 removes it. */
+        void countRequest(int sign) {
+            pendingCount += sign;
+            memory.addBytes(sign * requestBytes);
+            if (requestBytes < BULK_BYTES) {
+                smallRequestBytes += sign * requestBytes;
+            } else {
+                largeRequestBytes += sign * requestBytes;
+            }
+        }
+
+        void submitRequest(int replyBytes) {
+            reservedBytes = replyBytes;
+            reservedReplyBytes += replyBytes;
+            router.submitRequest(request, this);
         }
 
         @Override
         public void accept(CallResult received) {
-            CallResult result = memory.admitResult(received, readCount == 0);
-            pendingCount--;
-            pendingReadCount -= readCount;
-            memory.addBytes(-requestBytes);
-            memory.recordReplySize(received.reply().length);
+            CallResult result = memory.admitResult(received, isWrite);
+            countRequest(-1);
+            reservedReplyBytes -= reservedBytes;
+            if (!received.isError()) {
+                memory.recordReplySize(received.reply().length);
+            }
             if (!isClosed) {
-                byte[] reply =
-                        scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
+                byte[] reply = hasScan ? CallCursors.convertReply(request.command(), result.reply()) : result.reply();
                 writeReply(callId, result.computeTokenEntry(tokenSequence), reply);
                 progressListener.run();
             }

@@ -4,6 +4,7 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
+import io.shardgate.router.dispatch.CallDispatcher;
 
 /**
  * Keeps one connection's plain writes from running after a stall of the router if the client has closed the connection. That
@@ -74,7 +75,7 @@ final class StallGuard {
 
     private void scheduleCheck(int remainingCheckCount) {
         long startReceivedBytes = channel.getReceivedBytes();
-        environment.scheduleTask(Router.CLOSE_DETECTION_NANOS, () -> {
+        environment.scheduleTask(CallDispatcher.CLOSE_DETECTION_NANOS, () -> {
             boolean hasQueuedInput = channel.getReceivedBytes() - startReceivedBytes >= MIN_QUEUED_INPUT_BYTES;
             if (hasQueuedInput && !isClientClosed && remainingCheckCount > 1) {
                 scheduleCheck(remainingCheckCount - 1);

@@ -5,14 +5,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
-import io.shardgate.router.Router;
+import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RoutedRequest.State;
+import io.shardgate.router.routing.ConcurrencyLimit;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.Shard;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -23,7 +26,13 @@ import java.util.function.Consumer;
  * sets {@link RoutedRequest#isOutcomeUnknown}, and from then on the write ends in a node's reply or in {@code TIMEOUT}.
  */
 public final class CallDispatcher {
+    /** How long a plain write waits after a stall, so that the router reads a close that its client has sent meanwhile. */
+    public static final long CLOSE_DETECTION_NANOS = MILLISECONDS.toNanos(50);
+
     static final long TIMEOUT_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+    /** The part of a timeout that is left for executing a request and returning its reply. */
+    private static final long ANSWER_TIME_NANOS = AdmissionLimits.REQUEST_TIMEOUT_NANOS / 10;
+
     private static final int GROUP_LIMIT_DIVISOR = 4;
     /** With fewer unanswered reads on a group, waiting for a busy member adds no load that matters. */
     private static final int MIN_SHEDDING_CALL_COUNT = 128;
@@ -40,6 +49,7 @@ public final class CallDispatcher {
     final DeferredCalls deferredCalls;
     final RequestIdGenerator requestIds;
     final GroupProber prober;
+    final ReplySizeEstimator replySizes = new ReplySizeEstimator();
 
     public CallDispatcher(
             Environment environment,
@@ -55,27 +65,31 @@ public final class CallDispatcher {
         placement = new ReadPlacement(settings, environment.getRandom());
         metrics = new RouterMetrics(environment.getMetrics(), calls);
         requestIds = new RequestIdGenerator(environment);
-        deferredCalls = new DeferredCalls(environment, routes, this::routeCall);
+        deferredCalls = new DeferredCalls(environment, routes, this::routeCall, this::admitCall);
         prober = new GroupProber(routes, reachability);
     }
 
     public void submitRequest(ShardRequest request, Consumer<CallResult> callback) {
         boolean isWrite = request.command().isWrite();
         Group group = routes.findGroup(routes.getShard(request.shardId()).groupId);
-        int limit = isWrite ? settings.maxCallCount() : settings.maxCallCount() / 2;
-        // Waiting writes do not count against the reads of a group, which other members answer.
-        int groupCallCount = group == null ? 0 : isWrite ? group.callCount : group.readCount;
-        if (calls.getSize() >= limit || groupCallCount >= limit / GROUP_LIMIT_DIVISOR) {
-            metrics.recordResult(isWrite, Status.TRYAGAIN, 0);
-            callback.accept(CallErrors.ROUTER_OVERLOADED);
-            return;
-        }
         long nowNanos = environment.getNanoTime();
         byte[] requestId = isWrite ? request.requestId() : null;
         if (isWrite && requestId == null) {
             requestId = requestIds.generateRequestId(routes.getShard(request.shardId()), nowNanos);
         }
-        RoutedRequest call = new RoutedRequest(request, requestId, nowNanos, callback);
+        RoutedRequest call = new RoutedRequest(request, requestId, replySizes, nowNanos, callback);
+        call.isInSparseFlow = calls.isSparseFlow(call.flowId);
+        int limit = settings.maxCallCount() / (isWrite ? 1 : 2);
+        limit += call.isInSparseFlow ? ConcurrencyLimit.computeReserve(limit) : 0;
+        // Waiting writes do not count against the reads of a group, which other members answer.
+        int groupCallCount = group == null
+                ? 0
+                : isWrite ? group.callCount - (call.isInSparseFlow ? group.readCount : 0) : group.readCount;
+        if (calls.getSize() >= limit || groupCallCount >= limit / GROUP_LIMIT_DIVISOR) {
+            metrics.recordResult(isWrite, Status.TRYAGAIN, 0);
+            callback.accept(CallErrors.ROUTER_OVERLOADED);
+            return;
+        }
         calls.addCall(call);
         if (group != null) {
 
@@ -86,12 +100,25 @@ public final class CallDispatcher {
             group.callCount++;
             group.readCount += isWrite ? 0 : 1;
         }
-        routeCall(call, nowNanos);
+        if (call.expectedReplyBytes >= AdmissionLimits.BULK_BYTES) {
+            deferredCalls.bulkReads.addRead(call, nowNanos);
+        } else {
+            routeCall(call, nowNanos);
+        }
+    }
+
+    public ReplySizeEstimator getReplySizes() {
+        return replySizes;
     }
 
     void routeCall(RoutedRequest call, long nowNanos) {
         if (isDeadlineNear(call.deadlineNanos, nowNanos)) {
             expireCall(call, nowNanos);
+            return;
+        }
+        if (nowNanos - call.request.clientDeadlineNanos() >= 0) {
+            completeCall(
+                    call, call.isOutcomeUnknown ? CallErrors.ABANDONED_AFTER_SEND : CallErrors.ABANDONED, nowNanos);
             return;
         }
         if (withholdAfterStall(call, nowNanos)) {
@@ -122,9 +149,9 @@ public final class CallDispatcher {
         if (node != null && !node.peer.isWritable() && call.isLarge()) {
             call.delayReason = "the connection to the storage node is congested";
             deferredCalls.holdCall(call, nowNanos);
-        } else if (node != null && call.isWrite && node.isAtWriteLimit()) {
-            deferredCalls.addExcessWrite(call, node);
-            holdExcessWrite(call, nowNanos);
+        } else if (node != null && call.isWrite && node.isAtWriteLimit(call.isInSparseFlow)) {
+            call.delayReason = "the primary is overloaded";
+            deferredCalls.excessWrites.addWrite(call, node);
         } else if (node != null && node.health != Node.Health.DISCONNECTED) {
             sendCall(call, node, nowNanos);
         } else if (!call.isWrite
@@ -156,7 +183,7 @@ public final class CallDispatcher {
             expireCall(call, nowNanos);
             return true;
         }
-        if (hasRouterStalled && nowNanos - stallDetector.getStallEndNanos() < Router.CLOSE_DETECTION_NANOS) {
+        if (hasRouterStalled && nowNanos - stallDetector.getStallEndNanos() < CLOSE_DETECTION_NANOS) {
             deferredCalls.holdCall(call, nowNanos);
             return true;
         }
@@ -172,14 +199,32 @@ public final class CallDispatcher {
         }
     }
 
-    /** A write that is sent in the second half of its timeout would probably end in {@code TIMEOUT}. */
-    private void holdExcessWrite(RoutedRequest call, long nowNanos) {
-        call.delayReason = "the primary is overloaded";
-        if (!call.isOutcomeUnknown && nowNanos - call.startNanos > call.deadlineNanos - nowNanos) {
-            shedCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
-        } else {
-            deferredCalls.holdCall(call, nowNanos);
+    /** Routes a call for which a window has room. */
+    private void admitCall(RoutedRequest call, long nowNanos) {
+        if (!shedIfLate(call, nowNanos)) {
+            routeCall(call, nowNanos);
         }
+    }
+
+    /** Refuses a call that has waited for a window for too long, unless it has to learn its outcome or is pipelined. */
+    boolean shedIfLate(RoutedRequest call, long nowNanos) {
+        boolean isShed = call.isPastHalfOfTimeout(nowNanos) && !call.isOutcomeUnknown && !call.request.isPipelined();
+        if (isShed) {
+            completeCall(call, call.isWrite ? CallErrors.GROUP_OVERLOADED : CallErrors.ROUTER_OVERLOADED, nowNanos);
+        }
+        return isShed;
+    }
+
+    /** Returns for how long a node may start {@code call}, so that its answer arrives while this router still waits for it. */
+    private int computeTimeoutMillis(RoutedRequest call, long nowNanos) {
+        long waitNanos = Math.min(
+                call.deadlineNanos - nowNanos, call.isWrite ? Long.MAX_VALUE : AdmissionLimits.READ_RESEND_NANOS);
+        long answerNanos = Math.min(waitNanos / 2, ANSWER_TIME_NANOS);
+        return Math.clamp(
+                TimeUnit.NANOSECONDS.toMillis(
+                        Math.min(waitNanos - answerNanos, call.request.clientDeadlineNanos() - nowNanos)),
+                1,
+                Integer.MAX_VALUE);
     }
 
     private void sendCall(RoutedRequest call, Node node, long nowNanos) {
@@ -199,8 +244,8 @@ public final class CallDispatcher {
                 request.floorSequence(),
                 call.isWrite ? requestIds.getTimeMillis(nowNanos) : 0,
                 request.isClientClosed() != null,
-                0,
-                0));
+                call.flowId,
+                computeTimeoutMillis(call, nowNanos)));
     }
 
     void expireCall(RoutedRequest call, long nowNanos) {
@@ -214,9 +259,7 @@ public final class CallDispatcher {
     void completeCall(RoutedRequest call, CallResult result, long nowNanos) {
         call.stopWaiting();
         call.transitionTo(State.COMPLETED);
-        if (call.excessQueue != null) {
-            call.excessQueue.removeStaleEntries();
-        }
+        deferredCalls.bulkReads.handleCompletion(call);
         calls.removeCall(call);
         if (call.admittingGroup != null) {
             call.admittingGroup.callCount--;

@@ -12,6 +12,10 @@ final class CallErrors {
     static final CallResult GROUP_OVERLOADED =
             CallResult.createError(Status.TRYAGAIN, "the shard's replicas are overloaded");
     static final CallResult DISK_BUSY = CallResult.createError(Status.TRYAGAIN, "the shard's disks are overloaded");
+    static final CallResult ABANDONED =
+            CallResult.createError(Status.TRYAGAIN, "the call was not executed within its timeout");
+    static final CallResult ABANDONED_AFTER_SEND =
+            CallResult.createError(Status.TIMEOUT, "the outcome of the write is unknown after the call's timeout");
     private static final CallResult THROTTLED =
             CallResult.createError(Status.TRYAGAIN, "a move is throttling the shard's writes");
     private static final CallResult NO_SPACE = CallResult.createError(

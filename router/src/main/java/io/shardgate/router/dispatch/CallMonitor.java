@@ -106,8 +106,15 @@ public final class CallMonitor {
                 // The shard has moved, so the read does not depend on the failover.
                 call.stopWaiting();
                 deferredCalls.retryCall(call, nowNanos);
+            } else if (call.getState() == State.AWAITING_WINDOW
+                    && !dispatcher.shedIfLate(call, nowNanos)
+                    && call.isWrite
+                    && call.hasNewEpoch(routes)) {
+                call.stopWaiting();
+                deferredCalls.retryCall(call, nowNanos);
             }
         });
+        deferredCalls.excessWrites.checkQueues(nowNanos);
     }
 
     private void checkCallInFlight(RoutedRequest call, Node node, long nowNanos) {

@@ -16,6 +16,10 @@ public final class CallTable {
     /** A call ID that matches no call. */
     public static final long NO_CALL_ID = 0;
 
+    private static final int FLOW_BUCKET_BITS = 10;
+    private static final int SPARSE_FLOW_DIVISOR = 16;
+
+    private final int[] callCountsByFlowBucket = new int[1 << FLOW_BUCKET_BITS];
     private @Nullable RoutedRequest[] calls = new RoutedRequest[64];
     private int[] freeIndexes = new int[64];
     private int freeCount;
@@ -31,7 +35,17 @@ public final class CallTable {
         return usedLength - freeCount;
     }
 
+    /** Returns whether the flow has only a small part of the calls. */
+    boolean isSparseFlow(int flowId) {
+        return callCountsByFlowBucket[computeFlowBucket(flowId)] < getSize() / SPARSE_FLOW_DIVISOR;
+    }
+
+    private static int computeFlowBucket(int flowId) {
+        return (flowId * 0x9E3779B9) >>> (Integer.SIZE - FLOW_BUCKET_BITS);
+    }
+
     void addCall(RoutedRequest call) {
+        callCountsByFlowBucket[computeFlowBucket(call.flowId)]++;
         if (freeCount == 0 && usedLength == calls.length) {
             calls = Arrays.copyOf(calls, usedLength * 2);
             freeIndexes = new int[usedLength * 2];
@@ -41,6 +55,7 @@ public final class CallTable {
     }
 
     void removeCall(RoutedRequest call) {
+        callCountsByFlowBucket[computeFlowBucket(call.flowId)]--;
         calls[call.tableIndex] = null;
         freeIndexes[freeCount++] = call.tableIndex;
         if (freeCount == usedLength) {

@@ -6,7 +6,6 @@ import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.router.dispatch.RoutedRequest.State;
 import io.shardgate.router.routing.Group;
-import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.RoutingTable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +15,7 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * Owns every unanswered call that is not in flight, and decides when each is routed again: after a backoff, in the order of
- * a {@link FailoverQueue}, or when its primary has answered another write.
+ * a {@link FailoverQueue}, or when its window has room.
  */
 final class DeferredCalls {
     /**
@@ -26,17 +25,16 @@ final class DeferredCalls {
 
     private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
-    /** Above 1, so that the held writes also fill a limit that has risen. */
-    private static final int ADMISSIONS_PER_REPLY = 2;
-
     private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(1);
     private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(32);
+
+    final ExcessWrites excessWrites;
+    final BulkReadWindow bulkReads;
 
     private final Environment environment;
     private final ObjLongConsumer<RoutedRequest> router;
     private final RoutingTable routes;
     private final Map<Group, FailoverQueue> failoverQueuesByGroup = new HashMap<>();
-    private final Map<Node, ExcessWrites> excessWritesByNode = new HashMap<>();
     private final CoalescedTask timedRetryTask;
     private final CoalescedTask deferredRetryTask;
 
@@ -46,10 +44,16 @@ final class DeferredCalls {
     private long resendIntervalStartNanos;
     private int resendCount;
 
-    /** {@code router} gets a call and the time, and sends, holds or completes the call. */
-    DeferredCalls(Environment environment, RoutingTable routes, ObjLongConsumer<RoutedRequest> router) {
+    /** {@code router} gets a call and the time, and sends, holds or completes the call; {@code admitter} does so after a window. */
+    DeferredCalls(
+            Environment environment,
+            RoutingTable routes,
+            ObjLongConsumer<RoutedRequest> router,
+            ObjLongConsumer<RoutedRequest> admitter) {
         this.environment = environment;
         this.router = router;
+        excessWrites = new ExcessWrites(admitter);
+        bulkReads = new BulkReadWindow(environment, admitter);
         this.routes = routes;
         resendIntervalStartNanos = environment.getNanoTime();
         timedRetryTask = new CoalescedTask(environment, () -> retryHeldCalls(false));
@@ -90,22 +94,6 @@ final class DeferredCalls {
 
     void awaitFailover(RoutedRequest call, Group group, long nowNanos) {
         getFailoverQueue(group).addCall(call, nowNanos);
-    }
-
-    /** Lets a reply of {@code primary} end the backoff of {@code call}. */
-    void addExcessWrite(RoutedRequest call, Node primary) {
-        excessWritesByNode.computeIfAbsent(primary, _ -> new ExcessWrites()).addCall(call);
-    }
-
-    void admitExcessWrites(Node node, long nowNanos) {
-        ExcessWrites writes = excessWritesByNode.get(node);
-        for (int i = 0; writes != null && i < ADMISSIONS_PER_REPLY && !node.isAtWriteLimit(); i++) {
-            RoutedRequest call = writes.pollHeldCall();
-            if (call != null) {
-                call.stopWaiting();
-                router.accept(call, nowNanos);
-            }
-        }
     }
 
     private FailoverQueue getFailoverQueue(Group group) {

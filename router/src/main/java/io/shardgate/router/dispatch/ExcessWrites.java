@@ -1,56 +1,59 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.core.runtime.FairQueue;
 import io.shardgate.router.dispatch.RoutedRequest.State;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
+import io.shardgate.router.routing.Node;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
 
 /**
- * The held writes that exceeded one primary's limit, oldest first. Each reply admits the oldest. Otherwise new writes would
- * take every free slot, and a held one could wait for its whole timeout (journal/throughput.md).
+ * The writes that exceed their primary's limit. They get each free slot, because otherwise new writes would take all of them,
+ * and a waiting one could wait for its whole timeout.
  */
-@SuppressWarnings("ReferenceEquality")
 final class ExcessWrites {
-    private final ArrayDeque<RoutedRequest> calls = new ArrayDeque<>();
+    /** The cost of a write besides its bytes. */
+    private static final int WRITE_OVERHEAD_BYTES = 1 << 10;
 
-    /** Adds {@code call} unless it is in this queue already. */
-    void addCall(RoutedRequest call) {
-        ExcessWrites formerQueue = call.excessQueue;
-        if (formerQueue != this) {
-            call.excessQueue = this;
-            calls.add(call);
-            if (formerQueue != null) {
-                formerQueue.removeStaleEntries();
+    private final ObjLongConsumer<RoutedRequest> router;
+    private final Map<Node, FairQueue<RoutedRequest>> queuesByPrimary = new LinkedHashMap<>();
+
+    /** {@code router} gets a call and the time, and sends, holds or completes the call. */
+    ExcessWrites(ObjLongConsumer<RoutedRequest> router) {
+        this.router = router;
+    }
+
+    void addWrite(RoutedRequest call, Node primary) {
+        call.transitionTo(State.AWAITING_WINDOW);
+        queuesByPrimary
+                .computeIfAbsent(primary, _ -> new FairQueue<>())
+                .addRequest(call, call.flowId, call.deadlineNanos);
+    }
+
+    void releaseWrites(Node primary, long nowNanos) {
+        FairQueue<RoutedRequest> queue = queuesByPrimary.isEmpty() ? null : queuesByPrimary.get(primary);
+        while (queue != null && !queue.isEmpty() && !primary.isAtWriteLimit(queue.getNext().isInSparseFlow)) {
+            RoutedRequest call = queue.removeNext(WRITE_OVERHEAD_BYTES + queue.getNext().requestBytes);
+            if (call.getState() == State.AWAITING_WINDOW) {
+                call.stopWaiting();
+                router.accept(call, nowNanos);
             }
         }
     }
 
-    /** Runs whenever one of the calls completes or changes its queue, so that a dead primary's queue becomes empty. */
-    void removeStaleEntries() {
-        while (!calls.isEmpty()
-                && (calls.element().getState() != State.IN_BACKOFF || calls.element().excessQueue != this)) {
-            removeFirst();
+    /** Fills the slots that no reply has freed, and forgets the writes that have expired or moved to another primary. */
+    void checkQueues(long nowNanos) {
+        for (Node primary : List.copyOf(queuesByPrimary.keySet())) {
+            releaseWrites(primary, nowNanos);
         }
+        queuesByPrimary
+                .values()
+                .forEach(queue -> queue.removeExpired(call -> call.getState() != State.AWAITING_WINDOW));
+        queuesByPrimary.values().removeIf(FairQueue::isEmpty);
     }
 
-    int getSize() {
-        return calls.size();
-    }
-
-    /** Removes and returns the oldest call that is still held. */
-    @Nullable
-    RoutedRequest pollHeldCall() {
-        while (!calls.isEmpty()) {
-            RoutedRequest call = removeFirst();
-            if (call.getState() == State.IN_BACKOFF) {
-                return call;
-            }
-        }
-        return null;
-    }
-
-    private RoutedRequest removeFirst() {
-        RoutedRequest call = calls.remove();
-        call.excessQueue = call.excessQueue == this ? null : call.excessQueue;
-        return call;
+    boolean isEmpty() {
+        return queuesByPrimary.isEmpty();
     }
 }

@@ -76,7 +76,7 @@ final class ReadPlacement {
     boolean isOverloaded(Group group, long nowNanos) {
         for (Role role : ROLES) {
             Node node = group.getNode(role);
-            if (node.health == Node.Health.RESPONSIVE && isAtLimit(node, nowNanos)) {
+            if (node.health == Node.Health.RESPONSIVE && isAtLimit(node, false, nowNanos)) {
                 return true;
             }
         }
@@ -110,12 +110,14 @@ final class ReadPlacement {
         }
         // A read that every member has failed ignores earlier refusals, so that it is answered right after a failover.
         boolean isAvoided = call.backoffNanos == 0 && node.unavailableUntilNanos - nowNanos > 0;
-        return (call.failedRoles & node.role.getBit()) == 0 && !isAvoided && !isAtLimit(node, nowNanos);
+        return (call.failedRoles & node.role.getBit()) == 0
+                && !isAvoided
+                && !isAtLimit(node, call.isInSparseFlow, nowNanos);
     }
 
-    private boolean isAtLimit(Node node, long nowNanos) {
+    private boolean isAtLimit(Node node, boolean isSparseFlow, long nowNanos) {
         int limit = settings.maxReadsPerNode() / (node.role == Role.PRIMARY ? PRIMARY_LIMIT_DIVISOR : 1);
-        return node.readCount >= Math.min(limit, node.readLimit.getLimit()) || node.overloadedUntilNanos - nowNanos > 0;
+        return node.isAtReadLimit(limit, isSparseFlow) || (!isSparseFlow && node.overloadedUntilNanos - nowNanos > 0);
     }
 
     /** Under lag, only token reads with a reached entry qualify, and rarely one more to refresh the position. */

@@ -60,6 +60,7 @@ public final class ResponseHandler {
             boolean isAbandonedSend = !node.equals(call.findNode());
             node.group.silenceTimeout.recordAnswer(nowNanos - sendNanos, isAbandonedSend, nowNanos);
             metrics.recordRead(node.role);
+            dispatcher.replySizes.recordReply(call.shape, reply.reply().length);
             if (call.isFreshRead) {
                 routes.getShard(call.shardId).freshReadStall.recordAnswer(nowNanos);
             }
@@ -67,7 +68,7 @@ public final class ResponseHandler {
         // The original of a client's ID may predate this request, even if this router has retried it too.
         Status status = reply.isDuplicate() && !call.hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;
         call.stopWaiting();
-        deferredCalls.admitExcessWrites(node, nowNanos);
+        deferredCalls.excessWrites.releaseWrites(node, nowNanos);
         dispatcher.completeCall(call, new CallResult(status, reply.reply(), reply.sequence()), nowNanos);
     }
 
@@ -85,18 +86,22 @@ public final class ResponseHandler {
         call.isOutcomeUnknown |= call.isWrite && reason == RefusalReason.OUTCOME_UNKNOWN;
         call.hasWaitedThroughStall |= reason == RefusalReason.STALLED;
         call.recordWait(nowNanos);
+        // A node has a separate limit for large requests, so their refusal says nothing about small ones.
+        if (reason == RefusalReason.OVERLOADED && !call.isLarge()) {
+            node.recordOverload(call.isWrite);
+        }
         CallResult finalError = CallErrors.findFinalError(reason);
         if (!call.isOutcomeUnknown && finalError != null) {
             dispatcher.completeCall(call, finalError, nowNanos);
         } else if (reason == RefusalReason.DISK_BUSY && !call.isOutcomeUnknown && !hasOtherDisk(call, node)) {
             dispatcher.shedCall(call, CallErrors.DISK_BUSY, nowNanos);
+        } else if (reason == RefusalReason.EXPIRED && !call.isOutcomeUnknown) {
+            dispatcher.shedCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
         } else if (!call.isWrite) {
             if (reason == RefusalReason.BEHIND) {
                 placement.recordHints(node, routes.getShard(call.shardId), refusal.hints());
             }
-            if (reason == RefusalReason.OVERLOADED) {
-                node.readLimit.recordOverload(node.readCount);
-            }
+
             placement.recordRefusal(node, reason, nowNanos);
             call.failedRoles |= node.role.getBit();
             dispatcher.routeCall(call, nowNanos);

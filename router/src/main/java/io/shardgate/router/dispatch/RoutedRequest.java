@@ -2,6 +2,10 @@ package io.shardgate.router.dispatch;
 
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.admission.ReplySizeEstimator;
+import io.shardgate.protocol.admission.TrafficClass;
+import io.shardgate.protocol.command.CommandType;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
@@ -22,10 +26,10 @@ final class RoutedRequest {
         IN_BACKOFF,
         /** Waits in a {@link FailoverQueue}. */
         AWAITING_FAILOVER,
+        /** A write waits in {@link ExcessWrites}, and a read in the {@link BulkReadWindow}. */
+        AWAITING_WINDOW,
         COMPLETED
     }
-
-    private static final int LARGE_REQUEST_BYTES = 64 << 10;
 
     final ShardRequest request;
     final Consumer<CallResult> callback;
@@ -41,6 +45,17 @@ final class RoutedRequest {
 
     /** Whether this is a read that needs a read index whatever the member's position. */
     final boolean isFreshRead;
+
+    final int requestBytes;
+
+    /** The {@link ReplySizeEstimator}'s shape and estimate for a read; 0 for a write. */
+    final int shape;
+
+    final int expectedReplyBytes;
+    final int flowId;
+
+    /** Whether its flow had only a small part of the router's calls when this one arrived. */
+    boolean isInSparseFlow;
 
     /** Present exactly for a write. */
     byte @Nullable [] requestId;
@@ -77,8 +92,10 @@ final class RoutedRequest {
 
     private State state = State.ROUTING;
 
-    @Nullable
-    ExcessWrites excessQueue;
+    boolean isInBulkWindow;
+
+    /** When the {@link BulkReadWindow} began to count the call. */
+    long bulkWindowNanos;
 
     long retryNanos;
     long backoffNanos;
@@ -86,7 +103,12 @@ final class RoutedRequest {
     /** Why the call is not answered yet; part of the error at its deadline. */
     String delayReason = "the storage node did not answer";
 
-    RoutedRequest(ShardRequest request, byte @Nullable [] requestId, long startNanos, Consumer<CallResult> callback) {
+    RoutedRequest(
+            ShardRequest request,
+            byte @Nullable [] requestId,
+            ReplySizeEstimator replySizes,
+            long startNanos,
+            Consumer<CallResult> callback) {
         this.request = request;
         this.requestId = requestId;
         this.startNanos = startNanos;
@@ -96,6 +118,10 @@ final class RoutedRequest {
         this.deadlineNanos = request.deadlineNanos();
         this.shardId = request.shardId();
         this.isFreshRead = !isWrite && (request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE);
+        this.requestBytes = countBytes(request.command().arguments());
+        this.shape = isWrite ? 0 : replySizes.getShape(request.command());
+        this.expectedReplyBytes = isWrite ? 0 : replySizes.estimateBytes(shape);
+        this.flowId = classifyTraffic().createFlowId(request.clientHash());
     }
 
     State getState() {
@@ -121,7 +147,7 @@ final class RoutedRequest {
         node = receiver;
         sendNanos = nowNanos;
         sendCount++;
-        receiver.addPendingCount(isWrite, 1);
+        receiver.addPendingCount(isWrite, isInSparseFlow, 1);
     }
 
     /** Returns to {@link State#ROUTING}. A queue that still lists the call skips that entry. */
@@ -130,7 +156,7 @@ final class RoutedRequest {
             throw createTransitionError(State.ROUTING);
         }
         if (node != null) {
-            node.addPendingCount(isWrite, -1);
+            node.addPendingCount(isWrite, isInSparseFlow, -1);
             node = null;
         }
         state = State.ROUTING;
@@ -167,10 +193,28 @@ final class RoutedRequest {
 
     /** Returns whether the call should wait for a congested connection instead of adding to its send buffer. */
     boolean isLarge() {
-        long byteCount = 0;
-        for (byte[] argument : request.command().arguments()) {
+        return requestBytes >= AdmissionLimits.BULK_BYTES;
+    }
+
+    /** A call that is sent in the second half of its timeout would probably time out. */
+    boolean isPastHalfOfTimeout(long nowNanos) {
+        return nowNanos - startNanos > deadlineNanos - nowNanos;
+    }
+
+    private TrafficClass classifyTraffic() {
+        if (request.command().type() == CommandType.SHARDSCAN) {
+            return TrafficClass.SCAN;
+        } else if (isLarge() || expectedReplyBytes >= AdmissionLimits.BULK_BYTES) {
+            return TrafficClass.BULK;
+        }
+        return request.isPipelined() ? TrafficClass.PIPELINED : TrafficClass.INTERACTIVE;
+    }
+
+    private static int countBytes(byte[][] arguments) {
+        int byteCount = 0;
+        for (byte[] argument : arguments) {
             byteCount += argument.length;
         }
-        return byteCount > LARGE_REQUEST_BYTES;
+        return byteCount;
     }
 }

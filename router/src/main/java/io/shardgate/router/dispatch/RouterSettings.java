@@ -1,7 +1,9 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.router.Router;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +24,10 @@ public record RouterSettings(
         boolean arePlainIncrementsAllowed,
         int maxCallCount,
         int maxReadsPerNode) {
-    public static final long DEFAULT_REQUEST_TIMEOUT_MILLIS = 1_500;
-    public static final int DEFAULT_MAX_CALL_COUNT = 65_536;
-    public static final int DEFAULT_MAX_READS_PER_NODE = 4_096;
+    public static final long DEFAULT_REQUEST_TIMEOUT_MILLIS =
+            TimeUnit.NANOSECONDS.toMillis(AdmissionLimits.REQUEST_TIMEOUT_NANOS);
+    public static final int DEFAULT_MAX_CALL_COUNT = 4 * AdmissionLimits.MAX_QUEUE_LENGTH;
+    public static final int DEFAULT_MAX_READS_PER_NODE = AdmissionLimits.MAX_QUEUE_LENGTH / 4;
 
     public RouterSettings {
         coordinatorAddresses = List.copyOf(coordinatorAddresses);
@@ -34,9 +37,9 @@ public record RouterSettings(
         if (requestTimeoutMillis < 1) {
             throw new IllegalArgumentException("requestTimeoutMillis=" + requestTimeoutMillis + " must be positive");
         }
-        if (maxCallCount < 8 || maxCallCount > CallTable.MAX_CAPACITY) {
+        if (maxCallCount < 8 || maxCallCount > CallTable.MAX_CAPACITY / 2) {
             throw new IllegalArgumentException(
-                    "maxCallCount=" + maxCallCount + " must be between 8 and " + CallTable.MAX_CAPACITY);
+                    "maxCallCount=" + maxCallCount + " must be between 8 and " + CallTable.MAX_CAPACITY / 2);
         }
         if (maxReadsPerNode < 4) {
             throw new IllegalArgumentException("maxReadsPerNode=" + maxReadsPerNode + " must be at least 4");

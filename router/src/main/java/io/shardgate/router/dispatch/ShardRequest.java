@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param isPipelined whether the request is part of an ordered pipeline, and so waits for an overloaded node instead of
  *     being refused. The {@link PipelineWindow} bounds the number of those
  * @param isClientClosed present exactly for a plain write; tells whether its client has closed the connection
+ * @param clientHash equal for all connections of one client, on every router
+ * @param clientDeadlineNanos the time after which the client no longer waits, at most {@code deadlineNanos}. The request is
+ *     not started later, but no promise depends on that
  */
 public record ShardRequest(
         int shardId,
@@ -25,4 +28,6 @@ public record ShardRequest(
         byte @Nullable [] requestId,
         long deadlineNanos,
         boolean isPipelined,
-        @Nullable BooleanSupplier isClientClosed) {}
+        @Nullable BooleanSupplier isClientClosed,
+        int clientHash,
+        long clientDeadlineNanos) {}

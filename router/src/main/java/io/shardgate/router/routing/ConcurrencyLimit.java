@@ -1,47 +1,50 @@
 package io.shardgate.router.routing;
 
+import static io.shardgate.protocol.admission.AdmissionLimits.MAX_NODE_DELAY_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Adapts the limit of unanswered reads, or writes, on one node to that node's queue. A fixed limit cannot do so, because
- * the queue is the sum over an unknown number of routers.
+ * Limits the unanswered reads, or writes, on one node. The node's own queue is the better place to wait, because it orders the
+ * requests of all routers. So the limit applies only once that queue overflows.
  *
- * <p>As in CoDel, the signal is the minimum latency in a window. A pause or one large request raises some latencies; only
- * a persistent queue raises all of them. The limit is then what the node answers within the allowed delay. A
- * node that sheds its own queue keeps latencies low, so its {@code OVERLOADED} refusal is the same signal.
+ * <p>An {@code OVERLOADED} refusal does not free its slot. Refusing costs nearly as much as a cached read, so hundreds of
+ * routers that replaced each refused request would keep the node overloaded.
  *
- * <p>A node that reports a saturated event loop gets a much shorter queue, down to one request of each router, because
- * its replication messages wait behind the requests of all routers; see journal/fleet.md.
+ * <p>A node cannot see a queue in the network or behind its log. Therefore the limit is also what the node answers within
+ * the allowed delay, once even the fastest answer takes half of that. That is longer than a round trip to another region.
  */
 public final class ConcurrencyLimit {
-    private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
-    private static final long BUSY_LOOP_LATENCY_NANOS = MILLISECONDS.toNanos(40);
-    private static final int BUSY_LOOP_PERCENT = 90;
-    private static final int UNDERUSED_LOOP_PERCENT = 50;
-    private static final int MIN_LIMIT = 128;
     static final int MAX_LIMIT = 1 << 18;
 
-    private final long saturatedLatencyNanos;
-    private final long maxDelayNanos;
+    private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
+    private static final int UNDERUSED_LOOP_PERCENT = 50;
+
+    /** Only refusals by a busy event loop lower the limit further. */
+    private static final int MIN_LIMIT = 128;
+
+    private static final int GROWTH_DIVISOR = 4;
+    private static final int RESERVE_DIVISOR = 4;
+
     private int limit = MAX_LIMIT;
     private int answerCount;
     private boolean isOverloadReported;
     private long windowStartNanos;
     private long minLatencyNanos = Long.MAX_VALUE;
 
-    /** {@code saturatedLatencyMillis} is the minimum latency above which the node's rate counts as its capacity. */
-    public ConcurrencyLimit(long saturatedLatencyMillis, long maxDelayMillis) {
-        saturatedLatencyNanos = MILLISECONDS.toNanos(saturatedLatencyMillis);
-        maxDelayNanos = MILLISECONDS.toNanos(maxDelayMillis);
+    /** Returns how many requests of sparse flows are admitted although a batch job has reached {@code limit}. */
+    public static int computeReserve(int limit) {
+        return limit / RESERVE_DIVISOR;
     }
 
     public int getLimit() {
         return limit;
     }
 
-    /** Records an {@code OVERLOADED} refusal, which takes effect at the end of the window. */
-    public void recordOverload(int pendingCount) {
-        isOverloadReported |= pendingCount >= MIN_LIMIT / 2;
+    /** Records an {@code OVERLOADED} refusal by a node that has {@code pendingCount} more requests from this router. */
+    public void recordOverload(int pendingCount, int utilizationPercent) {
+        isOverloadReported = true;
+        limit = Math.max(
+                utilizationPercent < UNDERUSED_LOOP_PERCENT ? MIN_LIMIT : 1, Math.min(limit - 1, pendingCount));
     }
 
     /** Records an answered, refused or abandoned request on a node that has {@code pendingCount} more from this router. */
@@ -62,14 +65,12 @@ public final class ConcurrencyLimit {
     }
 
     private int computeLimit(int pendingCount, int utilizationPercent, long elapsedNanos) {
-        if (utilizationPercent >= BUSY_LOOP_PERCENT && minLatencyNanos > BUSY_LOOP_LATENCY_NANOS) {
-            return Math.max(1, Math.min(limit, pendingCount) * 3 / 4);
-        }
-        long sustainableCount = answerCount * maxDelayNanos / elapsedNanos;
-        boolean isQueued = isOverloadReported
-                || (minLatencyNanos > saturatedLatencyNanos && pendingCount > Math.max(sustainableCount, MIN_LIMIT));
+        long sustainableCount = answerCount * MAX_NODE_DELAY_NANOS / elapsedNanos;
+        boolean isQueued = minLatencyNanos > MAX_NODE_DELAY_NANOS / 2
+                && pendingCount >= Math.min(limit, Math.max(sustainableCount, MIN_LIMIT));
+        long grownLimit = isOverloadReported ? limit : limit + Math.ceilDiv(limit, GROWTH_DIVISOR);
         // If hundreds of routers returned to MIN_LIMIT at once, they would overload the node again.
         int minLimit = utilizationPercent < UNDERUSED_LOOP_PERCENT ? MIN_LIMIT : Math.min(limit, MIN_LIMIT);
-        return Math.clamp(isQueued ? sustainableCount : limit + (limit + 1L) / 2, minLimit, MAX_LIMIT);
+        return Math.clamp(isQueued ? Math.min(sustainableCount, grownLimit) : grownLimit, minLimit, MAX_LIMIT);
     }
 }

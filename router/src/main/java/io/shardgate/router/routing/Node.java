@@ -21,11 +21,8 @@ public final class Node {
     private static final long UNANSWERED_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     public final Peer peer;
-    /** An excess read fails, so only a long queue counts. */
-    public final ConcurrencyLimit readLimit = new ConcurrencyLimit(150, 30);
-
-    /** An excess write waits in the router, so the limit can apply before the queue outlasts the request timeout. */
-    public final ConcurrencyLimit writeLimit = new ConcurrencyLimit(50, 300);
+    public final ConcurrencyLimit readLimit = new ConcurrencyLimit();
+    public final ConcurrencyLimit writeLimit = new ConcurrencyLimit();
 
     public Group group;
     public Role role;
@@ -48,6 +45,10 @@ public final class Node {
     /** Neither a message nor a disconnect has followed the last {@link RouteRequest}. */
     public boolean isRouteRequestUnanswered;
 
+    // The parts of readCount and writeCount that belong to sparse flows.
+    private int sparseReadCount;
+    private int sparseWriteCount;
+
     private boolean hasRequestedRoute;
     private long lastRouteRequestNanos;
 
@@ -65,16 +66,28 @@ public final class Node {
         utilizationPercent = Math.clamp(hints.utilizationPercent(), 0, 100);
     }
 
-    public boolean isAtWriteLimit() {
-        return writeCount >= writeLimit.getLimit();
+    public boolean isAtWriteLimit(boolean isSparseFlow) {
+        int limit = writeLimit.getLimit();
+        return writeCount >= limit && (!isSparseFlow || sparseWriteCount >= ConcurrencyLimit.computeReserve(limit));
     }
 
-    public void addPendingCount(boolean isWrite, int delta) {
+    public boolean isAtReadLimit(int maxReadCount, boolean isSparseFlow) {
+        int limit = Math.min(maxReadCount, readLimit.getLimit());
+        return readCount >= limit && (!isSparseFlow || sparseReadCount >= ConcurrencyLimit.computeReserve(limit));
+    }
+
+    public void addPendingCount(boolean isWrite, boolean isSparseFlow, int delta) {
         if (isWrite) {
             writeCount += delta;
+            sparseWriteCount += isSparseFlow ? delta : 0;
         } else {
             readCount += delta;
+            sparseReadCount += isSparseFlow ? delta : 0;
         }
+    }
+
+    public void recordOverload(boolean isWrite) {
+        (isWrite ? writeLimit : readLimit).recordOverload(isWrite ? writeCount : readCount, utilizationPercent);
     }
 
     public void recordLatency(boolean isWrite, long latencyNanos, boolean isAnswered, long nowNanos) {

@@ -2,6 +2,8 @@ package io.shardgate.router.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shardgate.protocol.admission.AdmissionLimits;
+
 /**
  * The time after which a member of one group that sends nothing loses its reads to the others. A short timeout hides a paused
  * follower, but triples the reads of a group whose members are all slow; see journal/fleet.md.
@@ -11,7 +13,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 public final class SilenceTimeout {
     public static final long SHORT_NANOS = MILLISECONDS.toNanos(100);
-    public static final long LONG_NANOS = MILLISECONDS.toNanos(600);
+    public static final long LONG_NANOS = AdmissionLimits.READ_RESEND_NANOS;
 
     /** Spans several reads of a router that sends the group one read a second. */
     private static final long SLOW_PERIOD_NANOS = MILLISECONDS.toNanos(3_000);

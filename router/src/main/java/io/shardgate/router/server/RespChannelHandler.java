@@ -12,6 +12,7 @@ import io.shardgate.router.connection.ClientChannel;
 import io.shardgate.router.connection.ClientConnection;
 import io.shardgate.transport.NettyEnvironment;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,6 +185,18 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     @Override
     public boolean hasUnsentOutput() {
         return output.hasUnsentBytes();
+    }
+
+    @Override
+    public long getUnsentBytes() {
+        return output.getBufferedBytes();
+    }
+
+    @Override
+    public int getHostHash() {
+        return channel.remoteAddress() instanceof InetSocketAddress address
+                ? address.getAddress().hashCode()
+                : 0;
     }
 
     @Override

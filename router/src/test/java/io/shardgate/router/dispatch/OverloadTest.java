@@ -8,7 +8,6 @@ import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.router.FakeEnvironment.SentMessage;
 import io.shardgate.router.RouterFixture;
 import io.shardgate.router.dispatch.CallResult.Status;
-import io.shardgate.router.routing.ConcurrencyLimit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -98,15 +97,43 @@ class OverloadTest {
     }
 
     @Test
-    void lowersTheLimitWhenANodeRefusesReadsAtALowLatency() {
-        ConcurrencyLimit limit = new ConcurrencyLimit(150, 30);
-        long millisecondNanos = 1_000_000;
-        for (int i = 0; i < 1_000; i++) {
-            limit.recordLatency(millisecondNanos, true, 2_000, 100, 0);
+    void admitsAnotherClientWhileAJobIsAtTheLimits() {
+        runWrites(20, 4, 3_000);
+        for (int i = 0; i < RouterSettings.DEFAULT_MAX_CALL_COUNT; i++) {
+            fixture.submitCommand(i % 2 == 0 ? "GET b" : "INCR b", 1, null);
         }
-        limit.recordOverload(2_000);
-        limit.recordLatency(50 * millisecondNanos, false, 2_000, 100, 100 * millisecondNanos);
-        assertThat(limit.getLimit()).isEqualTo(300);
+        fixture.takeRequests();
+
+        fixture.clientHash = 1;
+        fixture.submitCommand("GET c", 1, null);
+        fixture.submitCommand("INCR c");
+        assertThat(fixture.takeRequests()).map(RouterFixture::formatCommand).containsExactly("GET c", "INCR c");
+    }
+
+    @Test
+    void sendsBulkReadsInAWindowThatSmallReadsBypassAndClientsShare() {
+        String inventory = "$300000\r\n" + "x".repeat(300_000) + "\r\n";
+        fixture.submitCommand("GET {b}:inventory");
+        fixture.sendReply(fixture.takeOnlyRequest(), inventory, 1);
+        for (int i = 0; i < 100; i++) {
+            fixture.submitCommand("GET {b}:inventory");
+        }
+        var window = fixture.takeRequests();
+        assertThat(window).hasSize(4);
+        fixture.submitCommand("GET {b}:profile");
+        assertThat(fixture.takeOnlyRequest().message().flowId())
+                .isNotEqualTo(window.getFirst().message().flowId());
+
+        fixture.clientHash = 1;
+        fixture.submitCommand("GET {c}:inventory");
+        window.subList(0, 2).forEach(request -> fixture.sendReply(request, inventory, 1));
+        assertThat(fixture.takeRequests())
+                .map(RouterFixture::formatCommand)
+                .containsExactly("GET {b}:inventory", "GET {c}:inventory");
+
+        // A distant node does not close the window.
+        fixture.environment.advanceMillis(60);
+        assertThat(fixture.takeRequests()).hasSize(40);
     }
 
     private void runWrites(int offeredPerMilli, int answeredPerMilli, int durationMillis) {

@@ -4,31 +4,36 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConcurrencyLimitTest {
-    private final ConcurrencyLimit limit = new ConcurrencyLimit(150, 100);
+    private final ConcurrencyLimit limit = new ConcurrencyLimit();
     private long nowNanos;
 
     @Test
     void fallsToOneOnASaturatedNodeAndRisesGradually() {
-        runWindows(20, 60, 99);
-        assertThat(limit.getLimit()).isEqualTo(1);
-        runWindows(2, 5, 80);
+        for (int pendingCount = 199; pendingCount >= 0; pendingCount--) {
+            limit.recordOverload(pendingCount, 99);
+            assertThat(limit.getLimit()).isEqualTo(Math.max(1, pendingCount));
+        }
+        runWindows(3, 5, 80);
         assertThat(limit.getLimit()).isEqualTo(3);
         runWindows(1, 5, 30);
         assertThat(limit.getLimit()).isEqualTo(128);
     }
 
-    @Test
-    void staysHighOnASaturatedNodeThatAnswersPromptly() {
-        runWindows(20, 10, 99);
+    @ParameterizedTest
+    @ValueSource(ints = {10, 12, 80, 150, 190})
+    void staysHighOnASaturatedNodeAtAnyDistance(int latencyMillis) {
+        runWindows(20, latencyMillis, 99);
         assertThat(limit.getLimit()).isEqualTo(ConcurrencyLimit.MAX_LIMIT);
     }
 
     @Test
     void keepsItsFloorOnASlowNodeThatIsNotSaturated() {
         runWindows(20, 500, 30);
-        assertThat(limit.getLimit()).isGreaterThanOrEqualTo(128);
+        assertThat(limit.getLimit()).isEqualTo(128);
     }
 
     private void runWindows(int windowCount, long latencyMillis, int utilizationPercent) {
