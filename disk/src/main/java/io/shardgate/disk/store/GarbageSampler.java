@@ -89,7 +89,7 @@ final class GarbageSampler {
         return samples.stream().mapToDouble(Sample::garbageRatio).average().orElse(0);
     }
 
-    /** Samples the concatenation of all files at equal distances. Returns no sample if a read fails. */
+    /** Samples the concatenation of all files at equal distances. */
     private List<Sample> takeSamples(int sampleCount) {
         List<LiveFileMetaData> files = database.getLiveFilesMetaData();
         double stepBytes =
@@ -104,18 +104,12 @@ final class GarbageSampler {
                 }
                 offset -= file.size();
             }
-        } catch (RocksDBException e) {
-            // Usually a compaction has deleted the file. Damage is left to the reads and the scrub, which can diagnose
-            // it.
-            LOGGER.debug("cannot sample store={}: {}", database.getName(), e.toString());
-            samples.clear();
         }
         return samples;
     }
 
     /** A row that was overwritten with as many bytes is no garbage here, because RocksDB's own compactions bound those. */
-    private Optional<Sample> readSample(LiveFileMetaData file, byte[] fromKey, ReadOptions options)
-            throws RocksDBException {
+    private Optional<Sample> readSample(LiveFileMetaData file, byte[] fromKey, ReadOptions options) {
         try (SstFileReader reader = new SstFileReader(fileOptions)) {
             reader.open(file.path() + file.fileName());
             try (SstFileReaderIterator iterator = reader.newIterator(options)) {
@@ -136,6 +130,10 @@ final class GarbageSampler {
                 }
                 return Optional.of(new Sample(firstKey, 1 - (double) liveBytes / storedBytes));
             }
+        } catch (RocksDBException e) {
+            // Usually a compaction has deleted the file. Damage is left to reads and the scrub, which diagnose it.
+            LOGGER.debug("cannot sample store={}: {}", database.getName(), e.toString());
+            return Optional.empty();
         }
     }
 

@@ -3,6 +3,7 @@ package io.shardgate.disk.store;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Properties;
@@ -162,7 +163,7 @@ final class RocksResources implements AutoCloseable {
         Properties properties = new Properties();
         properties.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
         DBOptions databaseOptions = registerReference(DBOptions.getDBOptionsFromProps(properties));
-        Options options = registerReference(new Options(databaseOptions, registerReference(new ColumnFamilyOptions())))
+        Options options = registerReference(new Options(databaseOptions, createFamilyOptions()))
                 .setTableFormatConfig(tableConfig)
                 .setMergeOperator(registerReference(new StringAppendOperator("")))
                 .useFixedLengthPrefixExtractor(RowReader.SCAN_PREFIX_BYTES)
@@ -173,6 +174,18 @@ final class RocksResources implements AutoCloseable {
                 .setStatsPersistPeriodSec(0);
         options.setLogger(logger);
         return options;
+    }
+
+    /**
+     * Whenever a snapshot is released, which follows each batch, RocksDB would rewrite the files that have moved to the last
+     * level, only to clear their sequence numbers. The Java API has no setter for the delay, within which request records expire.
+     */
+    private ColumnFamilyOptions createFamilyOptions() {
+        Properties properties = new Properties();
+        properties.setProperty(
+                "bottommost_file_compaction_delay",
+                Long.toString(Duration.ofDays(2).toSeconds()));
+        return registerReference(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
     }
 
     private void configureWrites(Options options, Cache cache, long memoryBytes) {

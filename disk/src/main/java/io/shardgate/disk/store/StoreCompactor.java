@@ -12,7 +12,7 @@ import org.rocksdb.RocksDBException;
 /** Runs the compactions of one store that RocksDB does not start by itself. Thread-safe. */
 final class StoreCompactor {
     static final long MIN_GARBAGE_BYTES = 64 << 10;
-    private static final long MAX_READ_SNAPSHOT_SECONDS = 2;
+    static final long MAX_READ_SNAPSHOT_SECONDS = 2;
 
     private final RocksResources resources;
     private final StoreCalls calls;
