@@ -146,6 +146,11 @@ public final class RespReplyParser {
     public String readString() {
         int start = peekType() == '+' ? consumeLine('+') + 1 : consumeBulkString();
         int length = position - 2 - start;
+        String text = new String(buffer, start, length, UTF_8);
+        // The constructor is much faster than a decoder, but turns malformed input into this character.
+        if (text.indexOf('\uFFFD') < 0) {
+            return text;
+        }
         try {
             return textDecoder.decode(ByteBuffer.wrap(buffer, start, length)).toString();
         } catch (CharacterCodingException e) {

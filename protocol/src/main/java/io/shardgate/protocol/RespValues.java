@@ -25,7 +25,7 @@ public final class RespValues {
             int nextOffset = skipHeaderAndString(value, offset);
             if (type == '%' || type == '_') {
                 if (output == null) {
-                    output = new RespWriter(value.length + estimateGrowthBytes(value, offset));
+                    output = new RespWriter(value.length + 32);
                 }
                 output.writeEncoded(value, copiedEnd, offset - copiedEnd);
                 copiedEnd = nextOffset;
@@ -41,15 +41,6 @@ public final class RespValues {
                 ? value
                 : output.writeEncoded(value, copiedEnd, value.length - copiedEnd)
                         .takeBytes();
-    }
-
-    /** Exact for a reply that is one map, which saves a second copy of a large {@code HGETALL}. */
-    private static int estimateGrowthBytes(byte[] value, int offset) {
-        if (offset > 0 || value[0] != '%') {
-            return 32;
-        }
-        long pairCount = readInteger(value, 0);
-        return Long.toString(2 * pairCount).length() - Long.toString(pairCount).length();
     }
 
     /** Returns the encoded elements of an array. */
@@ -95,7 +86,8 @@ public final class RespValues {
         return value[0] == prefix[0] && Arrays.mismatch(value, prefix) == prefix.length;
     }
 
-    private static int skipHeaderAndString(byte[] value, int offset) {
+    /** Returns the offset after the line at {@code offset}, and after the content if that line starts a bulk string. */
+    public static int skipHeaderAndString(byte[] value, int offset) {
         int index = offset;
         while (value[index] != '\n') {
             index++;

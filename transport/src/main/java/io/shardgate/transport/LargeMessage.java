@@ -16,12 +16,13 @@ import java.util.ArrayDeque;
  * large buffer, whose page faults would occupy the event loop for milliseconds.
  */
 final class LargeMessage {
-    private static final int MIN_DATA_BYTES = 128 << 10;
+    /**
+     * Above an ordinary full batch of the log, and above the reply of an ordinary login. Copying this much takes the event loop
+     * about as long as passing it to a worker thread and back.
+     */
+    private static final int MAX_WHOLE_BYTES = 512 << 10;
 
-    /** Above an ordinary full batch. */
-    private static final int MIN_APPEND_BYTES = 512 << 10;
-
-    private static final int MAX_INLINE_ARGUMENT_COUNT = 4096;
+    private static final int MAX_INLINE_ARGUMENT_COUNT = 8192;
     private static final int MIN_UNCOPIED_BYTES = 16 << 10;
 
     private final ArrayDeque<ByteBuffer> segments = new ArrayDeque<>();
@@ -49,9 +50,8 @@ final class LargeMessage {
             for (int index = 0; index < append.entries().size(); index++) {
                 byteCount += append.entries().get(index).payload().length;
             }
-            return byteCount > MIN_APPEND_BYTES;
         }
-        return byteCount > MIN_DATA_BYTES;
+        return byteCount > MAX_WHOLE_BYTES;
     }
 
     /** Returns whether encoding {@code message} would occupy the event loop for too long. */

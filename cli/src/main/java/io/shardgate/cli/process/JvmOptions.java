@@ -29,6 +29,10 @@ public final class JvmOptions {
                 "-XX:+ExitOnOutOfMemoryError",
                 // Otherwise the 128th use of a record's codec generates a class for each component, in a freeze too.
                 "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1"));
+        if (role == Role.COORDINATOR) {
+            // A coordinator has no hot code that would repay the optimizing compiler's CPU time.
+            options.add("-XX:TieredStopAtLevel=1");
+        }
         List<String> extraOptions = Stream.of(EXTRA_OPTIONS_VARIABLE, "SHARDGATE_" + role + "_JVM_OPTIONS")
                 .flatMap(variable -> readOptions(variable).stream())
                 .toList();

@@ -2,6 +2,7 @@ package io.shardgate.router.connection;
 
 import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
 import io.shardgate.router.connection.StallGuard.Decision;
 import java.util.ArrayDeque;
@@ -250,8 +251,9 @@ final class CommandPipeline {
 
     private void storeReply(PendingCommand command, byte @Nullable [] replyPrefix, byte[] reply) {
         command.replyPrefix = replyPrefix;
-        command.isConverting = !command.isResp3 && reply.length > MAX_INLINE_CONVERSION_BYTES && reply[0] != '$';
-        command.reply = command.isResp3 || command.isConverting ? reply : RespValues.convertToResp2(reply);
+        boolean needsConversion = !command.isResp3 && !isFieldMap(command, reply);
+        command.isConverting = needsConversion && reply.length > MAX_INLINE_CONVERSION_BYTES && reply[0] != '$';
+        command.reply = !needsConversion || command.isConverting ? reply : RespValues.convertToResp2(reply);
         if (command.isConverting) {
             router.runOnWorker(() -> RespValues.convertToResp2(reply), converted -> {
                 command.reply = converted;
@@ -261,6 +263,11 @@ final class CommandPipeline {
         }
         memory.addBytes(reply.length - command.bufferedBytes);
         command.bufferedBytes = reply.length;
+    }
+
+    /** The only map that a data command returns is that of {@code HGETALL}. It has only strings, so RESP2 changes only its header. */
+    private static boolean isFieldMap(PendingCommand command, byte[] reply) {
+        return reply[0] == '%' && command.slots.length > 0;
     }
 
     private static void addDependency(PendingCommand predecessor, PendingCommand command) {
@@ -318,8 +325,15 @@ final class CommandPipeline {
             if (command.replyPrefix != null) {
                 channel.writeBytes(command.replyPrefix);
             }
-            channel.writeBytes(
-                    command.isFirstInPipeline ? failures.preventResend(command, reply, pendingCommands) : reply);
+            if (!command.isResp3 && isFieldMap(command, reply)) {
+                channel.writeBytes(new RespWriter()
+                        .writeArrayHeader(2 * RespValues.readInteger(reply, 0))
+                        .takeBytes());
+                channel.writeRange(reply, RespValues.skipHeaderAndString(reply, 0), reply.length);
+            } else {
+                channel.writeBytes(
+                        command.isFirstInPipeline ? failures.preventResend(command, reply, pendingCommands) : reply);
+            }
         }
     }
 }

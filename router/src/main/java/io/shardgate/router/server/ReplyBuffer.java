@@ -3,8 +3,8 @@ package io.shardgate.router.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +16,13 @@ final class ReplyBuffer {
     private static final int INITIAL_CHUNK_BYTES = 2 << 10;
     private static final int MAX_PREDICTED_CHUNK_BYTES = 16 << 10;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
-    private static final int MAX_COPIED_BYTES = 256 << 10;
+    private static final int MAX_COPIED_BYTES = 512 << 10;
     private static final int MAX_BACKLOG_BYTES = 1 << 20;
 
     private final Channel channel;
-    private final ArrayDeque<byte[]> backlog = new ArrayDeque<>(0);
+    private final ArrayDeque<ByteBuffer> backlog = new ArrayDeque<>(0);
 
-    /** The length of the arrays in the backlog, including the part of the first one that has been copied. */
+    /** The length of the ranges in the backlog, including the part of the first one that has been copied. */
     private long backlogBytes;
 
     private int backlogOffset;
@@ -37,17 +37,13 @@ final class ReplyBuffer {
     }
 
     void appendBytes(byte[] bytes) {
-        if (backlogBytes > 0 || bytes.length > MAX_COPIED_BYTES) {
-            backlog.add(bytes);
-            backlogBytes += bytes.length;
-        } else {
-            copyBytes(bytes, 0, bytes.length);
-        }
+        appendRange(bytes, 0, bytes.length);
     }
 
     void appendRange(byte[] bytes, int start, int end) {
-        if (backlogBytes > 0) {
-            appendBytes(Arrays.copyOfRange(bytes, start, end));
+        if (backlogBytes > 0 || end - start > MAX_COPIED_BYTES) {
+            backlog.add(ByteBuffer.wrap(bytes, start, end - start));
+            backlogBytes += end - start;
         } else {
             copyBytes(bytes, start, end);
         }
@@ -108,13 +104,14 @@ final class ReplyBuffer {
 
     private void copyBacklog() {
         for (int remainingBytes = MAX_COPIED_BYTES; remainingBytes > 0 && backlogBytes > 0; ) {
-            byte[] bytes = backlog.element();
-            int length = Math.min(remainingBytes, bytes.length - backlogOffset);
-            copyBytes(bytes, backlogOffset, backlogOffset + length);
+            ByteBuffer range = backlog.element();
+            int length = Math.min(remainingBytes, range.remaining() - backlogOffset);
+            int start = range.arrayOffset() + range.position() + backlogOffset;
+            copyBytes(range.array(), start, start + length);
             remainingBytes -= length;
             backlogOffset += length;
-            if (backlogOffset == bytes.length) {
-                backlogBytes -= backlog.remove().length;
+            if (backlogOffset == range.remaining()) {
+                backlogBytes -= backlog.remove().remaining();
                 backlogOffset = 0;
             }
         }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Queues the input of one connection, and passes its commands on as fast as the connection takes them. */
 final class RequestReader {
     /** A request with more arguments is checked on a worker thread. */
-    private static final int MAX_INLINE_ARGUMENT_COUNT = 4096;
+    private static final int MAX_INLINE_ARGUMENT_COUNT = 8192;
 
     /** Input that no limit of the connection slows down, such as one request or MULTI, is parsed in parts of this size. */
     private static final long MAX_PARSED_BYTES_PER_ITERATION = 128 << 10;

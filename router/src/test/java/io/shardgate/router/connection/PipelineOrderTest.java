@@ -32,13 +32,22 @@ class PipelineOrderTest {
     }
 
     @Test
+    void answersALargeHgetallInResp2WithoutAWorker() {
+        String pairs = ("$1\r\nf\r\n$60000\r\n" + "x".repeat(60_000) + "\r\n").repeat(5);
+        client.sendCommands("HGETALL b");
+        fixture.sendReply(fixture.takeOnlyRequest(), "%5\r\n" + pairs, 1);
+        assertThat(client.takeOutput().equals("*10\r\n" + pairs)).isTrue();
+        assertThat(client.connection.getBufferedBytes()).isZero();
+    }
+
+    @Test
     void keepsTheOrderOfRepliesWhileAWorkerConvertsALargeOne() {
-        String pair = "$1\r\nf\r\n$300000\r\n" + "x".repeat(300_000) + "\r\n";
-        client.sendCommands("HGETALL b", "PING");
-        fixture.sendReply(fixture.takeOnlyRequest(), "%1\r\n" + pair, 1);
+        String value = "$300000\r\n" + "x".repeat(300_000) + "\r\n";
+        client.sendCommands("HMGET b f g", "PING");
+        fixture.sendReply(fixture.takeOnlyRequest(), "*2\r\n_\r\n" + value, 1);
         assertThat(client.sendCommands("PING")).isEmpty();
         fixture.environment.advanceMillis(1);
-        assertThat(client.takeOutput().equals("*2\r\n" + pair + "+PONG\r\n+PONG\r\n"))
+        assertThat(client.takeOutput().equals("*2\r\n$-1\r\n" + value + "+PONG\r\n+PONG\r\n"))
                 .isTrue();
         assertThat(client.connection.getBufferedBytes()).isZero();
     }
