@@ -24,6 +24,8 @@ import io.shardgate.disk.log.SegmentedLog;
 import io.shardgate.disk.store.ReadHangs;
 import io.shardgate.disk.store.StoreCatalog;
 import io.shardgate.disk.transfer.IncomingCopy;
+import io.shardgate.disk.transfer.InterruptedCopies;
+import io.shardgate.disk.transfer.TransferFiles;
 import io.shardgate.disk.transfer.TransferService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,11 +39,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The production {@link Disk}. docs/storage-format.md describes its files. */
 public final class FileDisk implements Disk, AutoCloseable {
+    /** The distance from the port of a storage node to that of its transfer service. */
+    public static final int TRANSFER_PORT_OFFSET = 2;
+
     private static final Duration STORE_IDLE_DELAY = Duration.ofSeconds(20);
 
     private final DataDirectory dataDirectory;
     private final FileDeleter deleter;
     private final Path temporaryDirectory;
+    private final InterruptedCopies interruptedCopies;
     private final StateFiles stateFiles;
     private final StoreCatalog stores;
     private final Quarantines quarantines;
@@ -58,7 +64,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         deleter.getReserve().releaseForMetadata(0);
         quarantines = new Quarantines(dataDirectory.getRoot(), deleter);
         temporaryDirectory = liveDirectory.resolve("temporary");
-        deleter.deleteIfExists(temporaryDirectory);
+        interruptedCopies = new InterruptedCopies(temporaryDirectory, deleter);
         deleter.waitForFreeSpace();
         DurableFiles.createDirectories(temporaryDirectory);
         Path stateDirectory = liveDirectory.resolve("state");
@@ -102,8 +108,10 @@ public final class FileDisk implements Disk, AutoCloseable {
      * @param executor runs tasks on the thread of {@code environment}
      */
     public StateMachine createTransferService(Environment environment, Executor executor) {
-        TransferService service =
-                new TransferService(environment, executor, stores.getCheckpoints(), temporaryDirectory, deleter);
+        TransferService service = new TransferService(
+                environment,
+                executor,
+                new TransferFiles(temporaryDirectory, stores.getCheckpoints(), deleter, interruptedCopies));
         transferService = service;
         return service;
     }
@@ -214,7 +222,14 @@ public final class FileDisk implements Disk, AutoCloseable {
         if (service == null) {
             throw new IllegalStateException("createTransferService must precede startCopy");
         }
-        return service.startCopy(checkpoint, bytesPerSecond);
+        return service.startCopy(checkpoint, bytesPerSecond, null);
+    }
+
+    @Override
+    public String getTransferAddress(String memberAddress) {
+        int portIndex = memberAddress.lastIndexOf(':') + 1;
+        return memberAddress.substring(0, portIndex)
+                + (Integer.parseInt(memberAddress.substring(portIndex)) + TRANSFER_PORT_OFFSET);
     }
 
     @Override

@@ -32,7 +32,6 @@ public final class StorageProcess extends ServerProcess {
     private record RunningNode(NettyEnvironment environment, StorageNode node) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageProcess.class);
-    private static final int TRANSFER_PORT_OFFSET = 2;
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
     /** A volume that overflows again within this time stops the process. */
@@ -62,7 +61,7 @@ public final class StorageProcess extends ServerProcess {
                 settings.process().nodeId(),
                 settings.process()
                         .advertisedAddress()
-                        .addPortOffset(TRANSFER_PORT_OFFSET)
+                        .addPortOffset(FileDisk.TRANSFER_PORT_OFFSET)
                         .toString());
     }
 
@@ -95,7 +94,8 @@ public final class StorageProcess extends ServerProcess {
         NettyEnvironment transferEnvironment = createEnvironment("transfer", Service.TRANSFER);
         transferEnvironment.startStateMachine(
                 () -> disk.createTransferService(transferEnvironment, transferEnvironment));
-        transferEnvironment.startListener(settings.process().listenAddress().addPortOffset(TRANSFER_PORT_OFFSET));
+        transferEnvironment.startListener(
+                settings.process().listenAddress().addPortOffset(FileDisk.TRANSFER_PORT_OFFSET));
         registerDiskGauges(transferEnvironment.getMetrics());
         NettyEnvironment environment = createEnvironment("storage", Service.STORAGE);
         environment.prioritizeThreads(WorkerLane.LOG);

@@ -116,7 +116,7 @@ final class ProtoFile {
             case "long", "Long" -> "sint64";
             case "double", "Double" -> "double";
             case "String" -> "string";
-            case "byte[]" -> "bytes";
+            case "byte[]", "ByteBuffer" -> "bytes";
             default -> {
                 importedFileNames.add(getFileName(valueClass));
                 yield getMessageName(valueClass) + (valueClass.isEnum() ? ".Value" : "");

@@ -302,6 +302,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         repairs.getPeerReports()
                 .setCommitLatencyNanos(
                         servingPrimary == null ? 0 : Math.max(1, servingPrimary.getCommitLatencyNanos()));
+        if (servingPrimary != null && repairs.getPeerReports().hasRebuildingPeer()) {
+            repairs.getPeerReports().setSlowIntervalCount(servingPrimary.pollSlowIntervalCount());
+        }
         repairs.handleTick();
         recovery.handleTick();
         scrubber.handleTick(servingPrimary);

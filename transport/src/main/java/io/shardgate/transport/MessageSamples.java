@@ -7,6 +7,7 @@ import io.shardgate.core.message.Message;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,7 +52,7 @@ public final class MessageSamples {
         Class<?> valueClass = (Class<?>) type;
         if (valueClass.isEnum()) {
             return List.of(valueClass.getEnumConstants()[0]);
-        } else if (valueClass.isSealed()) {
+        } else if (valueClass.isSealed() && valueClass.isInterface()) {
             return Stream.of(valueClass.getPermittedSubclasses())
                     .flatMap(subtype -> createValues(subtype).stream())
                     .toList();
@@ -90,6 +91,7 @@ public final class MessageSamples {
             case "double", "Double" -> 1.0;
             case "String" -> "sample";
             case "byte[]" -> new byte[] {1};
+            case "ByteBuffer" -> ByteBuffer.wrap(new byte[] {1});
             case "byte[][]" -> new byte[][] {{1}};
             default -> throw new IllegalArgumentException("type=" + type.getName() + " has no sample value");
         };

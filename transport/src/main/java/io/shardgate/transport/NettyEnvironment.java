@@ -289,6 +289,12 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     }
 
     @Override
+    public Peer getParallelPeer(String nodeId, String address, int connectionIndex) {
+        return getOutboundPeer(
+                new OutboundPeer.Target(service, nodeId, address, connectionIndex), ConnectionRole.PROCESS);
+    }
+
+    @Override
     public Peer getCoordinatorPeer(String address) {
         return getOutboundPeer(OutboundPeer.Target.createForCoordinator(address), ConnectionRole.PROCESS);
     }

@@ -20,7 +20,11 @@ import org.slf4j.LoggerFactory;
 /** An address that is dialed on demand. After a failure, sends are dropped and reported until a backoff has passed. */
 final class OutboundPeer implements Peer {
     /** {@code nodeId} is empty for a coordinator. */
-    record Target(Service service, String nodeId, String address) {
+    record Target(Service service, String nodeId, String address, int connectionIndex) {
+        Target(Service service, String nodeId, String address) {
+            this(service, nodeId, address, 0);
+        }
+
         static Target createForCoordinator(String address) {
             return new Target(Service.COORDINATOR, "", address);
         }

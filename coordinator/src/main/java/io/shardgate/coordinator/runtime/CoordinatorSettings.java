@@ -1,12 +1,14 @@
 package io.shardgate.coordinator.runtime;
 
+import io.shardgate.core.topology.MovePlan;
+
 /**
  * The configuration of a coordinator.
  *
  * @param primarySilenceMillis a primary is replaced when its followers have received nothing from it for this long
  * @param commitStallMillis a running primary is replaced when it has committed nothing for this long
  * @param maxFreezeNanos freeze budget of a move that names none
- * @param copyBytesPerSecond checkpoint copy limit of a move that names none; 0 for no limit
+ * @param copyBytesPerSecond checkpoint copy limit of a move that names none, as in {@link MovePlan}
  * @param maxMovesPerGroup limit of concurrent moves into or out of a group, for drains and the balancer
  * @param moveHistorySize the number of ended moves that are kept
  */
@@ -24,6 +26,6 @@ public record CoordinatorSettings(
     }
 
     public static CoordinatorSettings createDefault(String nodeId, PlacementSettings placement) {
-        return new CoordinatorSettings(nodeId, 900, 2_500, 50_000_000, 60_000_000, 2, 512, placement);
+        return new CoordinatorSettings(nodeId, 900, 2_500, 50_000_000, MovePlan.ADAPTIVE_COPY_RATE, 2, 512, placement);
     }
 }

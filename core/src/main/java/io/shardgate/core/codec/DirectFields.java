@@ -10,6 +10,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,20 @@ public final class DirectFields {
         byte[] bytes = new byte[length];
         input.readBytes(bytes);
         return bytes;
+    }
+
+    /** Consumes nothing of {@code chunk}. */
+    public static void writeChunk(ByteBuf output, int tag, ByteBuffer chunk) {
+        if (chunk.hasRemaining()) {
+            writeKeyAndVarint(output, createKey(tag, WIRETYPE_LENGTH_DELIMITED), chunk.remaining());
+            output.writeBytes(chunk.duplicate());
+        }
+    }
+
+    /** Returns a buffer of {@link ChunkBuffers}. */
+    public static ByteBuffer readChunk(ByteBuf input, int tag) {
+        return ChunkBuffers.copyBytes(
+                input.readSlice(Math.max(0, readLength(input, tag))).nioBuffer());
     }
 
     public static byte[][] readByteArrays(ByteBuf input, int tag) {

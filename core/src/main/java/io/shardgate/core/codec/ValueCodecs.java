@@ -7,12 +7,14 @@ import static com.google.protobuf.WireFormat.WIRETYPE_START_GROUP;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
@@ -43,6 +45,11 @@ final class ValueCodecs {
             new byte[0],
             (output, value) -> output.writeByteArrayNoTag((byte[]) value),
             CodedInputStream::readByteArray);
+    private static final ValueCodec CHUNK = new ScalarCodec(
+            WIRETYPE_LENGTH_DELIMITED,
+            ByteBuffer.allocate(0),
+            (output, value) -> output.writeBytesNoTag(ByteString.copyFrom(((ByteBuffer) value).duplicate())),
+            input -> ChunkBuffers.copyBytes(input.readByteBuffer()));
     private static final ValueCodec STRING = new ScalarCodec(
             WIRETYPE_LENGTH_DELIMITED,
             "",
@@ -68,6 +75,7 @@ final class ValueCodecs {
             return scalarCodec;
         }
         return switch (type) {
+            case Class<?> bufferType when bufferType == ByteBuffer.class -> CHUNK;
             case Class<?> enumType when enumType.isEnum() -> new EnumCodec(enumType);
             case Class<?> recordType when recordType.isRecord() -> new ComponentsCodec(recordType);
             case Class<?> sealedType when sealedType.isSealed() -> new VariantCodec(sealedType);

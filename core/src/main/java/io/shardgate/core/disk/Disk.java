@@ -48,9 +48,12 @@ public interface Disk {
 
     /**
      * Starts to copy a checkpoint from another node, verifying checksums, and returns at once. Called on the state
-     * machine's thread. {@code bytesPerSecond} is 0 for no limit.
+     * machine's thread. {@code bytesPerSecond} is 0 for no limit. It reuses the files of a copy that a recent restart interrupted.
      */
     CheckpointCopy startCopy(CheckpointLocation checkpoint, long bytesPerSecond);
+
+    /** Returns where the storage node at {@code memberAddress} serves checkpoints. Does not block. */
+    String getTransferAddress(String memberAddress);
 
     /**
      * Makes a completed copy the store {@code storeId}, atomically replacing a store of that ID that is not open, and

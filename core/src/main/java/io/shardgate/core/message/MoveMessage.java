@@ -24,6 +24,8 @@ public sealed interface MoveMessage extends Message {
     default boolean isAddressedTo(int groupId, long groupIdentity) {
         MoveIdentity move = move();
         boolean isForSource = this instanceof ExportRequest
+                || this instanceof ExportStart
+                || this instanceof SlowSenderReport
                 || this instanceof ExportReply
                 || this instanceof ExportFailure
                 || this instanceof ImportStatus
@@ -36,6 +38,17 @@ public sealed interface MoveMessage extends Message {
     /** Source primary to a source member: create a checkpoint at or after the move's pin. */
     @Tag(40)
     record ExportRequest(@Tag(15) MoveIdentity move) implements MoveMessage {}
+
+    /** The member has applied the writes that precede the move, and is creating the checkpoint. */
+    @Tag(146)
+    record ExportStart(@Tag(15) MoveIdentity move, @Tag(3) String nodeId) implements MoveMessage {}
+
+    /** Target primary to the source: the sender of a checkpoint, or its link, limits the copy to {@code bytesPerSecond}. */
+    @Tag(147)
+    record SlowSenderReport(
+            @Tag(15) MoveIdentity move,
+            @Tag(3) String checkpointId,
+            @Tag(4) long bytesPerSecond) implements MoveMessage {}
 
     @Tag(41)
     record ExportReply(
@@ -50,29 +63,63 @@ public sealed interface MoveMessage extends Message {
             @Tag(3) String nodeId,
             @Tag(4) String reason) implements MoveMessage {}
 
-    /** Source primary to the target members, repeated until the target imports. */
+    /**
+     * Source primary to the target members, repeated until the target imports.
+     *
+     * @param slowIntervalCount increases with each interval in which the source's commits were slower than without a copy
+     */
     @Tag(42)
     record MoveOffer(
             @Tag(15) MoveIdentity move,
             @Tag(3) MovePlan plan,
             @Tag(4) List<SequenceRange> lostRanges,
-            @Tag(5) @Nullable CheckpointLocation checkpoint)
+            @Tag(5) @Nullable CheckpointLocation checkpoint,
+            @Tag(6) long slowIntervalCount)
             implements MoveMessage {}
 
-    /** Target primary to a target member: copy the checkpoint, unless the member holds one of this move. */
+    /**
+     * Target primary to a target member: copy the checkpoint, unless the member holds one of this move.
+     *
+     * @param checkpoint names the sender, which may be another target member
+     * @param mayInstall no other member needs this one as a relay
+     */
     @Tag(43)
     record CopyRequest(
             @Tag(15) MoveIdentity move,
             @Tag(3) CheckpointLocation checkpoint,
-            @Tag(4) long bytesPerSecond) implements MoveMessage {}
+            @Tag(4) long bytesPerSecond,
+            @Tag(5) boolean mayInstall)
+            implements MoveMessage {}
 
-    /** {@code sequence} is that of the member's durable checkpoint, or -1 while it has none. */
+    /** {@code VERIFIED} is complete, but not yet installed. */
+    enum CopyState {
+        @Tag(1)
+        RECEIVING,
+        @Tag(2)
+        FAILED,
+        @Tag(3)
+        VERIFIED,
+        @Tag(4)
+        INSTALLED
+    }
+
+    /**
+     * A target member's progress.
+     *
+     * @param sequence that of the member's installed checkpoint, or -1 while it has none
+     * @param checkpoint what the member copies, and from which sender
+     * @param senderWaitNanos the total time in which that sender or its link has limited the copy
+     */
     @Tag(44)
     record CopyReply(
             @Tag(15) MoveIdentity move,
             @Tag(3) String nodeId,
             @Tag(4) long sequence,
-            @Tag(5) long copiedBytes) implements MoveMessage {}
+            @Tag(5) long copiedBytes,
+            @Tag(6) CopyState state,
+            @Tag(7) CheckpointLocation checkpoint,
+            @Tag(8) long senderWaitNanos)
+            implements MoveMessage {}
 
     /**
      * Target primary to the source, repeated until it learns the outcome.

@@ -17,6 +17,7 @@ public sealed interface RepairMessage extends Message {
      * @param digest the result of that scrub, or 0 while it runs
      * @param recoveryTerm the last forced recovery in the history that the indexes refer to
      * @param commitLatencyNanos positive exactly on a serving primary
+     * @param slowIntervalCount increases with each interval in which the primary's commits were slower than without a copy
      * @param storeSizes empty unless a peer has reported {@code needsStoreSizes}
      */
     @Tag(200)
@@ -32,7 +33,8 @@ public sealed interface RepairMessage extends Message {
             @Tag(9) long commitLatencyNanos,
             @Tag(10) boolean needsStoreSizes,
             @Tag(11) List<StoreSize> storeSizes,
-            @Tag(20) SpaceLevel spaceLevel)
+            @Tag(20) SpaceLevel spaceLevel,
+            @Tag(21) long slowIntervalCount)
             implements RepairMessage {}
 
     record StoreSize(@Tag(1) int shardId, @Tag(2) long byteCount) {}

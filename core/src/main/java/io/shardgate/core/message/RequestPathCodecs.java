@@ -3,6 +3,7 @@ package io.shardgate.core.message;
 import static io.shardgate.core.codec.DirectFields.readBoolean;
 import static io.shardgate.core.codec.DirectFields.readByteArrays;
 import static io.shardgate.core.codec.DirectFields.readBytes;
+import static io.shardgate.core.codec.DirectFields.readChunk;
 import static io.shardgate.core.codec.DirectFields.readEnd;
 import static io.shardgate.core.codec.DirectFields.readInt;
 import static io.shardgate.core.codec.DirectFields.readLong;
@@ -12,6 +13,7 @@ import static io.shardgate.core.codec.DirectFields.readStartTag;
 import static io.shardgate.core.codec.DirectFields.skipBytes;
 import static io.shardgate.core.codec.DirectFields.writeBoolean;
 import static io.shardgate.core.codec.DirectFields.writeBytes;
+import static io.shardgate.core.codec.DirectFields.writeChunk;
 import static io.shardgate.core.codec.DirectFields.writeEnd;
 import static io.shardgate.core.codec.DirectFields.writeLong;
 import static io.shardgate.core.codec.DirectFields.writeNullableBytes;
@@ -27,12 +29,14 @@ import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
+import io.shardgate.core.message.TransferMessage.ChunkReply;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Direct codecs of the messages that every operation uses. They produce the bytes that RecordCodec would, without its streams,
+ * Direct codecs of the messages that every operation uses, and of the chunks of a copy.
+ * They produce the bytes that RecordCodec would, without its streams,
  * method handles and boxing. The numbers are the records' tags, in ascending order; RequestPathCodecsTest fails if they differ.
  */
 final class RequestPathCodecs {
@@ -42,6 +46,7 @@ final class RequestPathCodecs {
     private static final int ACK = 14;
     private static final int READ_INDEX_REQUEST = 15;
     private static final int READ_INDEX_REPLY = 16;
+    private static final int CHUNK_REPLY = 143;
 
     private RequestPathCodecs() {}
 
@@ -54,6 +59,7 @@ final class RequestPathCodecs {
             case Ack ack -> writeAck(output, ack);
             case ReadIndexRequest request -> writeReadIndexRequest(output, request);
             case ReadIndexReply reply -> writeReadIndexReply(output, reply);
+            case ChunkReply reply -> writeChunkReply(output, reply);
             default -> {
                 return false;
             }
@@ -72,9 +78,26 @@ final class RequestPathCodecs {
             case READ_INDEX_REQUEST -> new ReadIndexRequest(readLong(input, 1), readLong(input, 2), readLong(input, 3));
             case READ_INDEX_REPLY ->
                 new ReadIndexReply(readLong(input, 1), readLong(input, 2), readLong(input, 3), readLong(input, 4));
+            case CHUNK_REPLY ->
+                new ChunkReply(
+                        readLong(input, 1),
+                        readInt(input, 2),
+                        readLong(input, 3),
+                        readChunk(input, 4),
+                        readInt(input, 5));
             default -> null;
         };
         return message != null && readEnd(input, tag) && !input.isReadable() ? message : null;
+    }
+
+    private static void writeChunkReply(ByteBuf output, ChunkReply reply) {
+        writeStart(output, CHUNK_REPLY);
+        writeLong(output, 1, reply.copyId());
+        writeLong(output, 2, reply.fileIndex());
+        writeLong(output, 3, reply.offset());
+        writeChunk(output, 4, reply.data());
+        writeLong(output, 5, reply.checksum());
+        writeEnd(output, CHUNK_REPLY);
     }
 
     private static void writeRequest(ByteBuf output, DataRequest request) {

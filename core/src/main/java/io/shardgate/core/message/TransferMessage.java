@@ -1,6 +1,7 @@
 package io.shardgate.core.message;
 
 import io.shardgate.core.codec.Tag;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Messages that copy checkpoint files, on connections of their own. The receiver pulls, and chooses the copy ID. */
@@ -23,14 +24,15 @@ public sealed interface TransferMessage extends Message {
             @Tag(5) int byteCount)
             implements TransferMessage {}
 
-    /** {@code checksum} is the CRC32C of {@code data}. */
+    /** {@code checksum} is the CRC32C of {@code data}. That is a pooled buffer, which the transport copies within the send call. */
     @Tag(143)
     record ChunkReply(
             @Tag(1) long copyId,
             @Tag(2) int fileIndex,
             @Tag(3) long offset,
-            @Tag(4) byte[] data,
-            @Tag(5) int checksum) implements TransferMessage {}
+            @Tag(4) ByteBuffer data,
+            @Tag(5) int checksum)
+            implements TransferMessage {}
 
     /** Source to receiver: a request cannot be served. */
     @Tag(144)
@@ -52,6 +54,10 @@ public sealed interface TransferMessage extends Message {
             @Tag(2) long byteCount,
             @Tag(3) int checksum) {
         public static final int NO_CHECKSUM = 0;
+
+        public boolean isTable() {
+            return name.endsWith(".sst");
+        }
 
         public boolean hasChecksum() {
             return checksum != NO_CHECKSUM;

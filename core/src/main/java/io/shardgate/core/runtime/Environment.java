@@ -32,6 +32,11 @@ public interface Environment {
      */
     Peer getPeer(String nodeId, String address);
 
+    /** Like {@link #getPeer}, with a connection for each {@code connectionIndex}, because TCP's window limits each one's rate. */
+    default Peer getParallelPeer(String nodeId, String address, int connectionIndex) {
+        return getPeer(nodeId, address);
+    }
+
     /** Like {@link #getPeer}, for whichever coordinator listens on {@code address}. */
     Peer getCoordinatorPeer(String address);
 

@@ -7,7 +7,7 @@ import io.shardgate.core.codec.Tag;
  *
  * @param moveId greater than the ID of every earlier move of the shard
  * @param generation the shard's generation on the source
- * @param copyBytesPerSecond limit of each target member's checkpoint copy; 0 for none
+ * @param copyBytesPerSecond limit of each target member's checkpoint copy; 0 for none, or {@link #ADAPTIVE_COPY_RATE}
  * @param catchUpBytesPerSecond limit of the change stream; 0 for none
  */
 public record MovePlan(
@@ -19,6 +19,9 @@ public record MovePlan(
         @Tag(6) long maxFreezeNanos,
         @Tag(7) long copyBytesPerSecond,
         @Tag(8) long catchUpBytesPerSecond) {
+    /** The limit follows the commit latency of both groups. */
+    public static final long ADAPTIVE_COPY_RATE = -1;
+
     public MoveIdentity getIdentity() {
         return new MoveIdentity(
                 shardId,

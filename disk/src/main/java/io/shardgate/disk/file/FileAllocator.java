@@ -13,7 +13,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /** Calls posix_fallocate, which the JDK lacks. Writing zeros instead would delay the syncs of the log. */
-final class FileAllocator {
+public final class FileAllocator {
     private static final int O_RDWR = 2;
     private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
     private static final MethodHandle FALLOCATE = linkFunction("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
@@ -22,7 +22,7 @@ final class FileAllocator {
     private FileAllocator() {}
 
     /** Extends the existing file {@code path} to {@code sizeBytes} of allocated blocks. Returns whether that succeeded. */
-    static boolean allocateBlocks(Path path, long sizeBytes) throws IOException {
+    public static boolean allocateBlocks(Path path, long sizeBytes) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDWR);
             if (descriptor < 0) {

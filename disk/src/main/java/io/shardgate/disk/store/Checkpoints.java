@@ -2,6 +2,7 @@ package io.shardgate.disk.store;
 
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +13,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.RocksDB;
@@ -21,6 +24,8 @@ import org.rocksdb.SstFileReader;
 
 /** The checkpoints that a node serves, and the verification of checkpoint files. Thread-safe. */
 public final class Checkpoints {
+    private static final int VERIFICATION_STEP_BYTES = 1 << 20;
+
     /** {@code damageListener} passes the description of a damaged file to the store of the checkpoint. */
     public record ServedCheckpoint(Path directory, List<CheckpointFile> files, Consumer<String> damageListener) {}
 
@@ -50,6 +55,10 @@ public final class Checkpoints {
         this.deleter = deleter;
     }
 
+    public DirectIo getDirectIo() {
+        return verifier.getDirectIo();
+    }
+
     public @Nullable ServedCheckpoint findCheckpoint(String checkpointId) {
         return checkpointsById.get(checkpointId);
     }
@@ -65,9 +74,24 @@ public final class Checkpoints {
      * Verifies a received file, and throws {@link DamagedFileException} if it is damaged. It then loads a table file's
      * index and filter into the shared block cache, where the store later finds them: a cache key derives from the
      * file's content, not its path.
+     *
+     * @param progressListener gets the number of verified bytes before each step, and may block to limit the rate
      */
-    public void verifyFile(Path directory, CheckpointFile file) throws IOException {
-        verifier.verifyFile(directory, file);
+    public void verifyFile(Path directory, CheckpointFile file, LongConsumer progressListener) throws IOException {
+        if (file.hasChecksum()) {
+            CRC32C checksum = new CRC32C();
+            for (long offset = 0; offset < file.byteCount(); offset += VERIFICATION_STEP_BYTES) {
+                progressListener.accept(offset);
+                verifier.verifyRange(
+                        directory,
+                        file,
+                        offset,
+                        Math.min(offset + VERIFICATION_STEP_BYTES, file.byteCount()),
+                        checksum);
+            }
+        } else {
+            verifier.verifyFile(directory, file);
+        }
         if (file.name().endsWith(FileVerifier.TABLE_SUFFIX)) {
             Path path = directory.resolve(file.name());
             try (SstFileReader reader = new SstFileReader(resources.getInspectOptions())) {

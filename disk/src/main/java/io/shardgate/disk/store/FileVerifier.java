@@ -40,6 +40,10 @@ final class FileVerifier {
         this.directIo = directIo;
     }
 
+    DirectIo getDirectIo() {
+        return directIo;
+    }
+
     /** Verifies a table file, a manifest up to the size in {@code file}, or CURRENT. */
     void verifyFile(Path directory, CheckpointFile file) throws IOException {
         Path path = directory.resolve(file.name());

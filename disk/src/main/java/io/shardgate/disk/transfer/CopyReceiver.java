@@ -1,10 +1,9 @@
 package io.shardgate.disk.transfer;
 
-import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.codec.ChunkBuffers;
 import io.shardgate.core.message.TransferMessage;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.message.TransferMessage.ChunkReply;
-import io.shardgate.core.message.TransferMessage.ChunkRequest;
 import io.shardgate.core.message.TransferMessage.CorruptFileReport;
 import io.shardgate.core.message.TransferMessage.FileListReply;
 import io.shardgate.core.message.TransferMessage.FileListRequest;
@@ -19,239 +18,193 @@ import io.shardgate.disk.store.DamagedFileException;
 import io.shardgate.disk.store.StoreDirectory;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Pulls one checkpoint, on the transfer service's thread. Chunks are requested ahead, written in order on the LOG lane,
- * and each complete file is verified on the MAINTENANCE lane while the next one arrives.
+ * Pulls one checkpoint from one sender, on the transfer service's thread. Every change of the directory runs on the LOG lane. Each
+ * complete file is read back on the WRITE lane while the next one arrives.
  */
 final class CopyReceiver {
-    static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(CopyReceiver.class);
     private static final Pattern FILE_NAME_PATTERN = Pattern.compile("CURRENT|MANIFEST-[0-9]{1,20}|[0-9]{1,20}\\.sst");
-    private static final int MAX_UNWRITTEN_CHUNKS = 16;
-    private static final int MIN_CHUNK_BYTES = 4 << 10;
-    private static final int MIN_CHUNKS_PER_SECOND = 20;
-    private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-    private record ChunkPosition(int fileIndex, long offset) {}
+    private static final int VERIFICATION_RATE_FACTOR = 3;
+    private static final long MIN_VERIFICATION_BYTES_PER_SECOND = 200_000_000;
 
     private final Environment environment;
     private final Checkpoints checkpoints;
-    private final long copyId;
-    private final CheckpointLocation location;
     private final IncomingCopy copy;
+    private final CheckpointLocation location;
     private final CopyWriter writer;
-    private final Peer source;
-    private final ArrayDeque<ChunkRequest> pendingRequests = new ArrayDeque<>();
-    private final Map<ChunkPosition, ChunkReply> earlyReplies = new HashMap<>();
-    private List<CheckpointFile> files = List.of();
-    private ChunkPosition nextPosition = new ChunkPosition(0, 0);
-    private int unwrittenChunkCount;
-    private int verifiedFileCount;
-    private long nextRequestNanos;
-    private long lastProgressNanos;
-    private boolean isRateTimerRunning;
+    private final ChunkFetcher fetcher;
+    private final Runnable progressListener;
 
-    record Request(long copyId, CheckpointLocation location, IncomingCopy copy) {}
+    /** The indexes of the written files that await verification. The first one is being verified. */
+    private final ArrayDeque<Integer> unverifiedIndexes = new ArrayDeque<>();
 
-    CopyReceiver(Environment environment, Checkpoints checkpoints, Request request) {
+    private List<ReceivedFile> files = List.of();
+    private @Nullable ServedFiles servedFiles;
+
+    /** {@code progressListener} runs when this node can relay more of the checkpoint. */
+    CopyReceiver(Environment environment, Checkpoints checkpoints, IncomingCopy copy, Runnable progressListener) {
         this.environment = environment;
         this.checkpoints = checkpoints;
-        copyId = request.copyId();
-        location = request.location();
-        copy = request.copy();
-        writer = new CopyWriter(copy.getDirectory());
-        source = environment.getPeer(location.nodeId(), location.address());
-        lastProgressNanos = environment.getNanoTime();
-        nextRequestNanos = lastProgressNanos;
+        this.copy = copy;
+        this.progressListener = progressListener;
+        location = copy.getLocation();
+        writer = copy.getWriter();
+        fetcher = new ChunkFetcher(environment, copy, this::writeChunk);
     }
 
     void startCopy() {
-        source.sendMessage(new FileListRequest(copyId, location.checkpointId()));
+        fetcher.sendMessage(new FileListRequest(copy.getCopyId(), location.checkpointId()));
     }
 
-    CopyWriter getWriter() {
-        return writer;
+    ChunkFetcher getFetcher() {
+        return fetcher;
     }
 
-    boolean isRunning() {
-        return copy.getState() == CheckpointCopy.State.RUNNING;
+    /** Returns what this copy can relay of {@code checkpointId}, or null. */
+    @Nullable
+    ServedFiles findServedFiles(String checkpointId) {
+        return copy.ownsFiles() && location.checkpointId().equals(checkpointId) ? servedFiles : null;
     }
 
-    boolean isCompleted() {
-        return copy.getState() == CheckpointCopy.State.COMPLETED;
+    boolean acceptsReplies(Peer sender) {
+        return copy.isRunning() && fetcher.isSender(sender);
     }
 
-    void handleReply(Peer sender, TransferMessage message) {
-        if (!isRunning() || !sender.equals(source)) {
-            return;
-        }
-        lastProgressNanos = environment.getNanoTime();
+    void handleReply(TransferMessage message) {
         switch (message) {
             case FileListReply reply -> handleFileList(reply.files());
-            case ChunkReply reply -> handleChunk(reply);
-            case TransferRefusal refusal -> failCopy("the source refused: " + refusal.reason());
-            default -> failCopy("unexpected message type=" + message.getClass().getSimpleName());
+            case ChunkReply reply -> fetcher.handleChunk(reply);
+            case TransferRefusal refusal -> copy.markFailed("the sender refused: " + refusal.reason());
+            default ->
+                copy.markFailed("unexpected message type=" + message.getClass().getSimpleName());
         }
-    }
-
-    void handleDisconnect(Peer peer) {
-        if (peer.equals(source) && (isWaitingForSource() || nextPosition.fileIndex() < files.size())) {
-            failCopy("the connection closed");
-        }
-    }
-
-    void checkStall() {
-        if (isWaitingForSource() && environment.getNanoTime() - lastProgressNanos > STALL_TIMEOUT_NANOS) {
-            failCopy("no reply for " + TimeUnit.NANOSECONDS.toSeconds(STALL_TIMEOUT_NANOS) + " s");
-        }
-    }
-
-    private boolean isWaitingForSource() {
-        return files.isEmpty() || !pendingRequests.isEmpty();
     }
 
     private void handleFileList(List<CheckpointFile> listedFiles) {
-        if (!files.isEmpty()) {
+        if (!fetcher.acceptFileList()) {
             return;
         }
+        Set<String> names = new HashSet<>();
         long totalBytes = 0;
         for (CheckpointFile file : listedFiles) {
             if (!FILE_NAME_PATTERN.matcher(file.name()).matches()
+                    || !names.add(file.name())
                     || file.byteCount() <= 0
                     || file.byteCount() > location.byteCount() - totalBytes) {
-                failCopy("the file list has an invalid name or size: " + file);
+                copy.markFailed("the file list has an invalid name or size: " + file);
                 return;
             }
             totalBytes += file.byteCount();
         }
         if (listedFiles.isEmpty() || totalBytes != location.byteCount()) {
-            failCopy("the files have byteCount=" + totalBytes + ", expected " + location.byteCount());
+            copy.markFailed("the files have byteCount=" + totalBytes + ", expected " + location.byteCount());
             return;
         }
-        files = listedFiles;
-        requestChunks();
+        List<ReceivedFile> preparedFiles = new ArrayList<>();
+        runStep(
+                WorkerLane.LOG,
+                () -> preparedFiles.addAll(writer.prepareFiles(location.checkpointId(), listedFiles)),
+                this::failCopy,
+                () -> receiveFiles(listedFiles, preparedFiles));
     }
 
-    private void requestChunks() {
-        while (isRunning() && unwrittenChunkCount < MAX_UNWRITTEN_CHUNKS && nextPosition.fileIndex() < files.size()) {
-            long nowNanos = environment.getNanoTime();
-            if (nextRequestNanos - nowNanos > 0) {
-                startRateTimer(nextRequestNanos - nowNanos);
-                return;
-            }
-            if (pendingRequests.isEmpty()) {
-                lastProgressNanos = nowNanos;
-            }
-            long bytesPerSecond = copy.getBytesPerSecond();
-            int byteCount = requestNextChunk(bytesPerSecond);
-            if (bytesPerSecond > 0) {
-                long creditNanos = Math.min(nowNanos - nextRequestNanos, MAX_BURST_NANOS);
-                nextRequestNanos = nowNanos - creditNanos + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+    private void receiveFiles(List<CheckpointFile> listedFiles, List<ReceivedFile> preparedFiles) {
+        files = preparedFiles;
+        servedFiles = new ServedFiles(
+                writer.getDirectory(),
+                listedFiles,
+                index -> files.get(index).isRejected ? 0 : files.get(index).writtenBytes);
+        copy.setCopiedBytes(files.stream().mapToLong(file -> file.writtenBytes).sum());
+        fetcher.startFetching(files);
+        progressListener.run();
+        for (int index = 0; index < files.size(); index++) {
+            if (files.get(index).isWritten() && !files.get(index).isVerified) {
+                queueVerification(index);
             }
         }
     }
 
-    private int requestNextChunk(long bytesPerSecond) {
-        int fileIndex = nextPosition.fileIndex();
-        long offset = nextPosition.offset();
-        long remainingBytes = files.get(fileIndex).byteCount() - offset;
-        int chunkBytes = bytesPerSecond > 0
-                ? Math.clamp(bytesPerSecond / MIN_CHUNKS_PER_SECOND, MIN_CHUNK_BYTES, Chunks.MAX_CHUNK_BYTES)
-                : Chunks.MAX_CHUNK_BYTES;
-        int byteCount = (int) Math.min(chunkBytes, remainingBytes);
-        ChunkRequest request = new ChunkRequest(copyId, location.checkpointId(), fileIndex, offset, byteCount);
-        nextPosition = byteCount == remainingBytes
-                ? new ChunkPosition(fileIndex + 1, 0)
-                : new ChunkPosition(fileIndex, offset + byteCount);
-        pendingRequests.add(request);
-        unwrittenChunkCount++;
-        source.sendMessage(request);
-        return byteCount;
-    }
-
-    private void startRateTimer(long delayNanos) {
-        if (!isRateTimerRunning) {
-            isRateTimerRunning = true;
-            environment.scheduleTask(delayNanos, () -> {
-                isRateTimerRunning = false;
-                requestChunks();
-            });
-        }
-    }
-
-    private void handleChunk(ChunkReply reply) {
-        ChunkPosition position = new ChunkPosition(reply.fileIndex(), reply.offset());
-        boolean isRequested = pendingRequests.stream()
-                .anyMatch(
-                        request -> getPosition(request).equals(position) && request.byteCount() == reply.data().length);
-        if (!isRequested || Chunks.computeChecksum(reply.data()) != reply.checksum()) {
-            failCopy("the chunk at " + position + " was not requested or has an invalid checksum");
-            return;
-        }
-        earlyReplies.put(position, reply);
-        while (!pendingRequests.isEmpty()) {
-            ChunkReply next = earlyReplies.remove(getPosition(pendingRequests.element()));
-            if (next == null) {
-                return;
-            }
-            pendingRequests.remove();
-            writeChunk(next.fileIndex(), next.offset(), next.data());
-        }
-    }
-
-    private void writeChunk(int fileIndex, long offset, byte[] data) {
-        CheckpointFile file = files.get(fileIndex);
-        runStep(WorkerLane.LOG, () -> writer.writeChunk(file, offset, data), this::failCopy, () -> {
-            unwrittenChunkCount--;
-            copy.addCopiedBytes(data.length);
-            requestChunks();
-            if (offset + data.length == file.byteCount()) {
-                verifyFile(fileIndex);
+    private void writeChunk(ChunkReply chunk) {
+        ReceivedFile file = files.get(chunk.fileIndex());
+        int byteCount = chunk.data().remaining();
+        environment.runBlocking(WorkerLane.LOG, () -> runTask(() -> writer.writeChunk(file, chunk.data())), failure -> {
+            ChunkBuffers.releaseBuffer(chunk.data());
+            failure.ifPresent(this::failCopy);
+            if (copy.isRunning()) {
+                copy.setCopiedBytes(copy.getCopiedBytes() + byteCount);
+                fetcher.handleWrittenChunk();
+                progressListener.run();
+                if (chunk.offset() + byteCount == file.description.byteCount()) {
+                    queueVerification(chunk.fileIndex());
+                }
             }
         });
     }
 
-    private void verifyFile(int fileIndex) {
+    private void queueVerification(int fileIndex) {
+        unverifiedIndexes.add(fileIndex);
+        if (unverifiedIndexes.size() == 1) {
+            verifyNextFile();
+        }
+    }
+
+    private void verifyNextFile() {
+        int fileIndex = unverifiedIndexes.element();
+        ReceivedFile file = files.get(fileIndex);
         Consumer<Exception> failureHandler = cause -> {
+            file.isRejected = true;
             if (cause instanceof DamagedFileException) {
-                source.sendMessage(new CorruptFileReport(copyId, location.checkpointId(), fileIndex));
+                fetcher.sendMessage(new CorruptFileReport(copy.getCopyId(), location.checkpointId(), fileIndex));
             }
             failCopy(cause);
         };
-        runStep(
-                WorkerLane.MAINTENANCE,
-                () -> checkpoints.verifyFile(copy.getDirectory(), files.get(fileIndex)),
-                failureHandler,
-                () -> {
-                    if (++verifiedFileCount == files.size()) {
-                        runStep(WorkerLane.MAINTENANCE, this::finishDirectory, this::failCopy, copy::markCompleted);
-                    }
-                });
+        runStep(WorkerLane.WRITE, () -> verifyFile(file.description), failureHandler, () -> {
+            file.isVerified = true;
+            unverifiedIndexes.remove();
+            if (!unverifiedIndexes.isEmpty()) {
+                verifyNextFile();
+            } else if (files.stream().allMatch(each -> each.isVerified)) {
+                runStep(WorkerLane.LOG, this::finishDirectory, this::failCopy, copy::markCompleted);
+            }
+        });
+    }
+
+    /** Paces the reads, unless the copy waits only for them. */
+    private void verifyFile(CheckpointFile file) throws IOException {
+        long startNanos = System.nanoTime();
+        checkpoints.verifyFile(writer.getDirectory(), file, verifiedBytes -> {
+            if (copy.isRunning() && copy.getBytesPerSecond() > 0 && copy.getCopiedBytes() < location.byteCount()) {
+                long bytesPerSecond = Math.max(
+                        MIN_VERIFICATION_BYTES_PER_SECOND, VERIFICATION_RATE_FACTOR * copy.getBytesPerSecond());
+                LockSupport.parkNanos(
+                        startNanos + TimeUnit.SECONDS.toNanos(verifiedBytes) / bytesPerSecond - System.nanoTime());
+            }
+        });
     }
 
     private void finishDirectory() throws IOException {
-        long sequence = checkpoints.readSequence(copy.getDirectory());
+        long sequence = checkpoints.readSequence(writer.getDirectory());
         if (sequence != location.sequence()) {
             throw new IOException("the copy has sequence=" + sequence + ", expected " + location.sequence());
         }
-        StoreDirectory.writeFormatFile(copy.getDirectory());
+        StoreDirectory.writeFormatFile(writer.getDirectory());
     }
 
     /** Runs a task whose failure ends only this copy. Nothing runs once the copy has ended. */
     private void runStep(WorkerLane lane, FileTask task, Consumer<Exception> failureHandler, Runnable continuation) {
         environment.runBlocking(lane, () -> runTask(task), failure -> {
-            if (isRunning()) {
+            if (copy.isRunning()) {
                 failure.ifPresentOrElse(failureHandler, continuation);
             }
         });
@@ -259,7 +212,7 @@ final class CopyReceiver {
 
     private Optional<Exception> runTask(FileTask task) {
         try {
-            if (isRunning()) {
+            if (copy.isRunning()) {
                 task.runTask();
             }
             return Optional.empty();
@@ -269,18 +222,6 @@ final class CopyReceiver {
     }
 
     private void failCopy(Exception cause) {
-        failCopy(cause.toString());
-    }
-
-    private void failCopy(String reason) {
-        if (isRunning()) {
-            LOGGER.warn(
-                    "copy of checkpoint={} from {} failed: {}", location.checkpointId(), location.address(), reason);
-            copy.cancelCopy();
-        }
-    }
-
-    private static ChunkPosition getPosition(ChunkRequest request) {
-        return new ChunkPosition(request.fileIndex(), request.offset());
+        copy.markFailed(cause.toString());
     }
 }

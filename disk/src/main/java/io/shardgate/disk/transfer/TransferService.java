@@ -1,7 +1,9 @@
 package io.shardgate.disk.transfer;
 
+import io.shardgate.core.codec.ChunkBuffers;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.TransferMessage;
+import io.shardgate.core.message.TransferMessage.ChunkReply;
 import io.shardgate.core.message.TransferMessage.ChunkRequest;
 import io.shardgate.core.message.TransferMessage.CorruptFileReport;
 import io.shardgate.core.message.TransferMessage.FileListRequest;
@@ -10,105 +12,110 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
-import io.shardgate.disk.file.FileDeleter;
-import io.shardgate.disk.store.Checkpoints;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/** Serves this node's checkpoints and receives those of others, on an event loop that does nothing else. */
+/** Serves this node's checkpoints, and receives and relays those of others, on an event loop that does nothing else. */
 public final class TransferService implements StateMachine {
-    private static final long CHECK_INTERVAL_NANOS = CopyReceiver.STALL_TIMEOUT_NANOS / 10;
+    private static final long CHECK_INTERVAL_NANOS = ChunkFetcher.STALL_TIMEOUT_NANOS / 10;
 
     private final Environment environment;
     private final Executor executor;
-    private final Checkpoints checkpoints;
-    private final Path temporaryDirectory;
-    private final FileDeleter deleter;
+    private final TransferFiles storage;
     private final CheckpointServer server;
     private final AtomicLong lastCopyId = new AtomicLong();
     private final Map<Long, CopyReceiver> receiversById = new HashMap<>();
 
     /** {@code executor} runs tasks on the thread of {@code environment}. */
-    public TransferService(
-            Environment environment,
-            Executor executor,
-            Checkpoints checkpoints,
-            Path temporaryDirectory,
-            FileDeleter deleter) {
+    public TransferService(Environment environment, Executor executor, TransferFiles storage) {
         this.environment = environment;
         this.executor = executor;
-        this.checkpoints = checkpoints;
-        this.temporaryDirectory = temporaryDirectory;
-        this.deleter = deleter;
-        server = new CheckpointServer(environment, checkpoints);
+        this.storage = storage;
+        server = new CheckpointServer(environment, storage.checkpoints(), receiversById.values());
     }
 
-    /** Callable from any thread. */
-    public IncomingCopy startCopy(CheckpointLocation location, long bytesPerSecond) {
+    /** Starts a copy in the directory of {@code previous}, or in a new one. Callable from any thread. */
+    public IncomingCopy startCopy(CheckpointLocation location, long bytesPerSecond, @Nullable IncomingCopy previous) {
         long copyId = lastCopyId.incrementAndGet();
-        Path directory = temporaryDirectory.resolve("copy-" + copyId);
-        IncomingCopy copy = new IncomingCopy(directory, () -> executor.execute(() -> deleteCopy(copyId, directory)));
+        CopyWriter writer = previous != null
+                ? previous.getWriter()
+                : new CopyWriter(storage.temporaryDirectory().resolve(InterruptedCopies.COPY_PREFIX + copyId), storage);
+        IncomingCopy copy = new IncomingCopy(this, copyId, location, writer);
         copy.setBytesPerSecond(bytesPerSecond);
+        copy.setCopiedBytes(previous == null ? 0 : previous.getCopiedBytes());
         executor.execute(() -> {
-            CopyReceiver receiver =
-                    new CopyReceiver(environment, checkpoints, new CopyReceiver.Request(copyId, location, copy));
+            CopyReceiver receiver = new CopyReceiver(environment, storage.checkpoints(), copy, server::serveRequests);
             receiversById.put(copyId, receiver);
             receiver.startCopy();
-            checkCopy(copyId);
+            checkCopy(copy, receiver.getFetcher());
         });
         return copy;
     }
 
     @Override
-    public void handleStart() {}
+    public void handleStart() {
+        environment.scheduleTask(CHECK_INTERVAL_NANOS, this::expireInterruptedCopies);
+    }
 
     @Override
     public void handleMessage(Peer sender, Message message) {
         switch (message) {
-            case FileListRequest request -> server.handleFileListRequest(sender, request);
-            case ChunkRequest request -> server.handleChunkRequest(sender, request);
+            case FileListRequest request ->
+                server.handleRequest(sender, request.copyId(), request.checkpointId(), null);
+            case ChunkRequest request ->
+                server.handleRequest(sender, request.copyId(), request.checkpointId(), request);
             case CorruptFileReport report -> server.handleCorruptFileReport(report);
-            case TransferMessage reply
-            when receiversById.containsKey(reply.copyId()) ->
-                receiversById.get(reply.copyId()).handleReply(sender, reply);
-            default -> {} // A reply for a copy that has ended, or a message for another port.
+            case TransferMessage reply -> handleReply(sender, reply);
+            default -> {} // A message for another port.
         }
     }
 
     @Override
     public void handleDisconnect(Peer peer) {
         server.handleDisconnect(peer);
-        Map.copyOf(receiversById).values().forEach(receiver -> receiver.handleDisconnect(peer));
+        receiversById.values().forEach(receiver -> receiver.getFetcher().handleDisconnect(peer));
     }
 
-    private void checkCopy(long copyId) {
-        CopyReceiver receiver = receiversById.get(copyId);
-        if (receiver == null) {
-            return;
-        }
-        if (receiver.isRunning()) {
-            receiver.checkStall();
-            environment.scheduleTask(CHECK_INTERVAL_NANOS, () -> checkCopy(copyId));
-        } else if (receiver.isCompleted()) {
-            receiversById.remove(copyId);
-        }
-    }
-
-    /** Runs after the copy's last verification, on the same lane. A closed writer creates no further file. */
-    private void deleteCopy(long copyId, Path directory) {
-        CopyReceiver receiver = receiversById.remove(copyId);
-        environment.runBlocking(
-                WorkerLane.MAINTENANCE,
+    /** Runs after the last write of a cancelled copy, on the same lane. Callable from any thread. */
+    void deleteFiles(CopyWriter writer) {
+        executor.execute(() -> environment.runBlocking(
+                WorkerLane.LOG,
                 () -> {
-                    if (receiver != null) {
-                        receiver.getWriter().closeWriter();
-                    }
-                    deleter.deleteIfExists(directory);
-                    return directory;
+                    writer.deleteFiles();
+                    return writer;
                 },
-                _ -> {});
+                _ -> {}));
+    }
+
+    private void handleReply(Peer sender, TransferMessage reply) {
+        CopyReceiver receiver = receiversById.get(reply.copyId());
+        if (receiver != null && receiver.acceptsReplies(sender)) {
+            receiver.handleReply(reply);
+        } else if (reply instanceof ChunkReply chunk) {
+            ChunkBuffers.releaseBuffer(chunk.data());
+        }
+    }
+
+    private void checkCopy(IncomingCopy copy, ChunkFetcher fetcher) {
+        if (copy.isRunning()) {
+            fetcher.checkStall();
+        }
+        if (copy.ownsFiles()) {
+            environment.scheduleTask(CHECK_INTERVAL_NANOS, () -> checkCopy(copy, fetcher));
+        } else {
+            fetcher.releaseChunks();
+            receiversById.remove(copy.getCopyId());
+        }
+    }
+
+    private void expireInterruptedCopies() {
+        environment.runBlocking(WorkerLane.LOG, storage.interruptedCopies()::deleteExpiredDirectories, hasRemaining -> {
+            if (hasRemaining) {
+                environment.scheduleTask(CHECK_INTERVAL_NANOS, this::expireInterruptedCopies);
+            }
+        });
     }
 }

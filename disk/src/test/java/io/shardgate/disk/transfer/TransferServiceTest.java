@@ -177,7 +177,7 @@ class TransferServiceTest {
     void failsOnDamagedChunkWithoutStoppingSource() {
         target.messageFilter = message -> {
             if (message instanceof ChunkReply chunk && chunk.offset() > 0) {
-                chunk.data()[0] ^= 1;
+                chunk.data().put(0, (byte) (chunk.data().get(0) ^ 1));
             }
             return message;
         };
@@ -228,6 +228,7 @@ class TransferServiceTest {
     private void assertCopyFails(CheckpointCopy copy) {
         waitForState(copy, State.FAILED);
         assertThatThrownBy(() -> target.disk.installCopy(copy, STORE_ID)).isInstanceOf(IllegalStateException.class);
+        copy.cancelCopy();
         await().untilAsserted(() -> assertThat(getTotalBytes(target.directory)).isZero());
     }
 }

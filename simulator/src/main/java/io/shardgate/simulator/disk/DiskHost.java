@@ -25,6 +25,8 @@ public abstract class DiskHost extends Host {
     double copyFailureProbability;
     double checkpointFailureProbability;
     boolean areCopiesStalled;
+    long sendDelayNanos;
+    long sentCheckpointBytes;
     boolean isCorrupt;
     private @Nullable SimulatedDisk disk;
     private int imageVersion;
@@ -128,6 +130,15 @@ public abstract class DiskHost extends Host {
     public final Fault stallCopies() {
         areCopiesStalled = true;
         return () -> areCopiesStalled = false;
+    }
+
+    /** Delays each step of the copies that this host sends or relays. */
+    public final void setSendDelayNanos(long delayNanos) {
+        sendDelayNanos = delayNanos;
+    }
+
+    public final long getSentCheckpointBytes() {
+        return sentCheckpointBytes;
     }
 
     public final void setCheckpointFailureProbability(double probability) {

@@ -14,6 +14,7 @@ final class SimulatedCopy implements CheckpointCopy {
     private static final int STEP_COUNT = 3;
     private static final long STALL_TIMEOUT_NANOS = 2 * SECOND;
     private static final long STALL_POLL_NANOS = 100 * MILLISECOND;
+    private static final long MIN_RELAY_POLL_NANOS = MILLISECOND;
 
     private final SimulatedDisk disk;
     private final CheckpointLocation checkpoint;
@@ -23,6 +24,8 @@ final class SimulatedCopy implements CheckpointCopy {
     private @Nullable Rows copiedRows;
     private int completedStepCount;
     private long stalledNanos;
+    private long delayedNanos;
+    private long senderWaitNanos;
 
     SimulatedCopy(SimulatedDisk disk, CheckpointLocation checkpoint, long bytesPerSecond) {
         this.disk = disk;
@@ -51,6 +54,23 @@ final class SimulatedCopy implements CheckpointCopy {
     }
 
     @Override
+    public long getSenderWaitNanos() {
+        return senderWaitNanos;
+    }
+
+    @Override
+    public CheckpointCopy resumeCopy(CheckpointLocation newCheckpoint, long bytesPerSecond) {
+        disk.checkUsage(disk.copies.contains(this), "resumeCopy got a copy that is cancelled or installed");
+        cancelCopy();
+        SimulatedCopy copy = (SimulatedCopy) disk.startCopy(newCheckpoint, bytesPerSecond);
+        if (newCheckpoint.checkpointId().equals(checkpoint.checkpointId())) {
+            copy.completedStepCount = Math.min(completedStepCount, STEP_COUNT - 1);
+            copy.copiedRows = copiedRows;
+        }
+        return copy;
+    }
+
+    @Override
     public void cancelCopy() {
         disk.copies.remove(this);
         state = State.FAILED;
@@ -67,6 +87,17 @@ final class SimulatedCopy implements CheckpointCopy {
 
     private void scheduleStep(long delayNanos) {
         disk.context.scheduler().scheduleAction(delayNanos, () -> disk.process.runEvent(this::runStep));
+    }
+
+    /** Returns the checkpoint's rows if {@code sourceDisk} has created it, or has received the next step of it. */
+    private @Nullable Rows findServedRows(SimulatedDisk sourceDisk) {
+        for (SimulatedCopy relay : sourceDisk.copies) {
+            if (relay.checkpoint.checkpointId().equals(checkpoint.checkpointId())
+                    && relay.completedStepCount > completedStepCount) {
+                return relay.copiedRows;
+            }
+        }
+        return sourceDisk.checkpoints.get(checkpoint.checkpointId());
     }
 
     private void runStep() {
@@ -88,19 +119,40 @@ final class SimulatedCopy implements CheckpointCopy {
             scheduleStep(STALL_POLL_NANOS);
             return;
         }
-        copiedRows = isStalled || sourceDisk == null ? null : sourceDisk.checkpoints.get(checkpoint.checkpointId());
+        if (delayedNanos < source.sendDelayNanos) {
+            delayedNanos += STALL_POLL_NANOS;
+            senderWaitNanos += STALL_POLL_NANOS;
+            scheduleStep(STALL_POLL_NANOS);
+            return;
+        }
+        Rows rows = isStalled || sourceDisk == null ? null : findServedRows(sourceDisk);
+        if (rows == null && !isStalled && sourceDisk != null && stalledNanos < STALL_TIMEOUT_NANOS) {
+            // A relay may have yet to receive this step.
+            long pollNanos = Math.clamp(stalledNanos / 4, MIN_RELAY_POLL_NANOS, STALL_POLL_NANOS);
+            stalledNanos += pollNanos;
+            scheduleStep(pollNanos);
+            return;
+        }
         SimulatedShardStore damagedStore =
                 sourceDisk == null ? null : sourceDisk.damagedStoresByCheckpointId.get(checkpoint.checkpointId());
-        if (copiedRows != null && damagedStore != null) {
+        if (rows != null && damagedStore != null) {
             damagedStore.revealDamage();
-            copiedRows = null;
+            rows = null;
         }
-        if (copiedRows == null
+        if (rows == null
                 || disk.host.writeFailureProbability == 1
                 || disk.context.random().nextBoolean(disk.host.copyFailureProbability)) {
             state = State.FAILED;
             disk.context.recordEvent("disk.copyFailed", disk.host);
-        } else if (++completedStepCount == STEP_COUNT) {
+            return;
+        }
+        long previousBytes = getCopiedBytes();
+        copiedRows = rows;
+        completedStepCount++;
+        source.sentCheckpointBytes += getCopiedBytes() - previousBytes;
+        stalledNanos = 0;
+        delayedNanos = 0;
+        if (completedStepCount == STEP_COUNT) {
             state = State.COMPLETED;
             disk.context.recordEvent("disk.copyCompleted", disk.host);
         } else {

@@ -161,6 +161,11 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public String getTransferAddress(String memberAddress) {
+        return memberAddress;
+    }
+
+    @Override
     public ShardStore installCopy(CheckpointCopy copy, StoreId storeId) {
         performWrite(DiskOperation.INSTALL_COPY, () -> {
             checkClosed(storeId, "installCopy");

@@ -4,10 +4,11 @@ import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.ExportRequest;
+import io.shardgate.core.message.MoveMessage.ExportStart;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.MoveIdentity;
-import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.shard.CheckpointExport;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
@@ -20,15 +21,9 @@ public final class CheckpointExports {
         final MoveIdentity move;
         Peer requester;
 
+        /** Absent until MoveOutBegin has committed on this member. */
         @Nullable
-        CheckpointLocation checkpoint;
-
-        /** Absent until the export has started. */
-        @Nullable
-        ShardReplica replica;
-
-        @Nullable
-        String failure;
+        CheckpointExport source;
 
         Export(MoveIdentity move, Peer requester) {
             this.move = move;
@@ -67,47 +62,40 @@ public final class CheckpointExports {
             if (shard == null || shard.getHighestMoveId() < move.moveId()) {
                 return false;
             } else if (isExporting(move)) {
-                startExport(move, export, shard);
+                startExport(export, shard);
                 return false;
             } else if (shard.isInMove(move.moveId(), ShardPhase.HANDED_OFF)) {
                 return false;
-            } else if (export.checkpoint != null) {
-                data.replicas().deleteCheckpoint(export.checkpoint);
+            } else if (export.source != null) {
+                export.source.closeExport();
             }
             return true;
         });
     }
 
-    private void startExport(StoreId move, Export export, ShardState shard) {
+    private void startExport(Export export, ShardState shard) {
         boolean isBeingReplaced =
                 !shard.isDamaged() && !shard.getReplica().equals(data.replicas().findReplica(shard.getStoreId()));
-        if (export.replica != null || isBeingReplaced) {
-            return;
+        if (export.source == null && !isBeingReplaced) {
+            export.source = new CheckpointExport(data.replicas(), shard.getReplica());
+            export.source.startExport(() -> sendReply(export));
         }
-        export.replica = shard.getReplica();
-        shard.getReplica()
-                .createCheckpoint(
-                        checkpoint -> {
-                            if (export.equals(exportsByMove.get(move))) {
-                                export.checkpoint = checkpoint;
-                                sendReply(export);
-                            } else {
-                                data.replicas().deleteCheckpoint(checkpoint);
-                            }
-                        },
-                        reason -> export.failure = reason);
     }
 
     private void sendReply(Export export) {
-        String failure = export.failure != null || export.replica == null
-                ? export.failure
-                : export.replica.getHandle().getDamage();
+        CheckpointExport source = export.source;
+        if (source == null) {
+            return;
+        }
+        String nodeId = data.member().getNodeId();
+        String failure = source.findFailure();
+        CheckpointLocation checkpoint = source.getCheckpoint();
         if (failure != null) {
-            export.requester.sendMessage(
-                    new ExportFailure(export.move, data.member().getNodeId(), failure));
-        } else if (export.checkpoint != null) {
-            export.requester.sendMessage(
-                    new ExportReply(export.move, data.member().getNodeId(), export.checkpoint));
+            export.requester.sendMessage(new ExportFailure(export.move, nodeId, failure));
+        } else if (checkpoint != null) {
+            export.requester.sendMessage(new ExportReply(export.move, nodeId, checkpoint));
+        } else if (source.hasAppliedWrites()) {
+            export.requester.sendMessage(new ExportStart(export.move, nodeId));
         }
     }
 

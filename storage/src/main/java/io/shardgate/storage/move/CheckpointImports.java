@@ -7,6 +7,7 @@ import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
+import io.shardgate.core.message.MoveMessage.CopyState;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
@@ -22,6 +23,10 @@ import java.util.TreeMap;
 /** The checkpoints that this member copies for moves into its group, on its primary's request. */
 public final class CheckpointImports {
     private static final long POLL_INTERVAL_NANOS = 5 * MILLISECOND;
+
+    /** Applies once all bytes have arrived. */
+    private static final long FINAL_POLL_INTERVAL_NANOS = MILLISECOND;
+
     private static final long REQUEST_TIMEOUT_NANOS = 30 * SECOND;
     private static final long RETRY_DELAY_NANOS = 200 * MILLISECOND;
 
@@ -32,6 +37,8 @@ public final class CheckpointImports {
         final long startNanos;
         Peer requester;
         long requestedNanos;
+        boolean mayInstall;
+        CopyState reportedState = CopyState.RECEIVING;
 
         Import(CopyRequest request, CheckpointCopy copy, Peer requester, long startNanos) {
             this.move = request.move();
@@ -58,42 +65,52 @@ public final class CheckpointImports {
         if (!isExpected(storeId)) {
             return;
         } else if (isPresent(storeId)) {
-            sendReply(sender, request.move(), request.checkpoint().byteCount());
+            sendInstalledReply(sender, request.move(), request.checkpoint());
             return;
         }
         Import running = imports.get(storeId);
-        if (running == null || !running.checkpoint.equals(request.checkpoint())) {
-            if (running != null) {
-                running.copy.cancelCopy();
-            }
-            CheckpointCopy copy = context.space().startCopy(request.checkpoint(), request.bytesPerSecond());
+        if (running == null || needsResumption(running, request.checkpoint())) {
+            CheckpointCopy copy = context.space()
+                    .startCopy(request.checkpoint(), request.bytesPerSecond(), running == null ? null : running.copy);
             running = new Import(request, copy, sender, context.getNanoTime());
             imports.put(storeId, running);
-            pollTask.scheduleRun(POLL_INTERVAL_NANOS);
         }
+        running.copy.setBytesPerSecond(request.bytesPerSecond());
         running.requester = sender;
         running.requestedNanos = context.getNanoTime();
-        sendReply(sender, request.move(), running.copy.getCopiedBytes());
+        running.mayInstall = request.mayInstall();
+        sendProgress(running);
+        pollImports();
+    }
+
+    private boolean needsResumption(Import running, CheckpointLocation checkpoint) {
+        return switch (running.copy.getState()) {
+            case RUNNING -> !running.checkpoint.equals(checkpoint);
+            case COMPLETED -> false;
+            case FAILED ->
+                context.getNanoTime() - running.startNanos > RETRY_DELAY_NANOS
+                        && running.reportedState == CopyState.FAILED;
+        };
     }
 
     private void pollImports() {
         imports.entrySet().removeIf(entry -> finishImport(entry.getKey(), entry.getValue()));
         if (!imports.isEmpty()) {
-            pollTask.scheduleRun(POLL_INTERVAL_NANOS);
+            boolean isAnyFinishing = imports.values().stream()
+                    .anyMatch(running -> running.reportedState == CopyState.RECEIVING
+                            && running.copy.getCopiedBytes() == running.checkpoint.byteCount());
+            pollTask.scheduleRun(isAnyFinishing ? FINAL_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS);
         }
     }
 
-    /** Returns whether the copy has ended. The next request starts a failed one again. */
+    /** Returns whether the copy has ended. A failed one stays, and a later request resumes it. */
     private boolean finishImport(StoreId storeId, Import running) {
-        long nowNanos = context.getNanoTime();
-        CheckpointCopy.State state = running.copy.getState();
-        if ((state == CheckpointCopy.State.FAILED && nowNanos - running.startNanos > RETRY_DELAY_NANOS)
-                || nowNanos - running.requestedNanos > REQUEST_TIMEOUT_NANOS
+        if (context.getNanoTime() - running.requestedNanos > REQUEST_TIMEOUT_NANOS
                 || !isExpected(storeId)
                 || isPresent(storeId)) {
             running.copy.cancelCopy();
             return true;
-        } else if (state == CheckpointCopy.State.COMPLETED) {
+        } else if (running.mayInstall && getState(running) == CopyState.VERIFIED) {
             data.replicas().installCopy(storeId, running.copy, () -> {
                 ShardReplica replica = data.replicas().findReplica(storeId);
                 if (replica != null) {
@@ -101,9 +118,11 @@ public final class CheckpointImports {
                 }
                 // The move may have been aborted meanwhile.
                 data.compactor().requestSave();
-                sendReply(running.requester, running.move, running.checkpoint.byteCount());
+                sendInstalledReply(running.requester, running.move, running.checkpoint);
             });
             return true;
+        } else if (getState(running) != running.reportedState) {
+            sendProgress(running);
         }
         return false;
     }
@@ -125,12 +144,33 @@ public final class CheckpointImports {
         return data.replicas().findReplica(storeId) != null || data.replicas().isBusy(storeId);
     }
 
-    private void sendReply(Peer requester, MoveIdentity move, long copiedBytes) {
+    private static CopyState getState(Import running) {
+        return switch (running.copy.getState()) {
+            case RUNNING -> CopyState.RECEIVING;
+            case COMPLETED -> CopyState.VERIFIED;
+            case FAILED -> CopyState.FAILED;
+        };
+    }
+
+    private void sendProgress(Import running) {
+        running.reportedState = getState(running);
+        running.requester.sendMessage(new CopyReply(
+                running.move,
+                data.member().getNodeId(),
+                -1,
+                running.copy.getCopiedBytes(),
+                running.reportedState,
+                running.checkpoint,
+                running.copy.getSenderWaitNanos()));
+    }
+
+    private void sendInstalledReply(Peer requester, MoveIdentity move, CheckpointLocation checkpoint) {
         StoreId storeId = new StoreId(move.shardId(), move.moveId());
         ShardReplica replica = data.replicas().findReplica(storeId);
         // A blank member's former disk may return without the checkpoint. If both followers lacked it, neither could
         // append MoveInBegin, and the primary could not commit a snapshot that includes it.
         long sequence = replica == null || data.member().isBlank() ? -1 : replica.getCommittedSequence();
-        requester.sendMessage(new CopyReply(move, data.member().getNodeId(), sequence, copiedBytes));
+        requester.sendMessage(new CopyReply(
+                move, data.member().getNodeId(), sequence, checkpoint.byteCount(), CopyState.INSTALLED, checkpoint, 0));
     }
 }

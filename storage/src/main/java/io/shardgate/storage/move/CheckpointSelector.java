@@ -3,34 +3,67 @@ package io.shardgate.storage.move;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.ExportRequest;
+import io.shardgate.core.message.MoveMessage.ExportStart;
+import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.MoveMessage.SlowSenderReport;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.MovePlan;
+import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Obtains a move's checkpoint from a source member: a follower where possible, and another one if that fails. */
+/** Obtains a move's checkpoint from a source member: a follower where possible, and another member if that lags, fails or is slow. */
 final class CheckpointSelector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointSelector.class);
     private static final long REQUEST_INTERVAL_NANOS = 100 * MILLISECOND;
-    /** Allows for a follower whose apply step lags by seconds. */
     private static final long REPLY_TIMEOUT_NANOS = 7 * SECOND;
 
+    /** Applies to an exporter that has its checkpoint but lags in replication. A new one may have none of the copied files. */
+    private static final long LAGGING_REPLY_TIMEOUT_NANOS = SECOND;
+
+    private static final long MIN_START_TIMEOUT_NANOS = 15 * MILLISECOND;
+
+    /** The move waits for a lagging follower about half as long as the copy would load the primary instead. */
+    private static final long START_TIMEOUT_NANOS_PER_BYTE = 2;
+
+    /** Two senders whose rates differ by less than this factor are limited by the link or the receiver. */
+    private static final double SIMILAR_RATE_FACTOR = 1.5;
+
+    private enum ExportStep {
+        REQUESTED,
+        STARTED,
+        SERVED
+    }
+
     private final MoveContext context;
-    private final ExportRequest request;
+    private final ShardState shard;
+    private final MovePlan plan;
     private final TreeMap<String, String> failuresByNodeId = new TreeMap<>();
+    private final TreeMap<String, Long> slowRatesByNodeId = new TreeMap<>();
+    private final Set<String> timedOutNodeIds = new HashSet<>();
     private @Nullable Member exporter;
+    private ExportStep step = ExportStep.REQUESTED;
     private @Nullable CheckpointLocation checkpoint;
     private long requestedNanos;
-    private long heardNanos;
+    private long lastReplyNanos;
 
-    CheckpointSelector(MoveContext context, MovePlan plan) {
+    CheckpointSelector(MoveContext context, ShardState shard, MovePlan plan) {
         this.context = context;
-        this.request = new ExportRequest(plan.getIdentity());
+        this.shard = shard;
+        this.plan = plan;
     }
 
     @Nullable
@@ -38,34 +71,34 @@ final class CheckpointSelector {
         return checkpoint;
     }
 
+    MoveOffer createOffer() {
+        return new MoveOffer(
+                plan.getIdentity(),
+                plan,
+                shard.getLostRanges(),
+                checkpoint,
+                context.primary().pollSlowIntervalCount());
+    }
+
     /** Repeats the request, so that a restarted exporter creates the checkpoint again. */
     void requestCheckpoint() {
-        long nowNanos = context.getNanoTime();
-        Member self = context.primary().getRoute().primary();
-        List<Member> candidates = new ArrayList<>(context.primary().listResponsiveFollowers());
-        candidates.add(self);
-        candidates.removeIf(member -> failuresByNodeId.containsKey(member.nodeId()));
+        List<Member> candidates = listCandidates();
         if (candidates.isEmpty()) {
             return;
         }
         Member current = exporter;
-        if (current == null || !candidates.contains(current)) {
-            current = candidates.getFirst();
-        } else if (nowNanos - heardNanos > REPLY_TIMEOUT_NANOS) {
-            current = candidates.getLast();
+        if (current != null
+                && context.getNanoTime() - lastReplyNanos >= getTimeoutNanos(candidates.contains(current))) {
+            timedOutNodeIds.add(current.nodeId());
+            current = null;
         }
-        if (!current.equals(exporter)) {
-            exporter = current;
-            heardNanos = nowNanos;
-        } else if (nowNanos - requestedNanos < REQUEST_INTERVAL_NANOS) {
-            return;
+        if (current == null || failuresByNodeId.containsKey(current.nodeId())) {
+            current = candidates.stream()
+                    .filter(member -> !timedOutNodeIds.contains(member.nodeId()))
+                    .findFirst()
+                    .orElse(candidates.getLast());
         }
-        requestedNanos = nowNanos;
-        context.sendToMember(current, request);
-    }
-
-    void handleFailure(ExportFailure failure) {
-        failuresByNodeId.put(failure.nodeId(), failure.reason());
+        sendRequest(current, "the previous one failed or did not answer in time");
     }
 
     /** Returns why no member can serve a checkpoint, or null if one may. */
@@ -78,13 +111,81 @@ final class CheckpointSelector {
     }
 
     /** Returns whether the checkpoint has changed. */
-    boolean handleReply(ExportReply reply) {
-        if (exporter == null || !exporter.nodeId().equals(reply.nodeId())) {
-            return false;
+    boolean handleMessage(MoveMessage message) {
+        CheckpointLocation previous = checkpoint;
+        switch (message) {
+            case ExportFailure failure -> failuresByNodeId.put(failure.nodeId(), failure.reason());
+            case ExportStart start
+            when isExporter(start.nodeId()) && step == ExportStep.REQUESTED -> step = ExportStep.STARTED;
+            case ExportReply reply
+            when isExporter(reply.nodeId()) -> {
+                step = ExportStep.SERVED;
+                lastReplyNanos = context.getNanoTime();
+                checkpoint = reply.checkpoint();
+            }
+            case SlowSenderReport report when step == ExportStep.SERVED -> replaceSlowSender(report);
+            default -> {}
         }
-        heardNanos = context.getNanoTime();
-        boolean isChanged = !reply.checkpoint().equals(checkpoint);
-        checkpoint = reply.checkpoint();
-        return isChanged;
+        return !Objects.equals(previous, checkpoint);
+    }
+
+    /** Selects a member that has not been slow, or else the fastest. */
+    private void replaceSlowSender(SlowSenderReport report) {
+        if (checkpoint == null || !checkpoint.checkpointId().equals(report.checkpointId())) {
+            return;
+        }
+        long bytesPerSecond = report.bytesPerSecond();
+        slowRatesByNodeId.remove(checkpoint.nodeId());
+        boolean isOtherSenderSimilar = slowRatesByNodeId.values().stream()
+                .anyMatch(
+                        rate -> Math.max(rate, bytesPerSecond) <= SIMILAR_RATE_FACTOR * Math.min(rate, bytesPerSecond));
+        slowRatesByNodeId.put(checkpoint.nodeId(), bytesPerSecond);
+        if (!isOtherSenderSimilar) {
+            listCandidates().stream()
+                    .max(Comparator.comparingLong(
+                            member -> slowRatesByNodeId.getOrDefault(member.nodeId(), Long.MAX_VALUE)))
+                    .ifPresent(member ->
+                            sendRequest(member, "the previous one sent only bytesPerSecond=" + bytesPerSecond));
+        }
+    }
+
+    private void sendRequest(Member member, String replacementReason) {
+        long nowNanos = context.getNanoTime();
+        if (!member.equals(exporter)) {
+            if (exporter != null) {
+                LOGGER.info("The sender of moveId={} is now {}: {}", plan.moveId(), member.nodeId(), replacementReason);
+            }
+            exporter = member;
+            step = ExportStep.REQUESTED;
+            lastReplyNanos = nowNanos;
+        } else if (nowNanos - requestedNanos < REQUEST_INTERVAL_NANOS) {
+            return;
+        }
+        requestedNanos = nowNanos;
+        context.sendToMember(member, new ExportRequest(plan.getIdentity()));
+    }
+
+    private long getTimeoutNanos(boolean isResponsive) {
+        if (!isResponsive) {
+            return step == ExportStep.SERVED ? LAGGING_REPLY_TIMEOUT_NANOS : 0;
+        } else if (step != ExportStep.REQUESTED) {
+            return REPLY_TIMEOUT_NANOS;
+        }
+        return Math.min(
+                REPLY_TIMEOUT_NANOS,
+                MIN_START_TIMEOUT_NANOS
+                        + 2 * context.primary().getCommitLatencyNanos()
+                        + START_TIMEOUT_NANOS_PER_BYTE * shard.getReplica().getSizeBytes());
+    }
+
+    private List<Member> listCandidates() {
+        List<Member> candidates = new ArrayList<>(context.primary().listResponsiveFollowers());
+        candidates.add(context.primary().getRoute().primary());
+        candidates.removeIf(member -> failuresByNodeId.containsKey(member.nodeId()));
+        return candidates;
+    }
+
+    private boolean isExporter(String nodeId) {
+        return exporter != null && exporter.nodeId().equals(nodeId);
     }
 }

@@ -1,36 +1,55 @@
 package io.shardgate.storage.move;
 
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
+import io.shardgate.core.message.MoveMessage.CopyState;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.MoveMessage.SlowSenderReport;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.MovePlan;
+import io.shardgate.storage.runtime.CopyRateController;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The target primary's control of a move's copy, until every member of its group holds a checkpoint. */
+/**
+ * The target primary's control of a move's copy, until every member of its group holds a checkpoint. The members form a chain: the
+ * first copies from the source, and each other one from its predecessor. The primary is last, so that it sends nothing.
+ */
 final class GroupCopy {
-    private static final class MemberCopy {
-        long sequence = -1;
-        long copiedBytes;
-        long lastReplyNanos;
-    }
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupCopy.class);
+
+    /** Another source member is tried only if that is expected to save this much time. */
+    private static final double MIN_SAVED_SECONDS = 20;
 
     private final MoveContext context;
     private final MovePlan plan;
+    private final RemoteGroup source;
+    private final CopyRateController sourceRate;
+    private final CopyRateController targetRate;
     private final TreeMap<String, MemberCopy> copiesByNodeId = new TreeMap<>();
     private @Nullable CheckpointLocation checkpoint;
 
-    GroupCopy(MoveContext context, MovePlan plan) {
+    GroupCopy(MoveContext context, MovePlan plan, RemoteGroup source) {
         this.context = context;
         this.plan = plan;
+        this.source = source;
+        this.sourceRate = new CopyRateController(context.getNanoTime());
+        this.targetRate = new CopyRateController(context.getNanoTime());
     }
 
     void handleOffer(MoveOffer offer) {
+        sourceRate.updateRate(context.getNanoTime(), getCopiedBytes(), offer.slowIntervalCount());
         if (offer.checkpoint() != null && !offer.checkpoint().equals(checkpoint)) {
             checkpoint = offer.checkpoint();
             requestCopies();
@@ -43,34 +62,52 @@ final class GroupCopy {
         if (copy == null) {
             return -1;
         }
-        copy.sequence = reply.sequence();
-        copy.copiedBytes = reply.copiedBytes();
-        copy.lastReplyNanos = context.getNanoTime();
+        boolean isStateChanged = copy.recordReply(reply, context.getNanoTime());
+        if (reply.state() == CopyState.RECEIVING) {
+            checkSenderSpeed(copy, reply);
+        } else if (isStateChanged && reply.state() == CopyState.FAILED) {
+            copy.bypassSender(context.getNanoTime());
+        } else if (isStateChanged && reply.state() == CopyState.VERIFIED && !isRelayNeeded()) {
+            requestCopies();
+        }
         return copiesByNodeId.values().stream()
-                .mapToLong(each -> each.sequence)
+                .mapToLong(MemberCopy::getSequence)
                 .min()
                 .orElseThrow();
     }
 
     void requestCopies() {
-        if (checkpoint == null) {
+        CheckpointLocation origin = checkpoint;
+        if (origin == null) {
             return;
         }
-        CopyRequest request = new CopyRequest(plan.getIdentity(), checkpoint, plan.copyBytesPerSecond());
-        for (Member member : context.primary().getRoute().listMembers()) {
-            copiesByNodeId.computeIfAbsent(member.nodeId(), _ -> {
-                MemberCopy copy = new MemberCopy();
-                copy.lastReplyNanos = context.getNanoTime();
-                return copy;
-            });
-            context.sendToMember(member, request);
+        long nowNanos = context.getNanoTime();
+        List<Member> chain = listChain();
+        chain.forEach(member -> copiesByNodeId.computeIfAbsent(member.nodeId(), _ -> new MemberCopy(nowNanos)));
+        targetRate.updateRate(nowNanos, getCopiedBytes(), context.primary().pollSlowIntervalCount());
+        boolean mayInstall = !isRelayNeeded();
+        List<CheckpointLocation> senders = new ArrayList<>(List.of(origin));
+        for (Member member : chain) {
+            MemberCopy copy = requireNonNull(copiesByNodeId.get(member.nodeId()));
+            context.sendToMember(
+                    member,
+                    new CopyRequest(
+                            plan.getIdentity(), copy.selectSender(senders, nowNanos), getRateLimit(), mayInstall));
+            if (copy.canRelay(origin, nowNanos)) {
+                senders.addFirst(new CheckpointLocation(
+                        context.node().disk().getTransferAddress(member.address()),
+                        origin.checkpointId(),
+                        origin.sequence(),
+                        origin.byteCount(),
+                        member.nodeId()));
+            }
         }
     }
 
     /** Returns the progress of the slowest member. */
     long getCopiedBytes() {
         return copiesByNodeId.values().stream()
-                .mapToLong(copy -> copy.copiedBytes)
+                .mapToLong(MemberCopy::getCopiedBytes)
                 .min()
                 .orElse(0);
     }
@@ -78,10 +115,61 @@ final class GroupCopy {
     /** Returns why the copy cannot complete, or an empty string. */
     String describeBlocker() {
         for (Map.Entry<String, MemberCopy> copy : copiesByNodeId.entrySet()) {
-            if (copy.getValue().sequence < 0 && context.getNanoTime() - copy.getValue().lastReplyNanos > SECOND) {
+            if (copy.getValue().getSequence() < 0 && copy.getValue().getSilenceNanos(context.getNanoTime()) > SECOND) {
                 return "target member " + copy.getKey() + " does not answer";
             }
         }
         return "";
+    }
+
+    /** The order does not depend on the followers' roles, which swap often. */
+    private List<Member> listChain() {
+        GroupRoute route = context.primary().getRoute();
+        return route.listMembers().stream()
+                .sorted(Comparator.<Member, Boolean>comparing(route.primary()::equals)
+                        .thenComparing(Member::nodeId))
+                .toList();
+    }
+
+    private boolean isRelayNeeded() {
+        return copiesByNodeId.values().stream().anyMatch(copy -> copy.needsSender(context.getNanoTime()));
+    }
+
+    private long getRateLimit() {
+        return plan.copyBytesPerSecond() == MovePlan.ADAPTIVE_COPY_RATE
+                ? Math.min(sourceRate.getBytesPerSecond(), targetRate.getBytesPerSecond())
+                : plan.copyBytesPerSecond();
+    }
+
+    private void checkSenderSpeed(MemberCopy copy, CopyReply reply) {
+        long expectedRate = Math.min(
+                CopyRateController.INITIAL_BYTES_PER_SECOND, getRateLimit() == 0 ? Long.MAX_VALUE : getRateLimit());
+        MemberCopy.Slowness slowness = copy.sampleSender(expectedRate, context.getNanoTime());
+        if (slowness == null) {
+            return;
+        }
+        CheckpointLocation sender = reply.checkpoint();
+        MemberCopy relay = copiesByNodeId.get(sender.nodeId());
+        if (relay != null) {
+            // A relay that is less than a second ahead waits for its own sender.
+            if (relay.getCopiedBytes() - reply.copiedBytes() > slowness.bytesPerSecond()) {
+                LOGGER.info(
+                        "{} bypasses the relay {} of moveId={}: {}",
+                        reply.nodeId(),
+                        sender.nodeId(),
+                        plan.moveId(),
+                        slowness);
+                copy.bypassSender(context.getNanoTime());
+            }
+            return;
+        }
+        // Another source member may have none of the copied files, so the slowness must outlast their repetition.
+        double repetitionSeconds = (double) reply.copiedBytes() / expectedRate;
+        double remainingSeconds = (double) (sender.byteCount() - reply.copiedBytes()) / slowness.bytesPerSecond();
+        if ((double) slowness.durationNanos() / SECOND > repetitionSeconds
+                && remainingSeconds > (double) sender.byteCount() / expectedRate + MIN_SAVED_SECONDS) {
+            source.sendMessage(
+                    new SlowSenderReport(plan.getIdentity(), sender.checkpointId(), slowness.bytesPerSecond()));
+        }
     }
 }

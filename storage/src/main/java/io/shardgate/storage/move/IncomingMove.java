@@ -66,7 +66,7 @@ final class IncomingMove {
         this.shard = shard;
         this.plan = requireNonNull(shard.getPlan());
         this.source = new RemoteGroup(context, plan.source());
-        this.copy = new GroupCopy(context, plan);
+        this.copy = new GroupCopy(context, plan, source);
         this.steps = new MoveSteps<>(context.node(), plan, isImporting() ? Step.IMPORTING : Step.COPYING);
         this.streamId = context.primary().getRoute().term() << 24;
     }

@@ -9,9 +9,11 @@ import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.ExportFailure;
 import io.shardgate.core.message.MoveMessage.ExportReply;
+import io.shardgate.core.message.MoveMessage.ExportStart;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.MoveMessage.SlowSenderReport;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
@@ -163,8 +165,8 @@ public final class MoveManager implements ShardAccess {
         if (outgoing != null && outgoing.isNamedBy(message)) {
             switch (message) {
                 case ImportStatus status -> outgoing.handleImportStatus(sender, status);
-                case ExportFailure failure -> outgoing.handleExportFailure(failure);
-                case ExportReply reply -> outgoing.handleExportReply(reply);
+                case ExportStart _, ExportReply _, ExportFailure _, SlowSenderReport _ ->
+                    outgoing.handleExportMessage(message);
                 case ActivationNotice _ -> outgoing.handleActivation();
                 default -> {}
             }

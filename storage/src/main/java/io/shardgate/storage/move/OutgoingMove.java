@@ -6,11 +6,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
-import io.shardgate.core.message.MoveMessage.ExportFailure;
-import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
-import io.shardgate.core.message.MoveMessage.MoveOffer;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.GroupRoute;
@@ -95,7 +92,7 @@ final class OutgoingMove {
         this.plan = requireNonNull(shard.getPlan());
         this.steps = new MoveSteps<>(context.node(), plan, isHandedOff() ? Step.SWITCHED : Step.OFFERING);
         this.target = new RemoteGroup(context, isHandedOff() ? requireNonNull(shard.getOwner()) : plan.target());
-        this.checkpointSelector = new CheckpointSelector(context, plan);
+        this.checkpointSelector = new CheckpointSelector(context, shard, plan);
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos());
         this.convergence = new ConvergenceController(gate::setWritesPerSecond);
@@ -158,14 +155,10 @@ final class OutgoingMove {
         gate.openGate();
     }
 
-    void handleExportReply(ExportReply reply) {
-        if (checkpointSelector.handleReply(reply) && isUndecided()) {
+    void handleExportMessage(MoveMessage message) {
+        if (checkpointSelector.handleMessage(message) && isUndecided()) {
             sendOffer();
         }
-    }
-
-    void handleExportFailure(ExportFailure failure) {
-        checkpointSelector.handleFailure(failure);
         String reason = checkpointSelector.findFailure();
         if (reason != null) {
             abortMove(reason);
@@ -275,11 +268,8 @@ final class OutgoingMove {
     }
 
     private void sendOffer() {
-        if (status != null) {
-            checkpointSelector.requestCheckpoint();
-        }
-        target.sendMessage(
-                new MoveOffer(plan.getIdentity(), plan, shard.getLostRanges(), checkpointSelector.getCheckpoint()));
+        checkpointSelector.requestCheckpoint();
+        target.sendMessage(checkpointSelector.createOffer());
     }
 
     /**

@@ -11,6 +11,7 @@ import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.storage.repair.StoreFetcher;
 import io.shardgate.storage.replication.RoleManager;
+import io.shardgate.storage.runtime.CopyRateController;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.MemberData;
 import java.util.List;
@@ -61,7 +62,7 @@ public final class RecoveryService {
         FetchStore request = fetch.request();
         var target = new StoreFetcher.Target(
                 new StoreId(request.shardId(), request.storeMoveId()), request.sequence(), StoreRequest.ANY_HISTORY);
-        CheckpointCopy copy = fetch.fetcher().pollCopy(target, StoreFetcher.COPY_BYTES_PER_SECOND);
+        CheckpointCopy copy = fetch.fetcher().pollCopy(target, CopyRateController.INITIAL_BYTES_PER_SECOND);
         if (copy != null) {
             fetch = null;
             // The compactor deletes the copy if another member has been appointed meanwhile.

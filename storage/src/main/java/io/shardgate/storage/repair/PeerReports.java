@@ -37,6 +37,7 @@ public final class PeerReports {
     private SpaceLevel reportedSpaceLevel = SpaceLevel.NORMAL;
     private boolean hasPeerWithLowSpace;
     private long commitLatencyNanos;
+    private long slowIntervalCount;
     private boolean needsStoreSizes;
 
     PeerReports(NodeContext context, MemberData data) {
@@ -71,6 +72,14 @@ public final class PeerReports {
     /** {@code latencyNanos} is positive exactly while this member is a serving primary. */
     public void setCommitLatencyNanos(long latencyNanos) {
         commitLatencyNanos = latencyNanos;
+    }
+
+    public void setSlowIntervalCount(long count) {
+        slowIntervalCount = count;
+    }
+
+    public boolean hasRebuildingPeer() {
+        return listRecentReports().stream().anyMatch(StoreReport::needsStoreSizes);
     }
 
     /**
@@ -147,7 +156,8 @@ public final class PeerReports {
                 commitLatencyNanos,
                 needsStoreSizes,
                 listRequestedSizes(),
-                reportedSpaceLevel);
+                reportedSpaceLevel,
+                slowIntervalCount);
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());
             if (peer.isWritable()) {
@@ -157,7 +167,7 @@ public final class PeerReports {
     }
 
     private List<StoreSize> listRequestedSizes() {
-        return listRecentReports().stream().noneMatch(StoreReport::needsStoreSizes)
+        return !hasRebuildingPeer()
                 ? List.of()
                 : data.replicas().listReplicas().stream()
                         .map(replica -> new StoreSize(replica.getStoreId().shardId(), replica.getSizeBytes()))

@@ -5,6 +5,7 @@ import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreSize;
 import io.shardgate.core.topology.RebuildProgress;
+import io.shardgate.storage.runtime.CopyRateController;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,18 +17,21 @@ import org.jspecify.annotations.Nullable;
 final class RebuildTracker {
     private static final double RATE_SMOOTHING_FACTOR = 0.2;
 
-    private final CopyRateController rateController = new CopyRateController();
+    private final CopyRateController rateController;
     private final Set<Integer> neededShardIds = new HashSet<>();
     private final Map<Integer, Long> sizesByShardId = new HashMap<>();
     private Set<Integer> remainingShardIds = Set.of();
     private long runningCopyBytes;
     private long intervalBytes;
+    private long totalCopiedBytes;
+    private long slowIntervalCount;
     private long intervalStartNanos;
     private long primaryCommitIndex;
     private double measuredBytesPerSecond;
 
     RebuildTracker(long nowNanos) {
         intervalStartNanos = nowNanos;
+        rateController = new CopyRateController(nowNanos);
     }
 
     long getRateLimit() {
@@ -61,14 +65,18 @@ final class RebuildTracker {
         measuredBytesPerSecond +=
                 (bytesPerSecond - measuredBytesPerSecond) * (measuredBytesPerSecond == 0 ? 1 : RATE_SMOOTHING_FACTOR);
         intervalStartNanos = nowNanos;
+        totalCopiedBytes += intervalBytes;
         intervalBytes = 0;
-        boolean isLogBehind = lastLogIndex < primaryCommitIndex;
-        long latencyNanos = 0;
+        boolean isLogBehind = false;
         if (primaryReport != null && primaryReport.commitIndex() != primaryCommitIndex) {
+            isLogBehind = lastLogIndex < primaryCommitIndex;
             primaryCommitIndex = primaryReport.commitIndex();
-            latencyNanos = primaryReport.commitLatencyNanos();
+            slowIntervalCount = primaryReport.slowIntervalCount();
         }
-        rateController.updateRate((long) bytesPerSecond, latencyNanos, isLogBehind && latencyNanos > 0);
+        rateController.updateRate(nowNanos, totalCopiedBytes, slowIntervalCount);
+        if (isLogBehind) {
+            rateController.halveRate();
+        }
     }
 
     RebuildProgress getProgress() {

@@ -6,9 +6,9 @@ import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.Peer;
-import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.shard.CheckpointExport;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import java.util.List;
@@ -22,18 +22,25 @@ final class StoreExports {
     private static final class Export {
         final StoreRequest request;
 
+        /** Absent once the request is refused. */
         @Nullable
-        CheckpointLocation checkpoint;
+        CheckpointExport source;
 
-        boolean isRefused;
         long requestedNanos;
 
         Export(StoreRequest request) {
             this.request = request;
         }
 
+        void closeSource() {
+            if (source != null) {
+                source.closeExport();
+                source = null;
+            }
+        }
+
         StoreReply createReply() {
-            return new StoreReply(request.requestId(), isRefused, checkpoint);
+            return new StoreReply(request.requestId(), source == null, source == null ? null : source.getCheckpoint());
         }
     }
 
@@ -59,8 +66,8 @@ final class StoreExports {
 
     void endExport(long requestId) {
         Export export = exportsByRequestId.remove(requestId);
-        if (export != null && export.checkpoint != null) {
-            data.replicas().deleteCheckpoint(export.checkpoint);
+        if (export != null) {
+            export.closeSource();
         }
     }
 
@@ -78,20 +85,16 @@ final class StoreExports {
         if (replica == null
                 || replica.getCommittedSequence() < request.minSequence()
                 || !hasRequestedHistory(request)) {
-            export.isRefused = true;
             return;
         }
-        replica.createCheckpoint(
-                checkpoint -> {
-                    if (export.equals(exportsByRequestId.get(request.requestId())) && hasRequestedHistory(request)) {
-                        export.checkpoint = checkpoint;
-                    } else {
-                        export.isRefused = true;
-                        data.replicas().deleteCheckpoint(checkpoint);
-                    }
-                    requester.sendMessage(export.createReply());
-                },
-                _ -> export.isRefused = true);
+        CheckpointExport source = new CheckpointExport(data.replicas(), replica);
+        export.source = source;
+        source.startExport(() -> {
+            if (source.findFailure() != null || !hasRequestedHistory(request)) {
+                export.closeSource();
+            }
+            requester.sendMessage(export.createReply());
+        });
     }
 
     /** A deposed primary must not get a store that is ahead of its log, because its next write would leave a gap there. */

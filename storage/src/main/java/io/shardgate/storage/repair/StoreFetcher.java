@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies one store at a time from whichever other member has it intact. Its owner polls it. */
 public final class StoreFetcher {
-    /** The rate at which a member begins to copy from its peers. */
-    public static final long COPY_BYTES_PER_SECOND = 100_000_000;
-
     private static final long REQUEST_INTERVAL_NANOS = 100 * MILLISECOND;
     private static final long MAX_RETRY_DELAY_NANOS = 2 * SECOND;
     private static final long MIN_REPLY_TIMEOUT_NANOS = 300 * MILLISECOND;
@@ -28,6 +25,7 @@ public final class StoreFetcher {
     private static final long MIN_CHECKPOINT_TIMEOUT_NANOS = 10 * SECOND;
 
     private static final int MAX_BACKOFF_FACTOR = 32;
+    private static final long MIN_RETRY_PROGRESS_BYTES = 256 << 20;
 
     /** The store {@code storeId} at or after {@code minSequence}, in the history after the forced recovery of {@code recoveryTerm}. */
     public record Target(StoreId storeId, long minSequence, long recoveryTerm) {}
@@ -40,6 +38,11 @@ public final class StoreFetcher {
     private final Supplier<List<Member>> peerSupplier;
     private @Nullable Attempt attempt;
     private @Nullable CheckpointCopy copy;
+
+    /** A failed copy, whose files the next attempt may keep. */
+    private @Nullable CheckpointCopy failedCopy;
+
+    private long maxFailedCopyBytes;
     private int peerIndex;
     /** Grows with each failed attempt, and lengthens the timeouts so that slow peers succeed in the end. */
     private int backoffFactor = 1;
@@ -75,7 +78,7 @@ public final class StoreFetcher {
             cancelFetch();
             return completedCopy;
         } else if (hasAttemptFailed(nowNanos)) {
-            selectNextPeer();
+            handleFailedAttempt();
         } else if (nowNanos - nextRequestNanos >= 0) {
             if (attempt == null) {
                 attempt = createAttempt(target, bytesPerSecond);
@@ -111,15 +114,25 @@ public final class StoreFetcher {
         }
         heardNanos = context.getNanoTime();
         if (reply.isRefused()) {
-            selectNextPeer();
+            handleFailedAttempt();
         } else if (reply.checkpoint() != null) {
-            copy = context.space().startCopy(reply.checkpoint(), attempt.bytesPerSecond());
+            copy = context.space().startCopy(reply.checkpoint(), attempt.bytesPerSecond(), failedCopy);
+            failedCopy = null;
         }
     }
 
     public void cancelFetch() {
+        endAttempt();
+        maxFailedCopyBytes = 0;
+        if (failedCopy != null) {
+            failedCopy.cancelCopy();
+            failedCopy = null;
+        }
+    }
+
+    private void endAttempt() {
         if (copy != null) {
-            copy.cancelCopy();
+            failedCopy = copy;
             copy = null;
         }
         if (attempt != null) {
@@ -138,8 +151,14 @@ public final class StoreFetcher {
                         || nowNanos - attempt.startNanos() > backoffFactor * MIN_CHECKPOINT_TIMEOUT_NANOS);
     }
 
-    private void selectNextPeer() {
-        cancelFetch();
+    private void handleFailedAttempt() {
+        long copiedBytes = getCopiedBytes();
+        endAttempt();
+        // The next checkpoint of the same peer has most of the received files, whereas another peer may have none.
+        if (copiedBytes >= maxFailedCopyBytes + MIN_RETRY_PROGRESS_BYTES) {
+            maxFailedCopyBytes = copiedBytes;
+            return;
+        }
         peerIndex++;
         nextRequestNanos += Math.min((backoffFactor - 1) * REQUEST_INTERVAL_NANOS, MAX_RETRY_DELAY_NANOS);
         backoffFactor = Math.min(backoffFactor + 1, MAX_BACKOFF_FACTOR);

@@ -13,6 +13,11 @@ final class CommitLatency {
     private long typicalNanos;
     private long peakNanos;
     private long peakTimeNanos;
+    private final SlowCommitDetector slowCommits = new SlowCommitDetector();
+
+    SlowCommitDetector getSlowCommits() {
+        return slowCommits;
+    }
 
     /** Falls quickly and rises slowly, so one slow commit hardly changes it. */
     long getTypicalNanos() {
@@ -38,6 +43,7 @@ final class CommitLatency {
             return -1;
         }
         long latencyNanos = nowNanos - timedSinceNanos;
+        slowCommits.recordCommit(nowNanos, latencyNanos);
         typicalNanos += (latencyNanos - typicalNanos) / (latencyNanos < typicalNanos ? 2 : 8);
         peakNanos = getPeakNanos(nowNanos);
         peakTimeNanos = nowNanos;

@@ -152,6 +152,11 @@ public final class Primary implements Role {
         return commitLatency.getPeakNanos(context.getNanoTime());
     }
 
+    /** See {@link SlowCommitDetector#pollSlowIntervalCount}. */
+    public long pollSlowIntervalCount() {
+        return commitLatency.getSlowCommits().pollSlowIntervalCount(context.getNanoTime());
+    }
+
     /** Commits an entry without effect if the log is idle, so that the commit latency is a recent one. */
     public void refreshCommitLatency() {
         if (state.getCommitIndex() == log.getLastIndex()) {

@@ -25,7 +25,7 @@ public final class SpaceGuard {
 
     private record RunningCopy(CheckpointCopy copy, long byteCount) {}
 
-    private record RefusedCopy() implements CheckpointCopy {
+    private record RefusedCopy(Disk disk) implements CheckpointCopy {
         @Override
         public State getState() {
             return State.FAILED;
@@ -34,6 +34,16 @@ public final class SpaceGuard {
         @Override
         public long getCopiedBytes() {
             return 0;
+        }
+
+        @Override
+        public long getSenderWaitNanos() {
+            return 0;
+        }
+
+        @Override
+        public CheckpointCopy resumeCopy(CheckpointLocation checkpoint, long bytesPerSecond) {
+            return disk.startCopy(checkpoint, bytesPerSecond);
         }
 
         @Override
@@ -132,11 +142,17 @@ public final class SpaceGuard {
     /**
      * Like {@link Disk#startCopy}, but returns a failed copy if it does not fit beside the running ones. A copy may take the
      * member to {@link SpaceLevel#LOW}, or else a nearly full group could not rebuild one.
+     *
+     * @param previous the copy that the new one resumes; the caller must not use it afterwards
      */
-    public CheckpointCopy startCopy(CheckpointLocation checkpoint, long bytesPerSecond) {
-        runningCopies.removeIf(running -> running.copy().getState() != CheckpointCopy.State.RUNNING);
+    public CheckpointCopy startCopy(
+            CheckpointLocation checkpoint, long bytesPerSecond, @Nullable CheckpointCopy previous) {
+        runningCopies.removeIf(running ->
+                running.copy().equals(previous) || running.copy().getState() != CheckpointCopy.State.RUNNING);
         VolumeSpace space = disk.getVolumeSpace();
-        long requiredBytes = checkpoint.byteCount() + space.getMinFreeBytes() / 4;
+        long requiredBytes = checkpoint.byteCount()
+                - (previous == null ? 0 : previous.getCopiedBytes())
+                + space.getMinFreeBytes() / 4;
         for (RunningCopy running : runningCopies) {
             requiredBytes += running.byteCount() - running.copy().getCopiedBytes();
         }
@@ -150,9 +166,14 @@ public final class SpaceGuard {
             }
             blockedCopyBytes = requiredBytes;
             blockedCopyNanos = environment.getNanoTime();
-            return new RefusedCopy();
+            if (previous != null) {
+                previous.cancelCopy();
+            }
+            return new RefusedCopy(disk);
         }
-        CheckpointCopy copy = disk.startCopy(checkpoint, bytesPerSecond);
+        CheckpointCopy copy = previous == null
+                ? disk.startCopy(checkpoint, bytesPerSecond)
+                : previous.resumeCopy(checkpoint, bytesPerSecond);
         runningCopies.add(new RunningCopy(copy, checkpoint.byteCount()));
         blockedCopyBytes = 0;
         return copy;

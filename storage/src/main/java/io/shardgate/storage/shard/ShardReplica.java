@@ -258,7 +258,7 @@ public final class ShardReplica {
         }));
     }
 
-    private void runWhenApplied(Runnable action) {
+    void runWhenApplied(Runnable action) {
         retainStore();
         applyWaiters.add(new ApplyWaiter(committedSequence, () -> {
             action.run();

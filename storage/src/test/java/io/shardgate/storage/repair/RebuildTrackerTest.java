@@ -8,6 +8,7 @@ import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreSize;
 import io.shardgate.core.topology.RebuildProgress;
 import io.shardgate.core.topology.SpaceLevel;
+import io.shardgate.storage.runtime.CopyRateController;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ class RebuildTrackerTest {
     private final RebuildTracker tracker = new RebuildTracker(0);
     private long elapsedSeconds;
     private long copiedBytes;
+    private long slowIntervalCount;
 
     @Test
     void progressCountsFinishedShardsAndTheRunningCopy() {
@@ -26,7 +28,7 @@ class RebuildTrackerTest {
         tracker.recordSizes(List.of(new StoreSize(0, SHARD_BYTES), new StoreSize(1, SHARD_BYTES), new StoreSize(2, 1)));
         tracker.setRemainingShards(Set.of(1));
 
-        runCopy(10, 50_000_000, MILLISECOND, 0);
+        runCopy(10, 50_000_000, 0, 0);
 
         assertThat(tracker.getProgress())
                 .isEqualTo(new RebuildProgress(1, SHARD_BYTES + 500_000_000, 2 * SHARD_BYTES, 50_000_000, 1_870));
@@ -34,34 +36,35 @@ class RebuildTrackerTest {
 
     @Test
     void rateFollowsTheCommitLatencyWithinItsBounds() {
-        runCopy(15, Long.MAX_VALUE, MILLISECOND, 0);
+        runCopy(15, Long.MAX_VALUE, 0, 0);
         assertThat(tracker.getRateLimit()).isEqualTo(CopyRateController.MAX_BYTES_PER_SECOND);
 
-        runCopy(15, Long.MAX_VALUE, 10 * MILLISECOND, 0);
+        runCopy(15, Long.MAX_VALUE, 10, 0);
         assertThat(tracker.getRateLimit()).isEqualTo(CopyRateController.MIN_BYTES_PER_SECOND);
 
-        runCopy(20, Long.MAX_VALUE, 2 * MILLISECOND, 0);
+        runCopy(20, Long.MAX_VALUE, 1, 0);
         assertThat(tracker.getRateLimit()).isEqualTo(CopyRateController.MAX_BYTES_PER_SECOND);
     }
 
     @Test
     void rateFallsWhileTheMemberLagsBehindTheLog() {
-        runCopy(10, Long.MAX_VALUE, MILLISECOND, 2);
+        runCopy(10, Long.MAX_VALUE, 0, 2);
 
         assertThat(tracker.getRateLimit()).isEqualTo(CopyRateController.MIN_BYTES_PER_SECOND);
     }
 
     @Test
     void limitStaysNearTheRateThatTheCopyReaches() {
-        runCopy(60, 100_000_000, MILLISECOND, 0);
+        runCopy(60, 100_000_000, 0, 0);
 
         assertThat(tracker.getRateLimit()).isBetween(200_000_000L, 250_000_000L);
     }
 
     /** The group commits one entry each second. */
-    private void runCopy(int durationSeconds, long maxBytesPerSecond, long commitLatencyNanos, int lagSeconds) {
+    private void runCopy(int durationSeconds, long maxBytesPerSecond, int slowIntervalsPerSecond, int lagSeconds) {
         for (int second = 0; second < durationSeconds; second++) {
             elapsedSeconds++;
+            slowIntervalCount += slowIntervalsPerSecond;
             copiedBytes += Math.min(maxBytesPerSecond, tracker.getRateLimit());
             tracker.recordCopiedBytes(copiedBytes);
             StoreReport report = new StoreReport(
@@ -73,10 +76,11 @@ class RebuildTrackerTest {
                     0,
                     0,
                     0,
-                    commitLatencyNanos,
+                    MILLISECOND,
                     false,
                     List.of(),
-                    SpaceLevel.NORMAL);
+                    SpaceLevel.NORMAL,
+                    slowIntervalCount);
             tracker.updateRates(elapsedSeconds * SECOND, report, elapsedSeconds - lagSeconds);
         }
     }

@@ -1,0 +1,9 @@
+package io.shardgate.disk.transfer;
+
+import io.shardgate.disk.file.FileDeleter;
+import io.shardgate.disk.store.Checkpoints;
+import java.nio.file.Path;
+
+/** The parts of a disk that the transfer service uses. */
+public record TransferFiles(
+        Path temporaryDirectory, Checkpoints checkpoints, FileDeleter deleter, InterruptedCopies interruptedCopies) {}
