@@ -3,16 +3,13 @@ package io.shardgate.server;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
-import io.shardgate.core.message.AdminMessage.AdminReply;
-import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.transport.AdminClient;
+import io.shardgate.transport.ElectedCoordinatorClient;
 import io.shardgate.transport.security.SecuritySettings;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +22,8 @@ final class StatusSource implements AutoCloseable {
 
     private final Supplier<List<String>> addressSource;
     private final SecuritySettings security;
-    private @Nullable AdminClient client;
+    private @Nullable ElectedCoordinatorClient client;
     private @Nullable CompletableFuture<ClusterStatus> currentFetch;
-    private int addressIndex;
 
     StatusSource(Supplier<List<String>> addressSource, SecuritySettings security) {
         this.addressSource = addressSource;
@@ -37,10 +33,10 @@ final class StatusSource implements AutoCloseable {
     /** Concurrent callers share one fetch. It fails with an {@link IOException} if no elected coordinator answers. */
     synchronized CompletableFuture<ClusterStatus> fetchStatus() {
         if (client == null) {
-            client = new AdminClient(security);
+            client = new ElectedCoordinatorClient(new AdminClient(security), addressSource, CALL_TIMEOUT);
         }
         if (currentFetch == null || currentFetch.isDone()) {
-            AdminClient openClient = client;
+            ElectedCoordinatorClient openClient = client;
             CompletableFuture<ClusterStatus> fetch = new CompletableFuture<>();
             currentFetch = fetch;
             Thread.startVirtualThread(() -> {
@@ -54,24 +50,14 @@ final class StatusSource implements AutoCloseable {
         return currentFetch;
     }
 
-    private ClusterStatus callElectedCoordinator(AdminClient openClient) throws IOException {
-        var request = new AdminRequest(ThreadLocalRandom.current().nextLong() | 1, new AdminCommand.GetStatus());
-        List<String> addresses = addressSource.get();
-        List<String> failures = new ArrayList<>();
-        while (failures.size() < addresses.size()) {
-            String address = addresses.get(addressIndex % addresses.size());
-            try {
-                AdminReply reply = (AdminReply) openClient.sendRequest(address, request, CALL_TIMEOUT);
-                if (reply.result() instanceof AdminResult.Status(ClusterStatus status)) {
-                    return status;
-                }
-                failures.add("address=" + address + ": not elected");
-            } catch (IOException e) {
-                failures.add(String.valueOf(e.getMessage()));
-            }
-            addressIndex = (addressIndex + 1) % addresses.size();
+    private static ClusterStatus callElectedCoordinator(ElectedCoordinatorClient openClient) throws IOException {
+        try {
+            AdminResult result =
+                    openClient.sendRequest(ElectedCoordinatorClient.createRequest(new AdminCommand.GetStatus()));
+            return ((AdminResult.Status) result).status();
+        } catch (IOException e) {
+            throw new IOException("no elected coordinator answered: " + e.getMessage(), e);
         }
-        throw new IOException("no elected coordinator answered: " + String.join("; ", failures));
     }
 
     @Override

@@ -11,15 +11,12 @@ import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.AdminMessage;
 import io.shardgate.transport.AdminClient;
 import io.shardgate.transport.CoordinatorDirectory;
+import io.shardgate.transport.ElectedCoordinatorClient;
 import io.shardgate.transport.HandshakeException;
 import io.shardgate.transport.security.SecuritySettings;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +28,10 @@ public final class AdminSession implements AutoCloseable {
     private static final Duration PENDING_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration NO_TIMEOUT = Duration.ofDays(365);
 
-    private final CoordinatorDirectory coordinators;
-    private final AdminClient client;
+    private final ElectedCoordinatorClient client;
     private final @Nullable Duration timeout;
     private final ProgressLine progress;
-    private int addressIndex;
+
     private boolean hasContactedCoordinator;
 
     /** {@code timeout} replaces the default limits on waiting for an elected coordinator and for a pending command. */
@@ -44,14 +40,15 @@ public final class AdminSession implements AutoCloseable {
             SecuritySettings security,
             @Nullable Duration timeout,
             ProgressLine progress) {
-        this.coordinators = coordinators;
-        this.client = new AdminClient(security, coordinators);
+
+        this.client = new ElectedCoordinatorClient(
+                new AdminClient(security, coordinators), coordinators::getAddresses, CALL_TIMEOUT);
         this.timeout = timeout;
         this.progress = progress;
     }
 
     public <R extends AdminResult> R executeCommand(AdminCommand command, Class<R> resultType) {
-        var request = new AdminMessage.AdminRequest(ThreadLocalRandom.current().nextLong() | 1, command);
+        var request = ElectedCoordinatorClient.createRequest(command);
         boolean copiesData = command instanceof AdminCommand.DrainGroup
                 || command instanceof AdminCommand.ReplaceNode
                 || command instanceof AdminCommand.RecoverGroup;
@@ -108,35 +105,22 @@ public final class AdminSession implements AutoCloseable {
         Duration contactTimeout = Objects.requireNonNullElse(
                 timeout, hasContactedCoordinator ? RECONNECT_TIMEOUT : FIRST_CONTACT_TIMEOUT);
         Deadline deadline = new Deadline(contactTimeout);
-        Map<String, String> failures = new LinkedHashMap<>();
+        IOException failure;
         do {
-            List<String> addresses = coordinators.getAddresses();
-            addressIndex %= addresses.size();
-            int refusalCount = 0;
-            for (int attempt = 0; attempt < addresses.size(); attempt++) {
-                String address = addresses.get(addressIndex);
-                try {
-                    AdminResult result =
-                            ((AdminMessage.AdminReply) client.sendRequest(address, request, CALL_TIMEOUT)).result();
-                    if (!(result instanceof AdminResult.NotElected)) {
-                        hasContactedCoordinator = true;
-                        return result;
-                    }
-                    failures.put(address, "address=" + address + ": not elected");
-                } catch (IOException exception) {
-                    failures.put(address, String.valueOf(exception.getMessage()));
-                    refusalCount += exception instanceof HandshakeException ? 1 : 0;
-                }
-                addressIndex = (addressIndex + 1) % addresses.size();
-            }
-            if (refusalCount == addresses.size()) {
-                throw new CommandException("the connection was refused: " + String.join("; ", failures.values())
+            try {
+                AdminResult result = client.sendRequest(request);
+                hasContactedCoordinator = true;
+                return result;
+            } catch (HandshakeException refusal) {
+                throw new CommandException("the connection was refused: " + refusal.getMessage()
                         + ". Check --admin-secret-file or " + SecuritySettings.ADMIN_SECRET_VARIABLE
                         + ", and --tls-ca");
+            } catch (IOException e) {
+                failure = e;
             }
             progress.showText("Waiting for an elected coordinator");
         } while (deadline.waitForRetry());
         throw new CommandException("no elected coordinator answered within %s: %s"
-                .formatted(Units.formatDuration(contactTimeout), String.join("; ", failures.values())));
+                .formatted(Units.formatDuration(contactTimeout), failure.getMessage()));
     }
 }
