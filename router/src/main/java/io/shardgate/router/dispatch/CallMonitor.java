@@ -133,6 +133,9 @@ public final class CallMonitor {
             }
             if ((isOverdue && node.health == Node.Health.SILENT) || waitNanos >= SilenceTimeout.LONG_NANOS) {
                 node.recordLatency(false, waitNanos, false, nowNanos);
+                if (call.isSmallRead()) {
+                    node.recordSmallRead(waitNanos, nowNanos);
+                }
                 resendCall(call, node, nowNanos);
             }
         } else if (node.group.route.term() != call.term) {

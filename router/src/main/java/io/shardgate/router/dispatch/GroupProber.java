@@ -59,4 +59,8 @@ final class GroupProber {
             }
         }
     }
+
+    void recordWriteLatency(Node primary, long latencyNanos, long nowNanos) {
+        reachability.recordAnsweredWrite(primary, latencyNanos, nowNanos);
+    }
 }

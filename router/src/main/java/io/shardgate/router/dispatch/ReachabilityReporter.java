@@ -14,6 +14,7 @@ import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.router.routing.Distance;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.MapSubscription;
 import io.shardgate.router.routing.Node;
@@ -25,10 +26,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Tells the coordinator which primaries do not answer, and takes part in its surveys. It has no timer while all answer. */
+/** Tells the coordinator which primaries answer slowly or not at all, and takes part in its surveys. It has no timer while all are prompt. */
 public final class ReachabilityReporter {
     private static final long MIN_SILENCE_NANOS = MILLISECONDS.toNanos(250);
     private static final long ALERT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final long SLOW_WRITE_NANOS = MILLISECONDS.toNanos(40);
+    private static final int MIN_SLOW_WRITE_COUNT = 4;
+    private static final int BUSY_PERCENT = 80;
 
     private record Probe(
             Peer coordinator, long startNanos, Map<Node, String> unansweredNodeIds, List<MemberLatency> latencies) {
@@ -67,11 +72,27 @@ public final class ReachabilityReporter {
         }
         long silenceNanos = nowNanos - primary.silenceStartNanos;
         if (silenceNanos >= MIN_SILENCE_NANOS) {
-            int groupId = group.route.groupId();
-            suspectsByGroupId.put(
-                    groupId, new SuspectedPrimary(groupId, group.route.term(), NANOSECONDS.toMillis(silenceNanos)));
-            alertTask.scheduleRun(Math.max(0, nextAlertNanos - nowNanos));
+            suspectPrimary(group, silenceNanos, nowNanos);
         }
+    }
+
+    /** Suspects a primary that keeps answering slowly although it is neither busy nor in another region. */
+    void recordAnsweredWrite(Node primary, long latencyNanos, long nowNanos) {
+        if (latencyNanos < SLOW_WRITE_NANOS
+                || primary.utilizationPercent >= BUSY_PERCENT
+                || primary.distance == Distance.OTHER_REGION) {
+            primary.slowWriteCount = 0;
+        } else if (++primary.slowWriteCount == MIN_SLOW_WRITE_COUNT) {
+            primary.slowWriteCount = 0;
+            suspectPrimary(primary.group, 0, nowNanos);
+        }
+    }
+
+    private void suspectPrimary(Group group, long silenceNanos, long nowNanos) {
+        int groupId = group.route.groupId();
+        suspectsByGroupId.put(
+                groupId, new SuspectedPrimary(groupId, group.route.term(), NANOSECONDS.toMillis(silenceNanos)));
+        alertTask.scheduleRun(Math.max(0, nextAlertNanos - nowNanos));
     }
 
     public void handleSurveyRequest(Peer coordinator, SurveyRequest request) {

@@ -60,7 +60,7 @@ final class ReadPlacement {
         boolean isSyncUsable = checkUsable(syncFollower, call, nowNanos);
         boolean isAsyncUsable = checkUsable(asyncFollower, call, nowNanos);
         if (isAsyncUsable && checkAsyncCanAnswer(call, shard, group, nowNanos)) {
-            Node follower = isSyncUsable ? selectFollower(syncFollower, asyncFollower) : asyncFollower;
+            Node follower = isSyncUsable ? selectFollower(syncFollower, asyncFollower, nowNanos) : asyncFollower;
             return preferNearPrimary(follower, primary, call, nowNanos);
         }
         if (isSyncUsable) {
@@ -143,8 +143,14 @@ final class ReadPlacement {
         return true;
     }
 
-    /** Prefers the nearer follower while it has spare capacity. */
-    private Node selectFollower(Node first, Node second) {
+    /** Avoids an ejected follower unless the other one is nearly saturated, and prefers the nearer one while it has spare capacity. */
+    private Node selectFollower(Node first, Node second, long nowNanos) {
+        boolean isFirstEjected = first.readEjection.isEjected(nowNanos);
+        Node prompt = isFirstEjected ? second : first;
+        if (isFirstEjected != second.readEjection.isEjected(nowNanos)
+                && prompt.utilizationPercent < MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT) {
+            return prompt;
+        }
         if (first.distance == second.distance) {
             return selectByLoad(first, second);
         }

@@ -60,10 +60,15 @@ public final class ResponseHandler {
             boolean isAbandonedSend = !node.equals(call.findNode());
             node.group.silenceTimeout.recordAnswer(nowNanos - sendNanos, isAbandonedSend, nowNanos);
             metrics.recordRead(node.role);
+            if (call.isSmallRead() && reply.callId() == call.lastCallId) {
+                node.recordSmallRead(nowNanos - sendNanos, nowNanos);
+            }
             dispatcher.replySizes.recordReply(call.shape, reply.reply().length);
             if (call.isFreshRead) {
                 routes.getShard(call.shardId).freshReadStall.recordAnswer(nowNanos);
             }
+        } else {
+            prober.recordWriteLatency(node, nowNanos - sendNanos, nowNanos);
         }
         // The original of a client's ID may predate this request, even if this router has retried it too.
         Status status = reply.isDuplicate() && !call.hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;

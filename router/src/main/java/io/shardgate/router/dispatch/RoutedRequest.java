@@ -197,6 +197,11 @@ final class RoutedRequest {
     }
 
     /** A call that is sent in the second half of its timeout would probably time out. */
+    boolean isSmallRead() {
+        TrafficClass trafficClass = classifyTraffic();
+        return !isWrite && (trafficClass == TrafficClass.INTERACTIVE || trafficClass == TrafficClass.PIPELINED);
+    }
+
     boolean isPastHalfOfTimeout(long nowNanos) {
         return nowNanos - startNanos > deadlineNanos - nowNanos;
     }

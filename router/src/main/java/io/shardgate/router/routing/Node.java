@@ -24,6 +24,8 @@ public final class Node {
     public final ConcurrencyLimit readLimit = new ConcurrencyLimit();
     public final ConcurrencyLimit writeLimit = new ConcurrencyLimit();
 
+    public final ReadEjection readEjection;
+
     public Group group;
     public Role role;
     public Health health = Health.RESPONSIVE;
@@ -32,6 +34,9 @@ public final class Node {
     public int writeCount;
     public int utilizationPercent;
     public long lastMessageNanos;
+
+    /** The number of consecutive writes that it has answered slowly. */
+    public int slowWriteCount;
 
     /** When the first write after the last message began to wait. Valid only if it is after {@link #lastMessageNanos}. */
     public long silenceStartNanos;
@@ -56,6 +61,7 @@ public final class Node {
         this.peer = peer;
         this.group = group;
         this.role = role;
+        readEjection = new ReadEjection(nowNanos);
         lastMessageNanos = nowNanos;
         silenceStartNanos = nowNanos;
         unavailableUntilNanos = nowNanos;
@@ -88,6 +94,14 @@ public final class Node {
 
     public void recordOverload(boolean isWrite) {
         (isWrite ? writeLimit : readLimit).recordOverload(isWrite ? writeCount : readCount, utilizationPercent);
+    }
+
+    /** Records the answer to a small read, or the end of the wait for it. */
+    public void recordSmallRead(long latencyNanos, long nowNanos) {
+        if (role != Role.PRIMARY) {
+            Node other = group.getNode(role == Role.SYNC_FOLLOWER ? Role.ASYNC_FOLLOWER : Role.SYNC_FOLLOWER);
+            readEjection.recordRead(latencyNanos, other.readEjection, nowNanos);
+        }
     }
 
     public void recordLatency(boolean isWrite, long latencyNanos, boolean isAnswered, long nowNanos) {
