@@ -11,6 +11,7 @@ import ctypes
 import http.server
 import mmap
 import os
+import random
 import threading
 import time
 from collections import Counter
@@ -19,6 +20,8 @@ from pathlib import Path
 # The table files of RocksDB and of WiredTiger. Logs are never evicted: the next append would wait for a read.
 TABLE_SUFFIXES = (".sst", ".blob", ".wt")
 EVICTION_INTERVAL_SECONDS = 0.5
+# Examining every page would take about 3% of a core for each gigabyte of tables.
+STRIPE_COUNT = 16
 MEBIBYTE = 1 << 20
 LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -43,15 +46,17 @@ def measure_tables(directory: Path) -> dict[str, int]:
     return dict(files_by_inode.values())
 
 
-def count_cached_bytes(path: str) -> int:
-    """Returns 0 for a file that is empty or has been deleted."""
+def estimate_cached_bytes(path: str) -> int:
+    """Examines one random stripe of the file. Returns 0 for a file that is empty or has been deleted."""
     try:
         with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
-            page_flags = ctypes.create_string_buffer(-(-len(mapping) // mmap.PAGESIZE))
-            address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
-            if LIBC.mincore(ctypes.c_void_p(address), ctypes.c_size_t(len(mapping)), page_flags) != 0:
+            page_flags = ctypes.create_string_buffer(len(mapping) // mmap.PAGESIZE // STRIPE_COUNT)
+            stripe_bytes = len(page_flags) * mmap.PAGESIZE
+            offset = random.randrange(STRIPE_COUNT) * stripe_bytes
+            address = ctypes.addressof(ctypes.c_char.from_buffer(mapping, offset))
+            if LIBC.mincore(ctypes.c_void_p(address), ctypes.c_size_t(stripe_bytes), page_flags) != 0:
                 raise OSError(ctypes.get_errno(), f"mincore failed for path={path}")
-            return page_flags.raw.count(1) * mmap.PAGESIZE
+            return page_flags.raw.count(1) * mmap.PAGESIZE * STRIPE_COUNT
     except (FileNotFoundError, ValueError):
         return 0
 
@@ -65,7 +70,7 @@ class PageCacheLimit:
         self.last_evicted_path = ""
 
     def evict_excess(self) -> None:
-        cached_bytes = {path: count_cached_bytes(path) for path in measure_tables(self.directory)}
+        cached_bytes = {path: estimate_cached_bytes(path) for path in measure_tables(self.directory)}
         excess_bytes = sum(cached_bytes.values()) - self.limit_bytes
         for path in sorted(cached_bytes, key=lambda path: (path <= self.last_evicted_path, path)):
             if excess_bytes <= 0:

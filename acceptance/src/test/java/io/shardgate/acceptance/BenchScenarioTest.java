@@ -45,9 +45,19 @@ class BenchScenarioTest {
 
     @Test
     void movesAHotShard() {
-        JsonNode report = runBench("hot-shard --move-count 4 --shard-size 200KB --background-rate 200");
+        JsonNode report =
+                runBench("hot-shard --move-count 4 --shard-size 200KB --background-rate 200 --after-switch 200ms");
         assertThat(report.at("/moves/completedCount").asLong()).isEqualTo(4);
         assertThat(report.at("/moves/freeze/count").asLong()).isGreaterThanOrEqualTo(4);
+    }
+
+    @Test
+    void movesAHotShardOfRealPlayers() {
+        JsonNode report = runBench("hot-shard --player-size 100KB --shard-size 5MB --background-rate 0 --move-count 1"
+                + " --read-rate 200 --login-rate 10 --trade-share 0.3 --save-share 0.1");
+        assertThat(report.at("/moves/completedCount").asLong()).isEqualTo(1);
+        assertThat(report.at("/phases/1/streams/0/logins/count").asLong()).isPositive();
+        assertThat(report.at("/latencies/writes, control/count").asLong()).isPositive();
     }
 
     @Test

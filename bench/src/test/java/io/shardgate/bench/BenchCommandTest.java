@@ -89,8 +89,54 @@ class BenchCommandTest {
                 .contains("LOST_WRITE");
     }
 
+    @Test
+    void checksRealPlayersAndReusesTheirDataset() {
+        createDatabase(Defect.NONE);
+        Result first = runRealPlayers("real-players", "--concurrency=2", "--login-rate=2000", "--json");
+        assertThat(first.parseJson().at("/verdict/isValid").asBoolean())
+                .as(first.toString())
+                .isTrue();
+        assertThat(first.parseJson().get("figures").propertyNames())
+                .contains("bulk load (MB/s)", "purchases: operations/s", "cold-logins: p99 (ms)");
+        String history = directory.resolve("history").toString();
+        assertThat(runRealPlayers("--history", history).output)
+                .contains("Verdict: OK")
+                .doesNotContain("bulk load");
+        assertThat(runCommand(new TestVerify(), DRIVER_OPTIONS, history).output)
+                .contains("players again", "Verdict: OK");
+    }
+
+    @Test
+    void mergesGeneratorsOfRealPlayers() {
+        createDatabase(Defect.NONE);
+        String first = directory.resolve("first").toString();
+        String second = directory.resolve("second").toString();
+        CompletableFuture<Result> other = CompletableFuture.supplyAsync(
+                () -> runRealPlayers("--generator-count=2", "--generator-index=1", "--history", second));
+        assertThat(runRealPlayers("--generator-count=2", "--history", first).output)
+                .contains("Verdict: OK");
+        assertThat(other.join().output).contains("Verdict: OK");
+        assertThat(runCommand(new TestVerify(), DRIVER_OPTIONS, second, first).output)
+                .contains("Verdict: OK");
+    }
+
     @ParameterizedTest
     @CsvSource({
+        "DROPS_OVERWRITES, PARTIAL_WRITE",
+        "DROPS_SAVES, PARTIAL_WRITE",
+        "KEEPS_TRADED_ITEMS, WRONG_ANSWER",
+        "READS_STALE_ITEMS, STALE_TOKEN_READ"
+    })
+    void findsTheDefectInRealPlayers(Defect defect, String expectedViolation) {
+        createDatabase(defect);
+        Result result = runRealPlayers();
+        assertThat(result.exitCode).isEqualTo(1);
+        assertThat(result.output).contains(expectedViolation + " (", "Verdict: FAILED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--cold-start, need --player-size",
         "--write-share=1.5, --write-share=1.5 must be between 0 and 1",
         "--zipf=1, --zipf=1.0 must be",
         "--concurrency=4, exclude each other",
@@ -110,10 +156,18 @@ class BenchCommandTest {
     }
 
     private Result runBench(String... arguments) {
+        return runWorkload(" --duration PT0.7S --recent-read-share 0.2", arguments);
+    }
+
+    private Result runRealPlayers(String... arguments) {
+        return runWorkload(" --duration PT0.5S --player-size 8000 --save-share 0.2", arguments);
+    }
+
+    private Result runWorkload(String workloadOptions, String... arguments) {
         String options =
                 DRIVER_OPTIONS + " --server-pid " + ProcessHandle.current().pid() + " --dataset " + dataset
-                        + " --rate 30000 --threads 2 --players 50 --warm-up PT0S --duration PT0.7S --resend-share 0.1"
-                        + " --fresh-read-share 0.1 --recent-read-share 0.2";
+                        + " --rate 30000 --threads 2 --players 50 --warm-up PT0S --resend-share 0.1"
+                        + " --fresh-read-share 0.1" + workloadOptions;
         return runCommand(new TestBench(), options, arguments);
     }
 
@@ -124,6 +178,7 @@ class BenchCommandTest {
         StringWriter errors = new StringWriter();
         int exitCode = new CommandLine(command)
                 .registerConverter(Duration.class, Duration::parse)
+                .registerConverter(ByteSize.class, text -> new ByteSize(Long.parseLong(text)))
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(errors))
                 .execute(allArguments.toArray(String[]::new));

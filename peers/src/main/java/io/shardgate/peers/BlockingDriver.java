@@ -2,22 +2,40 @@ package io.shardgate.peers;
 
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
+import io.shardgate.bench.driver.Items;
 import io.shardgate.bench.driver.PlayerRecords;
 import io.shardgate.client.ClientSettings;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** A driver of a {@link PeerCluster} whose client library blocks. */
+/** A driver whose client library blocks. */
 abstract class BlockingDriver implements Driver {
     final PlayerRecords records;
     final BlockingExecutor executor;
 
     BlockingDriver(ClientSettings settings, int connectionCount, Dataset dataset) {
-        if (dataset.getParameters().saveBytes() != 0) {
+        if (dataset.getParameters().saveBytes() != 0 && !dataset.hasRealPlayers()) {
             throw new IllegalArgumentException("the peer drivers do not support --value-size="
                     + dataset.getParameters().saveBytes());
         }
         records = new PlayerRecords(dataset);
         executor = new BlockingExecutor(connectionCount, settings.getCallTimeout());
+    }
+
+    static String decodeText(byte[] bytes) {
+        return new String(bytes, StandardCharsets.US_ASCII);
+    }
+
+    /** Returns the items of a new real player, by their field names. */
+    final Map<String, String> createInitialItems(int playerId) {
+        Items items = records.dataset().getItems();
+        return IntStream.range(0, items.countItems(playerId))
+                .mapToObj(Items::getInitialId)
+                .collect(Collectors.toMap(
+                        itemId -> decodeText(Items.createName(itemId)),
+                        itemId -> decodeText(items.createInitialValue(playerId, itemId))));
     }
 
     @Override

@@ -91,7 +91,7 @@ final class MongoCluster extends PeerCluster {
         clients.values().forEach(MongoClient::close);
     }
 
-    private void initiateReplicaSet(String name, List<Node> members) {
+    void initiateReplicaSet(String name, List<Node> members) {
         List<Document> memberConfigs = members.stream()
                 .map(node -> new Document("_id", members.indexOf(node)).append("host", node.address()))
                 .toList();

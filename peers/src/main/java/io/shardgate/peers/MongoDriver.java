@@ -2,9 +2,12 @@ package io.shardgate.peers;
 
 import static com.mongodb.client.model.Filters.and;
 import static com.mongodb.client.model.Filters.eq;
+import static com.mongodb.client.model.Filters.exists;
 import static com.mongodb.client.model.Filters.gte;
 import static com.mongodb.client.model.Updates.combine;
 import static com.mongodb.client.model.Updates.inc;
+import static com.mongodb.client.model.Updates.set;
+import static com.mongodb.client.model.Updates.unset;
 import static io.shardgate.bench.driver.PlayerRecords.GOLD;
 import static io.shardgate.bench.driver.PlayerRecords.PURCHASES;
 
@@ -24,14 +27,18 @@ import com.mongodb.client.model.Projections;
 import com.mongodb.client.model.ReturnDocument;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
+import io.shardgate.bench.driver.InventoryCheck;
+import io.shardgate.bench.driver.Items;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.driver.PlayerRecords;
 import io.shardgate.bench.driver.Request;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.bench.driver.Request.Purchase;
 import io.shardgate.client.ClientSettings;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,8 +49,8 @@ import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the workload on a MongoDB sharded cluster, with one document for each player. Retryable writes cover only the
- * official driver's own retry, so the workload needs {@code --resend-share 0}.
+ * Runs the workload on a MongoDB sharded cluster or replica set, with one document for each player. Retryable writes
+ * cover only the official driver's own retry, so the workload needs {@code --resend-share 0}.
  */
 public final class MongoDriver extends BlockingDriver {
     static final String DATABASE = "game";
@@ -51,6 +58,8 @@ public final class MongoDriver extends BlockingDriver {
 
     private static final int DEFAULT_CONNECTION_COUNT = 128;
     private static final String INVENTORY = "inventory";
+    private static final String ITEMS = "items";
+    private static final String SAVE = "save";
     private static final FindOneAndUpdateOptions PURCHASE_OPTIONS = new FindOneAndUpdateOptions()
             .returnDocument(ReturnDocument.AFTER)
             .projection(Projections.include(GOLD, PURCHASES));
@@ -116,8 +125,13 @@ public final class MongoDriver extends BlockingDriver {
         }
         Document player = new Document("_id", createId(playerId));
         player.putAll(records.createProfile(playerId));
+        player.put(INVENTORY, inventory);
+        if (records.dataset().hasRealPlayers()) {
+            player.put(SAVE, decodeText(records.dataset().getItems().createInitialValue(playerId, Items.SAVE_ID)));
+            player.put(ITEMS, createInitialItems(playerId));
+        }
         try {
-            primaryPlayers.insertOne(session, player.append(INVENTORY, inventory));
+            primaryPlayers.insertOne(session, player);
             return records.createInitialAnswer();
         } catch (MongoWriteException e) {
             if (e.getError().getCategory() == ErrorCategory.DUPLICATE_KEY) {
@@ -137,6 +151,15 @@ public final class MongoDriver extends BlockingDriver {
                 inc(GOLD, -purchase.price()),
                 inc(PURCHASES, 1L),
                 inc(INVENTORY + "." + PlayerRecords.getItemName(purchase.itemIndex()), 1));
+        long itemId = purchase.itemId();
+        if (itemId != Items.NO_ID) {
+            String value = decodeText(records.dataset().getItems().createValue(playerId, itemId, purchase.price()));
+            update = combine(update, set(itemId == Items.SAVE_ID ? SAVE : createItemPath(itemId), value));
+        }
+        if (Items.isTrade(itemId)) {
+            guard = and(guard, exists(createItemPath(itemId - Items.ID_STEP)));
+            update = combine(update, unset(createItemPath(itemId - Items.ID_STEP)));
+        }
         try {
             Document player = primaryPlayers.findOneAndUpdate(session, guard, update, PURCHASE_OPTIONS);
             return player == null
@@ -148,19 +171,55 @@ public final class MongoDriver extends BlockingDriver {
         }
     }
 
-    /** Reads the whole document, because a projection costs the servers more than sending the inventory. */
+    private static String createItemPath(long itemId) {
+        return ITEMS + "." + decodeText(Items.createName(itemId));
+    }
+
+    /** A small player is read whole, because a projection costs the servers more than sending its inventory. */
+    private @Nullable Bson selectProjection(Request request) {
+        if (!records.dataset().hasRealPlayers() || request.type == Request.RequestType.READ_PLAYER) {
+            return null;
+        }
+        return request.type == Request.RequestType.READ_ITEM
+                ? Projections.include(createItemPath(request.itemId))
+                : Projections.exclude(ITEMS, SAVE);
+    }
+
+    private Answer checkRealPlayer(int playerId, Document profile, Document inventory, Document items) {
+        byte[] savedGame = encodeValue(profile.remove(SAVE));
+        InventoryCheck check = new InventoryCheck(records, playerId);
+        for (Document fields : List.of(inventory, items)) {
+            fields.forEach((name, value) -> check.addField(encodeValue(name), encodeValue(value)));
+        }
+        return check.createAnswer(records.checkProfile(playerId, profile), savedGame);
+    }
+
+    /** A missing value becomes a text that no check accepts. */
+    private static byte[] encodeValue(@Nullable Object value) {
+        return String.valueOf(value).getBytes(StandardCharsets.US_ASCII);
+    }
+
     private Answer readPlayer(ClientSession session, Request request, boolean isPrimaryRequired) {
         Document player = (isPrimaryRequired ? primaryPlayers : preferredPlayers)
                 .find(session, eq(createId(request.playerId)))
+                .projection(selectProjection(request))
                 .first();
         if (player == null) {
             return PlayerRecords.MISSING;
         }
         player.remove("_id");
         Document inventory = player.remove(INVENTORY) instanceof Document document ? document : new Document();
+        Document items = player.remove(ITEMS) instanceof Document document ? document : new Document();
         return switch (request.type) {
+            case READ_ITEM -> {
+                byte[] value = encodeValue(items.get(decodeText(Items.createName(request.itemId))));
+                yield records.dataset().getItems().checkItem(request.playerId, request.itemId, value);
+            }
             case READ_PROFILE -> records.checkProfile(request.playerId, player);
-            case READ_PLAYER -> records.checkPlayer(request.playerId, player, inventory, Map.of());
+            case READ_PLAYER ->
+                records.dataset().hasRealPlayers()
+                        ? checkRealPlayer(request.playerId, player, inventory, items)
+                        : records.checkPlayer(request.playerId, player, inventory, Map.of());
             default -> records.checkInventory(player, inventory.values());
         };
     }
@@ -186,9 +245,8 @@ public final class MongoDriver extends BlockingDriver {
                 Answer answer = switch (request.type) {
                     case CREATE -> createPlayer(session, request.playerId);
                     case PURCHASE -> purchaseItem(session, request.playerId, request.getPurchase());
-                    case READ_PROFILE, READ_INVENTORY, READ_PLAYER ->
+                    case READ_PROFILE, READ_INVENTORY, READ_ITEM, READ_PLAYER ->
                         readPlayer(session, request, request.isFresh || !isShardUsed);
-                    case READ_ITEM -> throw new IllegalArgumentException("small players have no items");
                 };
                 if (!answer.outcome().isError()) {
                     saveTimes(session, shardId);

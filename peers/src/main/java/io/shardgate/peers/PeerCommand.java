@@ -4,9 +4,13 @@ import io.shardgate.bench.BenchCommand;
 import io.shardgate.bench.ByteSize;
 import io.shardgate.bench.ClusterControl;
 import io.shardgate.cli.text.Units;
+import io.shardgate.peers.PeerCluster.Manifest;
+import io.shardgate.peers.PeerCluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,8 +23,13 @@ import picocli.CommandLine.ScopeType;
         description = "Benchmark or administer a cluster that peers/cluster started.",
         subcommands = PeerCommand.PeerBenchCommand.class)
 public final class PeerCommand {
-    @Option(names = "--dir", paramLabel = "D", required = true, description = "The directory of the cluster.")
-    private Path directory;
+    private static final int DEFAULT_ELECTION_TIMEOUT_MILLIS = 10_000;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description = "The directory of the cluster. Without it, bench needs --router.")
+    private @Nullable Path directory;
 
     @Option(names = "--help", usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help message.")
     @SuppressWarnings("UnusedVariable") // picocli reads it.
@@ -32,8 +41,8 @@ public final class PeerCommand {
         private PeerCommand parent;
 
         @Override
-        protected ClusterControl openCluster() throws IOException {
-            return PeerCluster.openCluster(parent.directory);
+        protected @Nullable ClusterControl openCluster() throws IOException {
+            return parent.directory == null ? null : parent.openCluster();
         }
     }
 
@@ -46,9 +55,32 @@ public final class PeerCommand {
 
     @Command(name = "init", description = "Form the groups, and assign the shards.")
     void initializeCluster() throws IOException, InterruptedException {
-        try (PeerCluster cluster = PeerCluster.openCluster(directory)) {
+        try (PeerCluster cluster = openCluster()) {
             cluster.initializeCluster();
         }
+    }
+
+    @Command(name = "init-replica-set", description = "Form a replica set of running MongoDB servers.")
+    void initializeReplicaSet(
+            @Option(names = "--name", required = true) String name,
+            @Option(names = "--members", paramLabel = "HOST:PORT", split = ",", required = true) List<String> addresses)
+            throws IOException, InterruptedException {
+        List<Node> members = addresses.stream()
+                .map(address -> new Node(address, "storage", 0, -1, address))
+                .toList();
+        try (MongoCluster cluster =
+                new MongoCluster(new Manifest("mongodb", DEFAULT_ELECTION_TIMEOUT_MILLIS, members))) {
+            cluster.initiateReplicaSet(name, members);
+            PeerCluster.waitUntil(
+                    "the replica set has a primary", () -> members.stream().anyMatch(cluster::isPrimary));
+        }
+    }
+
+    private PeerCluster openCluster() throws IOException {
+        if (directory == null) {
+            throw new IllegalArgumentException("this command needs --dir D");
+        }
+        return PeerCluster.openCluster(directory);
     }
 
     @Command(name = "move", description = "Move a shard to another group, and wait.")
@@ -61,14 +93,14 @@ public final class PeerCommand {
                     + (PeerCluster.SHARD_COUNT - 1) + ", and --to-group=" + groupId + " from 0 to "
                     + (PeerCluster.GROUP_COUNT - 1));
         }
-        try (PeerCluster cluster = PeerCluster.openCluster(directory)) {
+        try (PeerCluster cluster = openCluster()) {
             cluster.transferShard(shardId, groupId);
         }
     }
 
     @Command(name = "primary", description = "Print the node ID of a group's primary.")
     void printPrimary(@Option(names = "--group", paramLabel = "G", required = true) int groupId) throws IOException {
-        try (PeerCluster cluster = PeerCluster.openCluster(directory)) {
+        try (PeerCluster cluster = openCluster()) {
             System.out.println(cluster.findPrimary(groupId).id());
         }
     }

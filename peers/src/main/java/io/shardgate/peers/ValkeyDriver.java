@@ -59,6 +59,10 @@ public final class ValkeyDriver extends BlockingDriver {
 
     private ValkeyDriver(ClientSettings settings, int connectionCount, Dataset dataset) {
         super(settings, connectionCount, dataset);
+        if (dataset.hasRealPlayers()) {
+            throw new IllegalArgumentException(
+                    "--driver valkey does not support real players, which exceed its memory");
+        }
         callTimeout = settings.getCallTimeout();
         GenericObjectPoolConfig<Connection> poolConfig = new GenericObjectPoolConfig<>();
         poolConfig.setMaxTotal(-1);

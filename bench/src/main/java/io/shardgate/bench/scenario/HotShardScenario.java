@@ -35,6 +35,9 @@ final class HotShardScenario implements Scenario {
 
     private static final Duration MAX_AFTER_SWITCH = Duration.ofSeconds(10);
 
+    /** A phase begins by sampling the servers, which delays requests. No window may include that. */
+    private static final Duration SAMPLING_RECOVERY_TIME = Duration.ofMillis(500);
+
     /** Keeps 200 moves of a small shard within a few minutes. */
     private static final Duration SHORT_AFTER_SWITCH = Duration.ofMillis(300);
 
@@ -92,9 +95,11 @@ final class HotShardScenario implements Scenario {
     public void runPhases(BenchRun run) throws IOException, InterruptedException {
         try (LagInjector injector = new LagInjector(run)) {
             injector.injectRequestedLag();
-            long baselineStartNanos = System.nanoTime();
             run.runPhase("without moves", false);
             PhaseRecorder phase = run.beginPhase("with moves");
+            phase.runControlInterval(SAMPLING_RECOVERY_TIME.toNanos());
+            long baselineStartNanos = System.nanoTime();
+            phase.runControlInterval(run.workloadOptions.getDuration().toNanos() / 2);
             for (int index = 0; index < run.scenarioOptions.getMoveCount(); index++) {
                 Window window = runMove(run, index, baselineStartNanos);
                 windows.addWindow(window);
