@@ -75,4 +75,9 @@ A follower whose request stays unanswered for 2 s of contact now appends the ent
 
 The first version did that for any `MoveInBegin`, on the guess that no handoff can precede its commit. Seed 32000833 refuted it: a new
 primary does not know what has committed, so a target without any store activated the shard, and the source deleted the last copy. The
-rule now applies only to an entry of the current term.
+rule was then restricted to an entry of the current term.
+
+Deletion grants (`unused-stores.md`) removed the need for the snapshot request and both of its exceptions. A follower without the checkpoint
+now appends `MoveInBegin` at once, and repairs the store like any missing one. That is the state of a follower whose store is damaged directly
+after the append, which the damage rules already had to cover. One condition replaces them: a target primary whose store is missing or damaged
+does not append `Activate`.

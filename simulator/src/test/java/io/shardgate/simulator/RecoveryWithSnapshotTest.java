@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.topology.MoveProgress.Phase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
@@ -57,9 +58,9 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         scenario.checkRecovery();
     }
 
-    /** No follower can append the primary's MoveInBegin, and only the primary is eligible. */
+    /** No follower has the checkpoint of the primary's MoveInBegin, and only the primary is eligible. */
     @Test
-    void targetWhoseFollowersBothLostTheirCheckpointsIsRecovered() {
+    void targetWhoseFollowersBothLostTheirCheckpointsNeedsNoForcedRecovery() {
         String token = incrementCounter();
         StorageHost wipedHost = scenario.getSyncFollower(1);
         StorageHost damagedHost = scenario.getAsyncFollower(1);
@@ -74,10 +75,9 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         targetPrimary.startProcess();
         wipedHost.startProcess();
         scenario.runForMillis(10_000);
-        assertThat(scenario.fetchGroup(1).isServing()).isFalse();
-
-        runRecovery(new RecoverGroup(1));
-
+        
+        assertThat(scenario.fetchGroup(1).isServing()).isTrue();
+        assertThat(scenario.awaitMove(1).phase()).isEqualTo(Phase.COMPLETED);
         assertThat(readValue(token)).isEqualTo("1");
         scenario.checkRecovery();
     }

@@ -34,7 +34,6 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(3) long requestId,
             @Tag(4) List<TermStart> termStarts,
             @Tag(5) long lastIndex,
-            @Tag(6) boolean needsSnapshot,
             @Tag(7) long incarnation,
             @Tag(8) long diskId,
             @Tag(9) Membership membership)

@@ -128,8 +128,9 @@ final class IncomingMove {
         }
     }
 
+    /** A primary without an intact store waits for its repair or its successor, so that the source's move stays unfinished. */
     void handleHandoff(HandoffNotice notice) {
-        if (isTakingWrites() && importWrites(notice.finalWrites(), notice.sequence())) {
+        if (isTakingWrites() && !shard.isDamaged() && importWrites(notice.finalWrites(), notice.sequence())) {
             steps.transitionTo(Step.ACTIVATING, "the handoff has committed, and its last write is logged");
             context.requests().retryHeldCalls();
             context.primary().appendControlEntry(new Activate(plan.shardId(), plan.moveId()));

@@ -260,9 +260,9 @@ final class FollowerLink {
                 .findMatchIndex(
                         new TermHistory(request.termStarts()), Math.min(request.lastIndex(), log.getLastIndex()));
         byte[] snapshotContent = null;
-        if (matchIndex + 1 < log.getFirstIndex() || (request.needsSnapshot() && matchIndex == request.lastIndex())) {
+        if (matchIndex + 1 < log.getFirstIndex()) {
             if (getCommitIndex() <= matchIndex || data.state().isChangingStores()) {
-                // The snapshot would not include the entry whose checkpoint the follower lacks. It asks again.
+                // The state is not ready for a snapshot beyond matchIndex. The follower repeats its request.
                 return;
             }
             matchIndex = getCommitIndex();

@@ -75,18 +75,6 @@ final class FollowerSession {
     private long sessionId;
 
     private List<RecoveryPoint> recoveries;
-    private boolean needsSnapshot;
-    private long snapshotRequestNanos;
-
-    /**
-     * The entry that needs the snapshot is of this term. One of an earlier term may have committed and been followed by a
-     * handoff, and an activation without a store would then make the source delete the last copy.
-     */
-    private boolean isBeginOfThisTerm;
-
-    /** The index of a {@link MoveInBegin} that the member appends although it lacks the checkpoint, or 0. */
-    private long exemptBeginIndex;
-
     /** The session has dropped a write for lack of disk space, and ignores all later entries. */
     private boolean isWaitingForSpace;
 
@@ -168,8 +156,7 @@ final class FollowerSession {
             return;
         }
         byte[] snapshot = reply.snapshot();
-        // A member that asked for the snapshot has matched this primary's log before.
-        boolean replacesEntries = !needsSnapshot && log.getLastIndex() > (snapshot == null ? reply.matchIndex() : 0);
+                boolean replacesEntries = log.getLastIndex() > (snapshot == null ? reply.matchIndex() : 0);
         if (replacesEntries) {
             DiscardedHistoryException.checkLogIsKept(
                     recoveries, new LogPosition(log.getLastTerm(), log.getLastIndex()));
@@ -231,22 +218,9 @@ final class FollowerSession {
     }
 
     void handleTick() {
-        if (state == State.REQUESTING
-                && needsSnapshot
-                && isBeginOfThisTerm
-                && primary.getContactNanos() - snapshotRequestNanos > SNAPSHOT_REPLY_TIMEOUT_NANOS) {
-            // The primary answers only after the entry has committed, which may need this member's acknowledgement.
-            LOGGER.info("Continuing with the log instead of a snapshot: index={} does not commit", matchIndex + 1);
-            exemptBeginIndex = matchIndex + 1;
-            needsSnapshot = false;
-            startSession();
-        } else if (state == State.REQUESTING) {
+        if (state == State.REQUESTING) {
             sendFollowRequest();
         } else if (isWaitingForSpace && hasLogSpace()) {
-            startSession();
-        } else if (state == State.INSTALLING_SNAPSHOT && needsSnapshot && isPrimaryDamaged()) {
-            LOGGER.info("Continuing with the log instead of the snapshot: the primary has a damaged shard");
-            needsSnapshot = false;
             startSession();
         } else if (state.isAccepted()) {
             checkVerification();
@@ -300,7 +274,6 @@ final class FollowerSession {
                 requestId,
                 log.getTerms().listStarts(log.getLastIndex()),
                 log.getLastIndex(),
-                needsSnapshot,
                 member.getIncarnation(),
                 member.getDiskId(),
                 member.getStoredMembership()));
@@ -314,7 +287,6 @@ final class FollowerSession {
     }
 
     private void finishSnapshot() {
-        needsSnapshot = false;
         endSession(State.SYNCING);
         log.syncLog(this::startSession);
         listener.handleRoleChange();
@@ -325,7 +297,6 @@ final class FollowerSession {
         log.truncateAfter(reply.matchIndex(), data.state().getKnownCommitIndex());
         matchIndex = reply.matchIndex();
         excludedPosition = reply.excludedPosition();
-        needsSnapshot = false;
         log.submitBatch();
         checkVerification();
         sendAck(0);
@@ -349,15 +320,6 @@ final class FollowerSession {
                 LOGGER.warn("Not following beyond index={} until there is disk space", matchIndex);
                 isWaitingForSpace = true;
                 break;
-            } else if (control instanceof MoveInBegin begin
-                    && isCheckpointMissing(begin)
-                    && !isPrimaryDamaged()
-                    && matchIndex + 1 != exemptBeginIndex) {
-                needsSnapshot = true;
-                isBeginOfThisTerm = entry.term() == term;
-                snapshotRequestNanos = context.getNanoTime();
-                startSession();
-                return;
             } else if (control instanceof CommitSetChange change) {
                 // An exclusion ends with its term, although a follower may receive it in a later one.
                 excludedPosition = entry.term() == term ? change.excludedPosition() : Membership.NO_POSITION;
@@ -373,21 +335,6 @@ final class FollowerSession {
 
     private boolean hasLogSpace() {
         return context.space().canAppendWrites() && !data.compactor().isLogFull();
-    }
-
-    private boolean isCheckpointMissing(MoveInBegin begin) {
-        return !data.replicas().hasReplica(new StoreId(begin.shardId(), begin.moveId()), begin.sequence());
-    }
-
-    /**
-     * A snapshot of such a primary never completes if this member has the only intact copy of the damaged shard, because only
-     * the log can bring that copy up to date. The member then takes the log, and repairs the store of a missing checkpoint.
-     */
-    private boolean isPrimaryDamaged() {
-        return listener.getRepairs().getPeerReports().listRecentReports().stream()
-                .anyMatch(report ->
-                        report.nodeId().equals(primary.getRoute().primary().nodeId())
-                                && !report.damagedShardIds().isEmpty());
     }
 
     private void submitLog() {
