@@ -1,6 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.topology.MoveProgress.Phase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
@@ -9,6 +8,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
+import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Durations;
@@ -75,7 +75,7 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         targetPrimary.startProcess();
         wipedHost.startProcess();
         scenario.runForMillis(10_000);
-        
+
         assertThat(scenario.fetchGroup(1).isServing()).isTrue();
         assertThat(scenario.awaitMove(1).phase()).isEqualTo(Phase.COMPLETED);
         assertThat(readValue(token)).isEqualTo("1");

@@ -125,8 +125,10 @@ public sealed interface MoveMessage extends Message {
      * Target primary to the source, repeated until it learns the outcome.
      *
      * @param committedSequence the last imported sequence that has committed, or -1 during the copy
-     * @param streamId changes when the target needs the stream to restart after {@code appendedSequence}
+     * @param streamId changes when the target needs the stream to restart after {@code receivedSequence}
      * @param peakCommitLatencyNanos the slowest recent commit of the target, discounted by its age
+     * @param probeNanos repeats that of the {@link ChangeBatch} which this status answers directly; otherwise 0
+     * @param isPreloading the target is still loading the shard's active records, and the switch waits for that
      */
     @Tag(45)
     record ImportStatus(
@@ -134,19 +136,27 @@ public sealed interface MoveMessage extends Message {
             @Tag(3) GroupRoute target,
             @Tag(4) long copiedBytes,
             @Tag(5) long committedSequence,
-            @Tag(6) long appendedSequence,
+            @Tag(6) long receivedSequence,
             @Tag(7) long streamId,
             @Tag(8) long peakCommitLatencyNanos,
-            @Tag(9) String blockingReason)
+            @Tag(9) String blockingReason,
+            @Tag(10) long medianCommitLatencyNanos,
+            @Tag(11) long probeNanos,
+            @Tag(12) boolean isPreloading)
             implements MoveMessage {}
 
-    /** Source primary to the target primary: the committed writes that follow {@code previousSequence}. */
+    /**
+     * Source primary to the target primary: the committed writes that follow {@code previousSequence}.
+     *
+     * @param probeNanos the source's monotonic time if it asks for an immediate status; otherwise 0
+     */
     @Tag(46)
     record ChangeBatch(
             @Tag(15) MoveIdentity move,
             @Tag(3) long streamId,
             @Tag(4) long previousSequence,
-            @Tag(5) List<byte[]> writes)
+            @Tag(5) List<byte[]> writes,
+            @Tag(6) long probeNanos)
             implements MoveMessage {}
 
     /**

@@ -9,6 +9,7 @@ import io.shardgate.core.codec.Tag;
  * @param generation the shard's generation on the source
  * @param copyBytesPerSecond limit of each target member's checkpoint copy; 0 for none, or {@link #ADAPTIVE_COPY_RATE}
  * @param catchUpBytesPerSecond limit of the change stream; 0 for none
+ * @param isMandatory the move switches even if the freeze does not fit {@code maxFreezeNanos} after a timeout
  */
 public record MovePlan(
         @Tag(1) long moveId,
@@ -18,9 +19,32 @@ public record MovePlan(
         @Tag(5) GroupRoute target,
         @Tag(6) long maxFreezeNanos,
         @Tag(7) long copyBytesPerSecond,
-        @Tag(8) long catchUpBytesPerSecond) {
+        @Tag(8) long catchUpBytesPerSecond,
+        @Tag(9) boolean isMandatory) {
     /** The limit follows the commit latency of both groups. */
     public static final long ADAPTIVE_COPY_RATE = -1;
+
+    /** Creates the plan of a move that is not mandatory. */
+    public MovePlan(
+            long moveId,
+            int shardId,
+            long generation,
+            GroupRoute source,
+            GroupRoute target,
+            long maxFreezeNanos,
+            long copyBytesPerSecond,
+            long catchUpBytesPerSecond) {
+        this(
+                moveId,
+                shardId,
+                generation,
+                source,
+                target,
+                maxFreezeNanos,
+                copyBytesPerSecond,
+                catchUpBytesPerSecond,
+                false);
+    }
 
     public MoveIdentity getIdentity() {
         return new MoveIdentity(

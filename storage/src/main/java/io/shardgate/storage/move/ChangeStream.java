@@ -3,98 +3,116 @@ package io.shardgate.storage.move;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
-import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.runtime.CoalescedTask;
+import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.MovePlan;
-import io.shardgate.storage.log.ReplicatedLog;
-import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.log.ShardWriteCursor;
 import io.shardgate.storage.state.ShardState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a moving shard's committed writes to the target in sequence order, reading them from the group's log. */
+/**
+ * Sends a moving shard's committed writes to the target in sequence order. Its window only bounds the target's memory;
+ * {@link ChangeImporter} sets the pace.
+ */
 final class ChangeStream {
     private static final int MAX_BATCH_BYTES = 64 << 10;
-    private static final int READ_BYTES = 256 << 10;
-    private static final int MAX_BATCH_WRITES = 64;
-    // The window also bounds the work that one commit causes on the target's members, and so the delay of other shards.
-    private static final long MIN_WINDOW_WRITES = 96;
-    private static final long MAX_WINDOW_WRITES = 2048;
-    private static final long WINDOW_BYTES = 512 << 10;
-    private static final long MAX_FINAL_BYTES = 512 << 10;
+    /** Without a limit in the plan, this rate spreads the batches over iterations of the event loop. */
+    private static final long MAX_BYTES_PER_SECOND = 400 << 20;
 
-    /** {@code shardSequence} is the shard's committed sequence when the batch was sent. */
-    private record SentBatch(long lastSequence, List<byte[]> writes, long byteCount, long shardSequence) {}
+    private static final long LOCAL_FINAL_BYTES = 512 << 10;
+    /** A handoff may also carry the writes that are in flight for one round trip at this rate. */
+    private static final long IN_FLIGHT_BYTES_PER_SECOND = 16 << 20;
+
+    private static final long MAX_ROUND_TRIP_NANOS = 400 * MILLISECOND;
+    private static final int WINDOW_TO_FINAL_BYTES_RATIO = 4;
+
+    private record SentBatch(long lastSequence, List<byte[]> writes, long byteCount) {}
 
     private final MoveContext context;
     private final ShardState shard;
     private final MovePlan plan;
-    private final RemoteGroup target;
     private final long streamId;
+    private final long startNanos;
+    private final ShardWriteCursor cursor;
     private final CoalescedTask sendTask;
-    /** Writes that have been read from the log and not sent. */
-    private final ArrayDeque<byte[]> readyWrites = new ArrayDeque<>();
-
     private final ArrayDeque<SentBatch> unacknowledgedBatches = new ArrayDeque<>();
-    private long nextIndex;
-    private long readSequence;
-    private long sentSequence;
+
+    private Peer target;
+    private long lastReplyNanos;
+    private long minRoundTripNanos = Long.MAX_VALUE;
     private long unacknowledgedBytes;
-    private long unacknowledgedWriteCount;
-    private long windowWrites = MIN_WINDOW_WRITES;
     private long nextSendNanos;
     private double meanWriteBytes;
-    private boolean isReadingDisk;
-    private boolean isLogMissing;
     private boolean isClosed;
 
-    ChangeStream(MoveContext context, ShardState shard, MovePlan plan, RemoteGroup target, ImportStatus status) {
+    ChangeStream(MoveContext context, ShardState shard, MovePlan plan, Peer target, ImportStatus status) {
         this.context = context;
         this.shard = shard;
         this.plan = plan;
         this.target = target;
         this.streamId = status.streamId();
+        this.startNanos = context.getNanoTime();
+        this.cursor = new ShardWriteCursor(
+                context.data().log(), plan.shardId(), shard.getPinIndex(), status.receivedSequence(), this::sendWrites);
         this.sendTask = new CoalescedTask(context.node().environment(), this::sendWrites);
-        this.nextIndex = Math.max(shard.getPinIndex(), context.data().log().getFirstIndex());
-        this.readSequence = status.appendedSequence();
-        this.sentSequence = readSequence;
-        this.nextSendNanos = context.getNanoTime();
+        this.lastReplyNanos = startNanos;
+        this.nextSendNanos = startNanos;
     }
 
     long getStreamId() {
         return streamId;
     }
 
+    long getSentSequence() {
+        return cursor.getSequence();
+    }
+
     double getMeanWriteBytes() {
         return meanWriteBytes;
     }
 
-    /** Returns whether the target or the rate limit holds back writes that have committed. */
+    /** Returns the shortest round trip to the target's primary, or 0 before the first measurement. */
+    long getRoundTripNanos() {
+        return minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos;
+    }
+
+    /** Returns whether the plan's rate limit holds back committed writes, or the backlog is too large for a handoff. */
     boolean isSaturated() {
-        return sentSequence < shard.getSequence();
+        long unsentCount = shard.getSequence() - cursor.getSequence();
+        return (unsentCount > 0 && plan.catchUpBytesPerSecond() > 0)
+                || unsentCount * meanWriteBytes + unacknowledgedBytes > getMaxFinalBytes();
     }
 
     /** Returns whether this member lacks part of the change log, because it installed a snapshot during the move. */
     boolean isLogMissing() {
-        return isLogMissing;
+        return cursor.getState() == ShardWriteCursor.State.LOG_MISSING;
     }
 
-    void acknowledgeSequence(long committedSequence) {
+    void handleStatus(Peer sender, ImportStatus status) {
+        long nowNanos = context.getNanoTime();
+        long roundTripNanos = nowNanos - status.probeNanos();
+        // A value outside this range is the echo of another process's clock.
+        if (status.probeNanos() != 0 && roundTripNanos >= 0 && roundTripNanos <= nowNanos - startNanos) {
+            minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+        }
+        // Two primaries can have a connection in each direction, and alternating between those would reorder the
+        // batches. The
+        // target answers on the connection of the last batch, so one that stays without answers has failed.
+        long replyTimeoutNanos =
+                Math.min(minRoundTripNanos, MAX_ROUND_TRIP_NANOS) + 2 * MoveContext.TICK_INTERVAL_NANOS;
+        if (sender.equals(target) || nowNanos - lastReplyNanos > replyTimeoutNanos) {
+            target = sender;
+            lastReplyNanos = nowNanos;
+        }
         while (!unacknowledgedBatches.isEmpty()
-                && unacknowledgedBatches.element().lastSequence() <= committedSequence) {
-            SentBatch batch = unacknowledgedBatches.remove();
-            unacknowledgedBytes -= batch.byteCount();
-            unacknowledgedWriteCount -= batch.writes().size();
-            // The stream drains twice as fast as writes arrive if its window is twice the writes of one round trip.
-            long requiredWrites = 2 * (shard.getSequence() - batch.shardSequence());
-            windowWrites = Math.clamp(
-                    Math.max(requiredWrites, windowWrites - batch.writes().size() / 8),
-                    MIN_WINDOW_WRITES,
-                    MAX_WINDOW_WRITES);
+                && unacknowledgedBatches.element().lastSequence() <= status.committedSequence()) {
+            unacknowledgedBytes -= unacknowledgedBatches.remove().byteCount();
         }
         sendWrites();
     }
@@ -105,116 +123,89 @@ final class ChangeStream {
      */
     @Nullable
     List<byte[]> listFinalWrites(long importedSequence) {
-        ReplicatedLog log = context.data().log();
-        if (isReadingDisk || isLogMissing || !log.isCached(nextIndex)) {
+        List<byte[]> unsentWrites = unacknowledgedBytes > getMaxFinalBytes() ? null : cursor.peekWrites();
+        if (unsentWrites == null) {
             return null;
         }
         List<byte[]> writes = new ArrayList<>();
         for (SentBatch batch : unacknowledgedBatches) {
             writes.addAll(batch.writes());
         }
-        writes.addAll(readyWrites);
-        for (LogEntry entry : log.listEntries(nextIndex, log.getLastIndex(), Long.MAX_VALUE)) {
-            if (ShardWrite.isWriteOf(plan.shardId(), entry.payload())
-                    && ShardWrite.readSequence(entry.payload()) > readSequence) {
-                writes.add(entry.payload());
-            }
-        }
+        writes.addAll(unsentWrites);
         long missingCount = shard.getReplica().getAppendedSequence() - importedSequence;
         // A negative count means that this primary is deposed, and the target has received writes from its successor.
         if (missingCount < 0 || missingCount > writes.size()) {
             return null;
         }
         List<byte[]> finalWrites = writes.subList(writes.size() - (int) missingCount, writes.size());
-        long byteCount = 0;
-        for (byte[] write : finalWrites) {
-            byteCount += write.length;
-        }
-        return byteCount <= MAX_FINAL_BYTES ? finalWrites : null;
+        return countBytes(finalWrites) <= getMaxFinalBytes() ? finalWrites : null;
     }
 
-    /** Lets the target notice lost batches. */
-    void sendHeartbeat() {
-        target.sendMessage(new ChangeBatch(plan.getIdentity(), streamId, sentSequence, List.of()));
+    /** Lets the target notice lost batches, and measures the round trip. */
+    void sendProbe() {
+        sendMessage(
+                new ChangeBatch(plan.getIdentity(), streamId, cursor.getSequence(), List.of(), context.getNanoTime()));
+    }
+
+    /** Sends {@code message} behind the batches. Like {@link RemoteGroup}, an isolated primary stays silent. */
+    void sendMessage(MoveMessage message) {
+        if (!context.primary().isIsolated()) {
+            target.sendMessage(message);
+        }
     }
 
     void closeStream() {
         isClosed = true;
     }
 
+    /** Sends at most one batch, and leaves the next one to a later iteration of the event loop. */
     void sendWrites() {
-        while (!isClosed
-                && unacknowledgedBytes < WINDOW_BYTES
-                && unacknowledgedWriteCount < windowWrites
-                && (!readyWrites.isEmpty() || readLog())) {
-            long waitNanos = nextSendNanos - context.getNanoTime();
-            if (waitNanos > 0) {
-                sendTask.scheduleRun(waitNanos);
-                return;
-            }
-            sendBatch();
+        long nowNanos = context.getNanoTime();
+        if (isWindowOpen() && nowNanos - nextSendNanos >= 0) {
+            sendBatch(nowNanos);
+        }
+        if (isWindowOpen() && cursor.getSequence() < shard.getSequence()) {
+            sendTask.scheduleRun(Math.max(0, nextSendNanos - nowNanos));
         }
     }
 
-    private void sendBatch() {
-        long rate = plan.catchUpBytesPerSecond();
-        long maxBytes = rate == 0 ? MAX_BATCH_BYTES : Math.clamp(rate / 500, 1, MAX_BATCH_BYTES);
-        List<byte[]> writes = new ArrayList<>();
-        long byteCount = 0;
-        while (!readyWrites.isEmpty() && byteCount < maxBytes && writes.size() < MAX_BATCH_WRITES) {
-            writes.add(readyWrites.remove());
-            byteCount += writes.getLast().length;
+    private boolean isWindowOpen() {
+        return !isClosed
+                && cursor.getState() == ShardWriteCursor.State.READY
+                && unacknowledgedBytes < WINDOW_TO_FINAL_BYTES_RATIO * getMaxFinalBytes()
+                && target.isWritable();
+    }
+
+    private long getMaxFinalBytes() {
+        return LOCAL_FINAL_BYTES
+                + Math.min(getRoundTripNanos(), MAX_ROUND_TRIP_NANOS) * IN_FLIGHT_BYTES_PER_SECOND / SECOND;
+    }
+
+    private void sendBatch(long nowNanos) {
+        long bytesPerSecond = plan.catchUpBytesPerSecond() == 0 ? MAX_BYTES_PER_SECOND : plan.catchUpBytesPerSecond();
+        long previousSequence = cursor.getSequence();
+        List<byte[]> writes = cursor.readWrites(
+                context.data().state().getCommitIndex(),
+                shard.getSequence(),
+                Math.clamp(bytesPerSecond / 500, 1, MAX_BATCH_BYTES));
+        if (writes.isEmpty()) {
+            return;
         }
-        target.sendMessage(new ChangeBatch(plan.getIdentity(), streamId, sentSequence, writes));
-        sentSequence += writes.size();
-        unacknowledgedBatches.add(new SentBatch(sentSequence, writes, byteCount, shard.getSequence()));
+        sendMessage(new ChangeBatch(plan.getIdentity(), streamId, previousSequence, writes, 0));
+        long byteCount = countBytes(writes);
+        unacknowledgedBatches.add(new SentBatch(cursor.getSequence(), writes, byteCount));
         unacknowledgedBytes += byteCount;
-        unacknowledgedWriteCount += writes.size();
         double writeBytes = (double) byteCount / writes.size();
         meanWriteBytes = meanWriteBytes == 0 ? writeBytes : meanWriteBytes + (writeBytes - meanWriteBytes) / 16;
-        if (rate > 0) {
-            nextSendNanos =
-                    Math.max(nextSendNanos, context.getNanoTime() - 2 * MILLISECOND) + byteCount * SECOND / rate;
-        }
+        // Unused time of up to one timer delay is kept, so that late timers do not lower the rate.
+        nextSendNanos = Math.max(nextSendNanos, nowNanos - 2 * MILLISECOND) + byteCount * SECOND / bytesPerSecond;
     }
 
-    /** Reads committed entries until some belong to the shard, and returns whether any are ready now. */
-    private boolean readLog() {
-        ReplicatedLog log = context.data().log();
-        long commitIndex = context.data().state().getCommitIndex();
-        while (readyWrites.isEmpty() && !isReadingDisk && !isLogMissing) {
-            if (readSequence >= shard.getSequence()) {
-                nextIndex = commitIndex + 1;
-                break;
-            } else if (nextIndex > commitIndex) {
-                isLogMissing = true;
-            } else if (log.isCached(nextIndex)) {
-                selectWrites(log.listEntries(nextIndex, commitIndex, READ_BYTES));
-            } else {
-                isReadingDisk = true;
-                log.readFromDisk(nextIndex, READ_BYTES, entries -> {
-                    isReadingDisk = false;
-                    isLogMissing = entries.isEmpty();
-                    selectWrites(entries);
-                    sendWrites();
-                });
-            }
+    private static long countBytes(List<byte[]> writes) {
+        long byteCount = 0;
+        for (byte[] write : writes) {
+            byteCount += write.length;
         }
-        return !readyWrites.isEmpty();
-    }
-
-    private void selectWrites(List<LogEntry> entries) {
-        nextIndex += entries.size();
-        for (LogEntry entry : entries) {
-            byte[] payload = entry.payload();
-            if (ShardWrite.isWriteOf(plan.shardId(), payload)) {
-                long sequence = ShardWrite.readSequence(payload);
-                isLogMissing |= sequence > readSequence + 1;
-                if (sequence == readSequence + 1) {
-                    readyWrites.add(payload);
-                    readSequence = sequence;
-                }
-            }
-        }
+        return byteCount;
     }
 }

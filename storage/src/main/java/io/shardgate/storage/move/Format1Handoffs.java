@@ -38,7 +38,7 @@ final class Format1Handoffs {
         if (state.findShard(status.shardId()) == null || status.committedSequence() < 0) {
             return null;
         }
-        long first = status.appendedSequence() + 1;
+        long first = status.receivedSequence() + 1;
         long next = Math.max(first + (state.getRecoveryTerm() << 32), (wallClockMillis / 1000) << 21);
         ShardWrite gapEnd = ShardWrite.createGapEnd(status.shardId(), new SequenceRange(first, first, next - 1));
         return new HandoffNotice(status.move(), next, List.of(gapEnd.encodePayload()));

@@ -15,20 +15,14 @@ import io.shardgate.core.topology.MovePlan;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.MoveInAbort;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
-import io.shardgate.storage.log.ShardWrite;
-import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
-import java.util.List;
 
 /**
  * The target primary's part of a move, from the commit of MoveInPrepare to that of Activate or MoveInAbort. It reports
  * to the source until the source names the outcome, and never decides one itself.
  */
 final class IncomingMove {
-    /** Leaves room in the tail index for the group's own writes. */
-    private static final double IMPORT_TAIL_FRACTION = 0.5;
-
     /** The last entry of the move in this primary's log, whether or not it has committed. */
     enum Step implements MoveSteps.Step<Step> {
         /** MoveInPrepare. */
@@ -57,8 +51,8 @@ final class IncomingMove {
     private final RemoteGroup source;
     private final MoveSteps<Step> steps;
     private final GroupCopy copy;
+    private final ChangeImporter importer;
     private long streamId;
-    private long appendedSequence = -1;
     private long reportedSequence = -1;
 
     IncomingMove(MoveContext context, ShardState shard) {
@@ -67,6 +61,7 @@ final class IncomingMove {
         this.plan = requireNonNull(shard.getPlan());
         this.source = new RemoteGroup(context, plan.source());
         this.copy = new GroupCopy(context, plan, source);
+        this.importer = new ChangeImporter(context, shard);
         this.steps = new MoveSteps<>(context.node(), plan, isImporting() ? Step.IMPORTING : Step.COPYING);
         this.streamId = context.primary().getRoute().term() << 24;
     }
@@ -90,14 +85,22 @@ final class IncomingMove {
     void handleTick() {
         if (steps.getStep() == Step.COPYING) {
             copy.requestCopies();
+        } else if (isTakingWrites()) {
+            importer.continueImport();
+            // An idle group would otherwise keep the median of an earlier slow period.
+            if (context.primary().getMedianCommitLatencyNanos()
+                    > FreezePolicy.computeMaxTargetCommitNanos(plan.maxFreezeNanos())) {
+                context.primary().refreshCommitLatency();
+            }
         }
-        sendStatus();
+        sendStatus(0);
     }
 
     void handleCommit() {
+        importer.handleCommit();
         if (isImporting() && shard.getSequence() > reportedSequence) {
             context.requests().warmUpRowFetches(shard);
-            sendStatus();
+            sendStatus(0);
         }
     }
 
@@ -118,19 +121,24 @@ final class IncomingMove {
 
     void handleChanges(Peer sender, ChangeBatch batch) {
         source.recordContact(sender);
-        if (isTakingWrites()
-                && !importWrites(
-                        batch.writes(),
-                        batch.previousSequence() + batch.writes().size())
-                && batch.streamId() == streamId) {
+        if (!isTakingWrites()) {
+            return;
+        }
+        boolean hasGap = !importer.queueWrites(
+                batch.writes(), batch.previousSequence() + batch.writes().size());
+        importer.continueImport();
+        if (hasGap && batch.streamId() == streamId) {
             streamId++;
-            sendStatus();
+            sendStatus(0);
+        } else if (batch.probeNanos() != 0) {
+            sendStatus(batch.probeNanos());
         }
     }
 
     /** A primary without an intact store waits for its repair or its successor, so that the source's move stays unfinished. */
     void handleHandoff(HandoffNotice notice) {
-        if (isTakingWrites() && !shard.isDamaged() && importWrites(notice.finalWrites(), notice.sequence())) {
+        if (isTakingWrites() && !shard.isDamaged() && importer.queueWrites(notice.finalWrites(), notice.sequence())) {
+            importer.flushQueue();
             steps.transitionTo(Step.ACTIVATING, "the handoff has committed, and its last write is logged");
             context.requests().retryHeldCalls();
             context.primary().appendControlEntry(new Activate(plan.shardId(), plan.moveId()));
@@ -141,6 +149,7 @@ final class IncomingMove {
     void handleSuccessor() {
         if (Step.ABORTING.canFollow(steps.getStep())) {
             steps.transitionTo(Step.ABORTING, "a later move of the shard has begun");
+            importer.discardQueue();
         }
     }
 
@@ -148,28 +157,10 @@ final class IncomingMove {
         return isImporting() && steps.getStep() == Step.IMPORTING;
     }
 
-    /** Logs those of {@code writes} that continue the import, and returns whether it has reached {@code lastSequence}. */
-    private boolean importWrites(List<byte[]> writes, long lastSequence) {
-        appendedSequence = Math.max(appendedSequence, shard.getSequence());
-        ShardReplica replica = shard.getReplica();
-        for (byte[] payload : writes) {
-            long sequence = ShardWrite.readSequence(payload);
-            if (sequence > appendedSequence + 1 && !ShardWrite.isGapEnd(payload)) {
-                return false;
-            } else if (sequence > appendedSequence) {
-                appendedSequence = sequence;
-                long index = context.primary().appendEntry(payload);
-                if (sequence > replica.getAppendedSequence()) {
-                    replica.appendWrite(ShardWrite.decodePayload(payload), index);
-                }
-            }
-        }
-        return appendedSequence >= lastSequence;
-    }
-
     void handleAbort() {
         if (Step.ABORTING.canFollow(steps.getStep())) {
             steps.transitionTo(Step.ABORTING, "the move has ended without a handoff");
+            importer.discardQueue();
             context.primary().appendControlEntry(new MoveInAbort(plan.shardId(), plan.moveId()));
         }
     }
@@ -181,13 +172,13 @@ final class IncomingMove {
         }
     }
 
-    private void sendStatus() {
-        boolean isTailFull = context.data().replicas().isTailAbove(IMPORT_TAIL_FRACTION);
-        if (isImporting()) {
-            appendedSequence = Math.max(appendedSequence, shard.getSequence());
-            // Withholding progress closes the source's window.
-            reportedSequence = isTailFull && reportedSequence >= 0 ? reportedSequence : shard.getSequence();
-        }
+    /** Runs when this member stops being the primary. */
+    void stopMove() {
+        importer.discardQueue();
+    }
+
+    private void sendStatus(long probeNanos) {
+        reportedSequence = isImporting() ? shard.getSequence() : -1;
         String blockingReason = isImporting() ? "" : copy.describeBlocker();
         if (blockingReason.isEmpty() && shard.hasDamagedMember()) {
             blockingReason = "a target member's copy is damaged";
@@ -197,10 +188,13 @@ final class IncomingMove {
                 context.primary().getRoute(),
                 copy.getCopiedBytes(),
                 reportedSequence,
-                appendedSequence,
+                isImporting() ? importer.getReceivedSequence() : -1,
                 streamId,
                 context.primary().getPeakCommitLatencyNanos(),
-                blockingReason));
+                blockingReason,
+                context.primary().getMedianCommitLatencyNanos(),
+                probeNanos,
+                false));
     }
 
     private boolean isImporting() {

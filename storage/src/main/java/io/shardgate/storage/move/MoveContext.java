@@ -11,6 +11,9 @@ import io.shardgate.storage.state.MemberData;
 /** What the moves of one primary's term need. {@code self} delivers messages to this node. */
 record MoveContext(
         NodeContext node, MemberData data, Primary primary, RequestHandler requests, MoveMetrics metrics, Peer self) {
+    /** Each group repeats its unanswered messages at this interval. */
+    static final long TICK_INTERVAL_NANOS = 25 * NodeContext.MILLISECOND;
+
     long getNanoTime() {
         return node.getNanoTime();
     }

@@ -1,7 +1,5 @@
 package io.shardgate.storage.move;
 
-import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
-
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.ActivationNotice;
@@ -41,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The moves into and out of a group during one primary's term. It answers for ended moves from committed state. */
 public final class MoveManager implements ShardAccess {
-    private static final long TICK_INTERVAL_NANOS = 25 * MILLISECOND;
 
     private final MoveContext context;
     private final GroupState state;
@@ -187,6 +184,7 @@ public final class MoveManager implements ShardAccess {
     public void stopMoves() {
         isClosed = true;
         outgoingMoves.values().forEach(OutgoingMove::stopMove);
+        incomingMoves.values().forEach(IncomingMove::stopMove);
     }
 
     private void handleMessageWithoutMove(Peer sender, MoveMessage message) {
@@ -252,7 +250,7 @@ public final class MoveManager implements ShardAccess {
 
     private void scheduleTick() {
         if (!outgoingMoves.isEmpty() || !incomingMoves.isEmpty()) {
-            tickTask.scheduleRun(TICK_INTERVAL_NANOS);
+            tickTask.scheduleRun(MoveContext.TICK_INTERVAL_NANOS);
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.shardgate.storage.move;
 
-import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import io.shardgate.storage.log.LogBudget;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.move.FreezePolicy.Latencies;
 import io.shardgate.storage.request.WriteGate;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
@@ -36,7 +36,6 @@ import org.slf4j.LoggerFactory;
 final class OutgoingMove {
     private static final Logger LOGGER = LoggerFactory.getLogger(OutgoingMove.class);
     private static final long TARGET_TIMEOUT_NANOS = 10 * SECOND;
-    private static final long PROGRESS_TIMEOUT_NANOS = 20 * SECOND;
     /** Allows for creating and verifying a checkpoint, during which no byte is copied. */
     private static final long PROGRESS_TIMEOUT_NANOS_PER_BYTE = 10;
 
@@ -73,6 +72,7 @@ final class OutgoingMove {
     private final MoveSteps<Step> steps;
     private final CheckpointSelector checkpointSelector;
     private final FreezePolicy freezePolicy;
+    private final ProgressTimer progress;
     private final WriteGate gate;
     private final ConvergenceController convergence;
     private final List<Long> freezeDurations = new ArrayList<>();
@@ -80,9 +80,7 @@ final class OutgoingMove {
     private @Nullable ChangeStream stream;
     private @Nullable MoveProgress finalProgress;
     private long importedSequence = -1;
-    private long maxCopiedBytes;
-    private long minBacklog = Long.MAX_VALUE;
-    private long progressNanos;
+    private long nextNoticeNanos;
     private long targetUnblockedNanos;
     private long freezeStartNanos;
 
@@ -96,9 +94,11 @@ final class OutgoingMove {
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos());
         this.convergence = new ConvergenceController(gate::setWritesPerSecond);
-        this.progressNanos = context.getNanoTime();
-        this.targetUnblockedNanos = progressNanos;
-        this.freezeStartNanos = progressNanos;
+        long nowNanos = context.getNanoTime();
+        this.progress = new ProgressTimer(nowNanos);
+        this.nextNoticeNanos = nowNanos;
+        this.targetUnblockedNanos = nowNanos;
+        this.freezeStartNanos = nowNanos;
     }
 
     boolean isNamedBy(MoveMessage message) {
@@ -119,17 +119,19 @@ final class OutgoingMove {
 
     void handleTick() {
         if (stream != null) {
-            stream.sendHeartbeat();
+            stream.sendProbe();
+            // The remaining writes are all that delays an overdue switch, and the throttle reduces them.
             convergence.updateRates(
-                    context.getNanoTime(), getAppendedSequence(), importedSequence, stream.isSaturated());
+                    context.getNanoTime(),
+                    getAppendedSequence(),
+                    importedSequence,
+                    stream.isSaturated() || isSwitchOverdue());
         }
-        if (isHandedOff()) {
-            announceHandoff();
+        if (isHandedOff() && context.getNanoTime() - nextNoticeNanos >= 0) {
+            target.sendMessage(prepareNotice(-1));
         } else if (isUndecided()) {
             if (importedSequence < 0) {
                 sendOffer();
-            } else if (!freezePolicy.fitsBudget(context.primary().getCommitLatencyNanos())) {
-                context.primary().refreshCommitLatency();
             }
             String abortReason = findAbortReason();
             if (abortReason != null) {
@@ -151,7 +153,11 @@ final class OutgoingMove {
             steps.transitionTo(Step.SWITCHED, "the handoff has committed");
         }
         freezeStartNanos = gate.getFreezeStartNanos();
-        announceHandoff();
+        if (stream != null) {
+            // Over a long distance, repeating the writes that are in flight would take further round trips of the
+            // congestion control.
+            stream.sendMessage(prepareNotice(stream.getSentSequence()));
+        }
         gate.openGate();
     }
 
@@ -186,22 +192,25 @@ final class OutgoingMove {
         }
         if (stream == null || stream.getStreamId() != newStatus.streamId()) {
             closeStream();
-            stream = new ChangeStream(context, shard, plan, target, newStatus);
+            stream = new ChangeStream(context, shard, plan, sender, newStatus);
+            stream.sendProbe();
         }
-        stream.acknowledgeSequence(newStatus.committedSequence());
-        if (isUndecided()
+        stream.handleStatus(sender, newStatus);
+        Latencies latencies = new Latencies(
+                stream.getRoundTripNanos(),
+                context.primary().getMedianCommitLatencyNanos(),
+                context.primary().getPeakCommitLatencyNanos(),
+                newStatus.medianCommitLatencyNanos(),
+                Math.max(newStatus.medianCommitLatencyNanos(), newStatus.peakCommitLatencyNanos()));
+        if (freezePolicy.recordProgress(context.getNanoTime(), shard.getSequence(), importedSequence, latencies)
+                && isUndecided()
                 && !context.requests().isHoldingWrites()
                 && newStatus.blockingReason().isEmpty()
-                && freezePolicy.shouldFreeze(
-                        context.getNanoTime(),
-                        getAppendedSequence(),
-                        importedSequence,
-                        context.primary().getCommitLatencyNanos(),
-                        context.primary().getPeakCommitLatencyNanos(),
-                        newStatus.peakCommitLatencyNanos())) {
-            List<byte[]> finalWrites = stream.listFinalWrites(importedSequence);
-            if (finalWrites != null) {
-                appendHandoff(finalWrites);
+                && !newStatus.isPreloading()) {
+            if (freezePolicy.shouldFreeze(context.getNanoTime())) {
+                appendHandoff(stream, "the remaining writes fit the freeze budget");
+            } else if (isSwitchOverdue()) {
+                appendHandoff(stream, "the move is mandatory, although the freeze may exceed its budget");
             }
         }
     }
@@ -212,7 +221,9 @@ final class OutgoingMove {
             freezeDurations.add(context.getNanoTime() - freezeStartNanos);
             context.metrics().freezeTimer().accept(freezeDurations.getLast());
             context.metrics().completionCounter().accept(1);
-            finalProgress = createProgress(MoveProgress.Phase.COMPLETED, "");
+            String miss = freezePolicy.describeMiss(freezeDurations.getLast());
+            context.metrics().budgetMissCounter().accept(miss.isEmpty() ? 0 : 1);
+            finalProgress = createProgress(MoveProgress.Phase.COMPLETED, miss);
             context.primary().appendControlEntry(new MoveOutEnd(plan));
         }
     }
@@ -261,10 +272,19 @@ final class OutgoingMove {
                 importedSequence < 0 ? MoveProgress.Phase.COPYING : MoveProgress.Phase.CATCHING_UP, describeBlocker());
     }
 
-    private void appendHandoff(List<byte[]> finalWrites) {
-        steps.transitionTo(Step.SWITCHING, "the remaining writes fit the freeze budget");
-        gate.beginSwitch();
-        context.primary().appendControlEntry(new Handoff(plan, getAppendedSequence(), finalWrites, target.getRoute()));
+    /** Does nothing if the remaining writes are too large. */
+    private void appendHandoff(ChangeStream currentStream, String reason) {
+        List<byte[]> finalWrites = currentStream.listFinalWrites(importedSequence);
+        if (finalWrites != null) {
+            steps.transitionTo(Step.SWITCHING, reason);
+            gate.beginSwitch();
+            context.primary()
+                    .appendControlEntry(new Handoff(plan, getAppendedSequence(), finalWrites, target.getRoute()));
+        }
+    }
+
+    private boolean isSwitchOverdue() {
+        return plan.isMandatory() && progress.getIdleNanos(context.getNanoTime()) > ProgressTimer.TIMEOUT_NANOS;
     }
 
     private void sendOffer() {
@@ -274,10 +294,19 @@ final class OutgoingMove {
 
     /**
      * The notice includes the uncommitted writes, which this group may still acknowledge. A later primary's notice has a
-     * prefix of them, with every one that committed, so the target may activate on either.
+     * prefix of them, with every one that committed, so the target may activate on either. It omits the committed writes up
+     * to {@code sentSequence}; a target that lacks one of those waits for the next notice, which omits none.
      */
-    private void announceHandoff() {
-        List<byte[]> finalWrites = new ArrayList<>(shard.getFinalWrites());
+    private HandoffNotice prepareNotice(long sentSequence) {
+        nextNoticeNanos = context.getNanoTime()
+                + (stream == null ? 0 : stream.getRoundTripNanos())
+                + MoveContext.TICK_INTERVAL_NANOS / 2;
+        List<byte[]> finalWrites = new ArrayList<>();
+        for (byte[] payload : shard.getFinalWrites()) {
+            if (ShardWrite.readSequence(payload) > sentSequence) {
+                finalWrites.add(payload);
+            }
+        }
         ReplicatedLog log = context.data().log();
         for (long index = context.data().state().getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
             byte[] payload = log.getEntry(index).payload();
@@ -285,20 +314,20 @@ final class OutgoingMove {
                 finalWrites.add(payload);
             }
         }
-        target.sendMessage(new HandoffNotice(plan.getIdentity(), shard.getFinalSequence(), finalWrites));
+        return new HandoffNotice(plan.getIdentity(), shard.getFinalSequence(), finalWrites);
     }
 
-    /** Progress is a new maximum of copied bytes, a new minimum of the backlog, or a drain faster than the writes. */
     private void recordProgress(ImportStatus newStatus) {
-        long backlog = importedSequence < 0 ? Long.MAX_VALUE : getAppendedSequence() - importedSequence;
-        boolean isDraining = stream != null
-                && stream.isSaturated()
-                && convergence.getDrainedPerSecond() > convergence.getWritesPerSecond() + 1;
-        if (newStatus.copiedBytes() > maxCopiedBytes || backlog < minBacklog || isDraining) {
-            progressNanos = context.getNanoTime();
+        long nowNanos = context.getNanoTime();
+        progress.recordCopiedBytes(nowNanos, newStatus.copiedBytes());
+        if (newStatus.isPreloading() || (stream == null && importedSequence >= 0)) {
+            progress.recordProgress(nowNanos);
+        } else if (stream != null && stream.isSaturated()) {
+            progress.recordBacklog(
+                    nowNanos,
+                    getAppendedSequence() - importedSequence,
+                    convergence.getDrainedPerSecond() > convergence.getWritesPerSecond() + 1);
         }
-        maxCopiedBytes = Math.max(maxCopiedBytes, newStatus.copiedBytes());
-        minBacklog = Math.min(minBacklog, backlog);
         if (newStatus.blockingReason().isEmpty()) {
             targetUnblockedNanos = context.getNanoTime();
         }
@@ -307,8 +336,13 @@ final class OutgoingMove {
     private @Nullable String findAbortReason() {
         long nowNanos = context.getNanoTime();
         long pinnedBytes = context.data().log().getBytesFrom(shard.getPinIndex());
-        long progressTimeoutNanos = PROGRESS_TIMEOUT_NANOS
-                + (importedSequence < 0 ? shard.getReplica().getSizeBytes() * PROGRESS_TIMEOUT_NANOS_PER_BYTE : 0);
+        long progressTimeoutNanos = ProgressTimer.TIMEOUT_NANOS;
+        if (importedSequence < 0) {
+            progressTimeoutNanos += shard.getReplica().getSizeBytes() * PROGRESS_TIMEOUT_NANOS_PER_BYTE;
+        } else if (plan.isMandatory() && target.getSilenceNanos() <= SECOND) {
+            // The first timeout only makes the switch overdue.
+            progressTimeoutNanos *= 2;
+        }
         LogBudget budget = context.data().log().getBudget();
         if (pinnedBytes > budget.getMovePinBytes()) {
             return "the pinned log exceeds its limit of " + budget.getMovePinBytes()
@@ -318,7 +352,7 @@ final class OutgoingMove {
             return "the source's new primary lacks the start of the change log";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();
-        } else if (nowNanos - progressNanos > progressTimeoutNanos) {
+        } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {
             String blocker = describeBlocker();
             return "no progress for " + progressTimeoutNanos / SECOND + " s"
                     + (blocker.isEmpty() ? "" : ": " + blocker);
@@ -327,25 +361,15 @@ final class OutgoingMove {
     }
 
     private String describeBlocker() {
-        long commitLatencyNanos = context.primary().getCommitLatencyNanos();
         if (target.getSilenceNanos() > SECOND) {
             return "the primary of target group " + plan.target().groupId() + " does not answer";
         } else if (status != null && !status.blockingReason().isEmpty()) {
             return status.blockingReason();
 
-        } else if (stream != null && !freezePolicy.fitsBudget(commitLatencyNanos)) {
-            return "a drain of " + formatMillis(freezePolicy.getDrainNanos()) + " and commits of "
-                    + formatMillis(commitLatencyNanos) + " do not fit the freeze budget of "
-                    + formatMillis(plan.maxFreezeNanos());
-        } else if (freezePolicy.isPostponedByStall()) {
-            return "recent commits of the source or the target were too slow for the freeze budget of "
-                    + formatMillis(plan.maxFreezeNanos());
+        } else if (status != null && status.isPreloading() && stream != null && !stream.isSaturated()) {
+            return "the target is loading the shard's active records";
         }
-        return "";
-    }
-
-    private static String formatMillis(long nanos) {
-        return Math.round(100.0 * nanos / MILLISECOND) / 100.0 + " ms";
+        return freezePolicy.describeBlocker();
     }
 
     private MoveProgress createProgress(MoveProgress.Phase phase, String reason) {
@@ -356,7 +380,7 @@ final class OutgoingMove {
         return new MoveProgress(
                 plan,
                 phase,
-                importedSequence < 0 ? Math.min(maxCopiedBytes, totalBytes) : totalBytes,
+                importedSequence < 0 ? Math.min(progress.getCopiedBytes(), totalBytes) : totalBytes,
                 totalBytes,
                 phase == MoveProgress.Phase.CATCHING_UP || phase == MoveProgress.Phase.SWITCHING
                         ? (long) (backlog * writeBytes)

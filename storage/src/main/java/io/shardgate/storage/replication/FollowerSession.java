@@ -2,7 +2,6 @@ package io.shardgate.storage.replication;
 
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
-import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
@@ -16,7 +15,6 @@ import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.RecoveryPoint;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
-import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.log.DelayInjector;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
@@ -36,7 +34,6 @@ import org.slf4j.LoggerFactory;
 final class FollowerSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowerSession.class);
     private static final long SESSION_TIMEOUT_NANOS = 250 * MILLISECOND;
-    private static final long SNAPSHOT_REPLY_TIMEOUT_NANOS = 2_000 * MILLISECOND;
     private static final long ACK_INTERVAL_NANOS = 180 * MILLISECOND;
 
     private enum State {
@@ -156,7 +153,7 @@ final class FollowerSession {
             return;
         }
         byte[] snapshot = reply.snapshot();
-                boolean replacesEntries = log.getLastIndex() > (snapshot == null ? reply.matchIndex() : 0);
+        boolean replacesEntries = log.getLastIndex() > (snapshot == null ? reply.matchIndex() : 0);
         if (replacesEntries) {
             DiscardedHistoryException.checkLogIsKept(
                     recoveries, new LogPosition(log.getLastTerm(), log.getLastIndex()));

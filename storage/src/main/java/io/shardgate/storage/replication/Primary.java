@@ -148,6 +148,15 @@ public final class Primary implements Role {
         return commitLatency.getTypicalNanos();
     }
 
+    public long getMedianCommitLatencyNanos() {
+        return commitLatency.getMedianNanos();
+    }
+
+    /** Returns when the commit index last began to advance, or when an entry was appended to a log without uncommitted ones. */
+    public long getCommitProgressNanos() {
+        return commitProgressNanos;
+    }
+
     public long getPeakCommitLatencyNanos() {
         return commitLatency.getPeakNanos(context.getNanoTime());
     }
@@ -195,6 +204,10 @@ public final class Primary implements Role {
 
     /** Appends an entry to the next batch, and returns its index. */
     public long appendEntry(byte[] payload) {
+        if (isClosed) {
+            throw new IllegalStateException(
+                    "the primary of term=" + term + " has ended, at lastIndex=" + log.getLastIndex());
+        }
         if (state.getCommitIndex() == log.getLastIndex()) {
             commitProgressNanos = context.getNanoTime();
         }
