@@ -13,7 +13,7 @@ import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.CloseGuard;
 import io.shardgate.disk.file.DataDirectory;
-import io.shardgate.disk.file.DurableFiles;
+import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.FileFunction;
 import io.shardgate.disk.file.FileTask;

@@ -15,7 +15,7 @@ import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
-import io.shardgate.disk.file.FileEnvelope;
+import io.shardgate.core.file.FileEnvelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

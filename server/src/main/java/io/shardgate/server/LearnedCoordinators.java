@@ -3,7 +3,7 @@ package io.shardgate.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.coordinator.zookeeper.EnsembleFile;
-import io.shardgate.disk.file.DurableFiles;
+import io.shardgate.core.file.DurableFiles;
 import io.shardgate.transport.CoordinatorDirectory;
 import io.shardgate.transport.CoordinatorDirectory.Entry;
 import java.io.ByteArrayOutputStream;

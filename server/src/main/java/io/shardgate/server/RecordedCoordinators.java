@@ -3,7 +3,7 @@ package io.shardgate.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.disk.file.DataDirectory;
-import io.shardgate.disk.file.DurableFiles;
+import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

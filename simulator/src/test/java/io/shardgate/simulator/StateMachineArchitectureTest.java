@@ -36,7 +36,7 @@ class StateMachineArchitectureTest {
             "java\\.security\\.SecureRandom",
             "java\\.time\\.(Clock|InstantSource)",
             "io\\.netty\\.(channel|bootstrap|handler)\\..*",
-            "io\\.shardgate\\.(router\\.server|coordinator\\.zookeeper|transport|disk)\\..*",
+            "io\\.shardgate\\.(core\\.file|router\\.server|coordinator\\.zookeeper|transport|disk)\\..*",
             "org\\.(rocksdb|apache\\.zookeeper|apache\\.curator)\\..*"));
     private static final Pattern FORBIDDEN_METHODS = Pattern.compile(String.join(
             "|",
@@ -66,7 +66,8 @@ class StateMachineArchitectureTest {
                 .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
                 .withImportOption(location ->
                         !location.contains("/router/server/") && !location.contains("/coordinator/zookeeper/"))
-                .importPackages(
+                .withImportOption(location -> !location.contains("/core/file/"))
+.importPackages(
                         "io.shardgate.protocol",
                         "io.shardgate.core",
                         "io.shardgate.commands",

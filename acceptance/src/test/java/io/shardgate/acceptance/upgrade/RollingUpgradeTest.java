@@ -8,7 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.shardgate.acceptance.faults.BackgroundLoad;
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.RunningCommand;
-import io.shardgate.disk.file.DurableFiles;
+import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.shardgate.cli.process;
 
-import io.shardgate.disk.file.DurableFiles;
+import io.shardgate.core.file.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.file.DurableFiles;
 import static org.apache.zookeeper.server.quorum.QuorumPeer.ACCEPTED_EPOCH_FILENAME;
 import static org.apache.zookeeper.server.quorum.QuorumPeer.CURRENT_EPOCH_FILENAME;
 
@@ -38,14 +39,14 @@ final class DatabaseRecovery {
     DatabaseRecovery(Path directory) throws IOException {
         this.directory = directory;
         this.databaseDirectory = Files.createDirectories(directory.resolve("version-2"));
-        DurableSnapshotLog.syncFile(directory);
-        DurableSnapshotLog.syncFile(directory.resolve(".."));
+        DurableFiles.syncFile(directory);
+        DurableFiles.syncFile(directory.resolve(".."));
     }
 
     Database recoverDatabase() throws IOException {
         // ZooKeeper reports damage and I/O errors alike, so an unreadable file must stop the start before ZooKeeper
         // reads it.
-        for (Path file : DurableSnapshotLog.listFiles(databaseDirectory)) {
+        for (Path file : DurableFiles.listDirectory(databaseDirectory)) {
             Files.copy(file, OutputStream.nullOutputStream());
             if (file.toString().endsWith(".tmp")) {
                 // ZooKeeper would load an unfinished snapshot under this name, and later overwrite it in place.
@@ -74,7 +75,7 @@ final class DatabaseRecovery {
         Path quarantineDirectory = Files.createTempDirectory(directory, "quarantine-");
         Files.move(databaseDirectory, quarantineDirectory, StandardCopyOption.ATOMIC_MOVE);
         Files.createDirectories(databaseDirectory);
-        DurableSnapshotLog.syncFile(directory);
+        DurableFiles.syncFile(directory);
         return quarantineDirectory;
     }
 

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.file.DurableFiles;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -63,7 +64,7 @@ final class DiskWatchdog implements AutoCloseable {
             while (true) {
                 long startNanos = beginCheck();
                 try {
-                    DurableSnapshotLog.syncFile(Files.write(file, new byte[1], StandardOpenOption.CREATE));
+                    DurableFiles.syncFile(Files.write(file, new byte[1], StandardOpenOption.CREATE));
                 } catch (IOException e) {
                     // A disk that fails does not block, and ZooKeeper handles the errors of its own writes.
                     LOGGER.debug("cannot write file={}", file, e);

@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.file.FileEnvelope;
+import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import java.io.IOException;
@@ -24,17 +26,18 @@ record DurableProgress(
     static final DurableProgress EMPTY = new DurableProgress(0, 0, -1, List.of());
     static final String FILE_NAME = "progress";
 
+    private static final FileEnvelope ENVELOPE = new FileEnvelope(0x53475052, 1); // "SGPR"
     private static final RecordCodec<DurableProgress> CODEC = new RecordCodec<>(DurableProgress.class);
 
     /** Returns null if {@code databaseDirectory} has no such file, as in format 1. */
     static @Nullable DurableProgress readFile(Path databaseDirectory) throws IOException {
-        byte[] content = ChecksummedFile.readContent(databaseDirectory.resolve(FILE_NAME));
+        byte[] content = ENVELOPE.readFile(databaseDirectory.resolve(FILE_NAME));
         return content == null ? null : CODEC.decodeRecord(content);
     }
 
     /** Replaces the file atomically. The new name is durable after the next sync of the directory. */
     void writeFile(Path databaseDirectory) throws IOException {
-        ChecksummedFile.writeContent(databaseDirectory.resolve(FILE_NAME), CODEC.encodeRecord(this));
+        DurableFiles.replaceFileWithoutDirectorySync(databaseDirectory.resolve(FILE_NAME), ENVELOPE.encodeContent(CODEC.encodeRecord(this)));
     }
 
     long getLastZxid() {

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.file.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,7 +67,7 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
         File snapshotFile = super.save(dataTree, sessionTimeouts, true);
         progress = progress.withSnapshot(Util.getZxidFromName(snapshotFile.getName(), "snapshot"));
         saveProgress();
-        syncFile(getSnapDir().toPath());
+        DurableFiles.syncFile(getSnapDir().toPath());
         PurgeTxnLog.purge(getDataLogDir().getParentFile(), getSnapDir().getParentFile(), RETAINED_SNAPSHOT_COUNT);
         return snapshotFile;
     }
@@ -100,10 +101,10 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
             // ZooKeeper shortens a log before it deletes the later ones, so a kill between the two would leave a gap.
             obsoleteFiles.addAll(selectFilesAfter(listNewestFirst(directory, "log"), "log", zxid));
             saveProgress();
-            syncFile(directory);
+            DurableFiles.syncFile(directory);
             for (File file : obsoleteFiles) {
                 Files.delete(file.toPath());
-                syncFile(directory);
+                DurableFiles.syncFile(directory);
             }
             isClosed = !super.truncateLog(zxid);
             syncFiles(getSnapDir().toPath());
@@ -138,14 +139,14 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
     synchronized void saveEpochs(long acceptedEpoch, long currentEpoch) throws IOException {
         progress = progress.withEpochs(acceptedEpoch, currentEpoch);
         saveProgress();
-        syncFile(getSnapDir().toPath());
+        DurableFiles.syncFile(getSnapDir().toPath());
     }
 
     /** ZooKeeper creates files without syncing their directory, and the progress must not name what a power loss can remove. */
     private void saveProgress() throws IOException {
         requireOpen();
         super.commit();
-        syncFile(getSnapDir().toPath());
+        DurableFiles.syncFile(getSnapDir().toPath());
         progress.writeFile(getSnapDir().toPath());
     }
 
@@ -168,30 +169,17 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
     }
 
     static List<File> listNewestFirst(Path directory, String prefix) throws IOException {
-        File[] files = listFiles(directory).stream()
+        File[] files = DurableFiles.listDirectory(directory).stream()
                 .map(Path::toFile)
                 .filter(file -> Util.getZxidFromName(file.getName(), prefix) != -1)
                 .toArray(File[]::new);
         return Util.sortDataDir(files, prefix, false);
     }
 
-    static List<Path> listFiles(Path directory) throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.toList();
-        }
-    }
-
     static void syncFiles(Path directory) throws IOException {
-        for (Path file : listFiles(directory)) {
-            syncFile(file);
+        for (Path file : DurableFiles.listDirectory(directory)) {
+            DurableFiles.syncFile(file);
         }
-        syncFile(directory);
-    }
-
-    /** A shutdown interrupts ZooKeeper's threads, which would fail the sync of a {@code FileChannel}. */
-    static void syncFile(Path path) throws IOException {
-        try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path)) {
-            channel.force(true);
-        }
+        DurableFiles.syncFile(directory);
     }
 }

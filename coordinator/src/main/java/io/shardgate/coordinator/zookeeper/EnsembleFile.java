@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.file.DurableFiles;
+import io.shardgate.core.file.FileEnvelope;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,18 +9,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored {@link Ensemble}. Its existence means that the directory holds a position in that list. */
 public final class EnsembleFile {
+    private static final FileEnvelope ENVELOPE = new FileEnvelope(0x5347454e, 1); // "SGEN"
+
     private EnsembleFile() {}
 
     /** Makes the next start take the members from its command line, as a restored copy must. */
     public static void deleteFile(Path dataDirectory) throws IOException {
         if (Files.deleteIfExists(getPath(dataDirectory))) {
-            DurableSnapshotLog.syncFile(getDirectory(dataDirectory));
+            DurableFiles.syncFile(getDirectory(dataDirectory));
         }
     }
 
     /** Returns null without a file. Throws if the command line contradicts the stored list. */
     static @Nullable Ensemble readEnsemble(ZooKeeperSettings settings) throws IOException {
-        byte[] content = ChecksummedFile.readContent(getPath(settings.dataDirectory()));
+        byte[] content = ENVELOPE.readFile(getPath(settings.dataDirectory()));
         if (content == null) {
             return null;
         }
@@ -38,8 +42,7 @@ public final class EnsembleFile {
     }
 
     static void writeEnsemble(Path dataDirectory, Ensemble ensemble) throws IOException {
-        ChecksummedFile.writeContent(getPath(dataDirectory), Ensemble.CODEC.encodeRecord(ensemble));
-        DurableSnapshotLog.syncFile(getDirectory(dataDirectory));
+        ENVELOPE.writeFile(getPath(dataDirectory), Ensemble.CODEC.encodeRecord(ensemble));
     }
 
     static Path getDirectory(Path dataDirectory) {

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.disk.CorruptionException;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.topology.CoordinatorAddresses;
@@ -132,7 +133,7 @@ final class EnsembleSupervisor implements AutoCloseable {
                 hasPosition = true;
                 addressListener.accept(stored.toAddresses(false));
             }
-        } catch (ChecksummedFile.ChecksumException e) {
+        } catch (CorruptionException e) {
             // With its data and the list of its command line, the member could form a quorum with a replaced one.
             LOGGER.error("Moved the metadata to {}; joining as an empty coordinator", recovery.quarantineDatabase(), e);
             EnsembleFile.deleteFile(settings.dataDirectory());

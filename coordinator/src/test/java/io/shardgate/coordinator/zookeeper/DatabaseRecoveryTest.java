@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.file.DurableFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -58,7 +59,7 @@ class DatabaseRecoveryTest {
             files.rollLog();
         }
         files.close();
-        for (Path file : DurableSnapshotLog.listFiles(directory.resolve("version-2"))) {
+        for (Path file : DurableFiles.listDirectory(directory.resolve("version-2"))) {
             byte[] content = Files.readAllBytes(file);
             boolean isPaddedLog = file.getFileName().toString().startsWith("log.");
             contentsByName.put(file.getFileName().toString(), isPaddedLog ? Arrays.copyOf(content, 400) : content);

@@ -1,5 +1,7 @@
 package io.shardgate.disk.file;
 
+import io.shardgate.core.file.DurableFiles;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.core.disk.Quarantine;

@@ -1,5 +1,8 @@
 package io.shardgate.disk.file;
 
+import io.shardgate.core.file.DurableFiles;
+import io.shardgate.core.file.FileEnvelope;
+
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.migration.Format1Migration;

@@ -1,6 +1,6 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.disk.file.DurableFiles;
+import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.JarURLConnection;

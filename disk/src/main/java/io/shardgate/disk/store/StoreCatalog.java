@@ -5,7 +5,7 @@ import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.disk.file.DirectIo;
-import io.shardgate.disk.file.DurableFiles;
+import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;

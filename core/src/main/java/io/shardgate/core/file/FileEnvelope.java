@@ -1,4 +1,4 @@
-package io.shardgate.disk.file;
+package io.shardgate.core.file;
 
 import io.shardgate.core.disk.CorruptionException;
 import java.io.IOException;

@@ -1,5 +1,6 @@
-package io.shardgate.disk.file;
+package io.shardgate.core.file;
 
+import java.nio.channels.AsynchronousFileChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -20,7 +21,12 @@ public final class DurableFiles {
     private DurableFiles() {}
 
     public static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+        syncFile(directory);
+    }
+
+    /** An interrupt, which ZooKeeper's shutdown sends to its threads, would fail the sync of a {@link FileChannel}. */
+    public static void syncFile(Path path) throws IOException {
+        try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path)) {
             channel.force(true);
         }
     }
@@ -51,16 +57,15 @@ public final class DurableFiles {
 
     /** Replaces the file atomically and durably. Calls for the same path must not overlap. */
     public static void replaceFile(Path path, byte[] content) throws IOException {
-        Path temporaryPath = path.resolveSibling("." + path.getFileName() + ".tmp");
-        try (FileChannel channel = FileChannel.open(
-                temporaryPath,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.TRUNCATE_EXISTING)) {
-            writeFully(channel, ByteBuffer.wrap(content), 0);
-            channel.force(true);
-        }
-        renameFile(temporaryPath, path);
+        replaceFileWithoutDirectorySync(path, content);
+        syncDirectory(getParent(path));
+    }
+
+    /** Like {@link #replaceFile}, but a power loss before the next sync of the directory may restore the whole former file. */
+    public static void replaceFileWithoutDirectorySync(Path path, byte[] content) throws IOException {
+        Path temporaryPath = Files.write(path.resolveSibling("." + path.getFileName() + ".tmp"), content);
+        syncFile(temporaryPath);
+        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** Returns the entries of {@code directory}, sorted by name. */
