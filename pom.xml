@@ -120,7 +120,7 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.6.0-3</version>
+        <version>1.5.7-9</version>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>

@@ -2,8 +2,8 @@ package io.shardgate.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shardgate.disk.file.DataDirectory;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.disk.file.DataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

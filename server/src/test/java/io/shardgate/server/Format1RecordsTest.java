@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
-import io.shardgate.core.migration.Format1Migration;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.file.FileEnvelope;
+import io.shardgate.core.migration.Format1Migration;
 import io.shardgate.disk.file.StateFiles;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.state.GroupSnapshot;

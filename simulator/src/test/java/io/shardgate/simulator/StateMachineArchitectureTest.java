@@ -67,7 +67,7 @@ class StateMachineArchitectureTest {
                 .withImportOption(location ->
                         !location.contains("/router/server/") && !location.contains("/coordinator/zookeeper/"))
                 .withImportOption(location -> !location.contains("/core/file/"))
-.importPackages(
+                .importPackages(
                         "io.shardgate.protocol",
                         "io.shardgate.core",
                         "io.shardgate.commands",

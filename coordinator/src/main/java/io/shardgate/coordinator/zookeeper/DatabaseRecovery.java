@@ -1,9 +1,9 @@
 package io.shardgate.coordinator.zookeeper;
 
-import io.shardgate.core.file.DurableFiles;
 import static org.apache.zookeeper.server.quorum.QuorumPeer.ACCEPTED_EPOCH_FILENAME;
 import static org.apache.zookeeper.server.quorum.QuorumPeer.CURRENT_EPOCH_FILENAME;
 
+import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Writer;

@@ -1,9 +1,9 @@
 package io.shardgate.coordinator.zookeeper;
 
-import io.shardgate.core.file.DurableFiles;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.shardgate.coordinator.zookeeper;
 
-import io.shardgate.core.file.FileEnvelope;
-import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.file.DurableFiles;
+import io.shardgate.core.file.FileEnvelope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,7 +37,8 @@ record DurableProgress(
 
     /** Replaces the file atomically. The new name is durable after the next sync of the directory. */
     void writeFile(Path databaseDirectory) throws IOException {
-        DurableFiles.replaceFileWithoutDirectorySync(databaseDirectory.resolve(FILE_NAME), ENVELOPE.encodeContent(CODEC.encodeRecord(this)));
+        DurableFiles.replaceFileWithoutDirectorySync(
+                databaseDirectory.resolve(FILE_NAME), ENVELOPE.encodeContent(CODEC.encodeRecord(this)));
     }
 
     long getLastZxid() {

@@ -1,8 +1,8 @@
 package io.shardgate.coordinator.zookeeper;
 
-import io.shardgate.core.disk.CorruptionException;
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.topology.CoordinatorAddresses;
 import java.io.IOException;
 import java.security.SecureRandom;

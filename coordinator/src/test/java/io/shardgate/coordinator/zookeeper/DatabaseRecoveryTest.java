@@ -1,10 +1,10 @@
 package io.shardgate.coordinator.zookeeper;
 
-import io.shardgate.core.file.DurableFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.shardgate.coordinator.zookeeper.DatabaseRecovery.Database;
+import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

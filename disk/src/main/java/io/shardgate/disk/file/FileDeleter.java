@@ -1,7 +1,6 @@
 package io.shardgate.disk.file;
 
 import io.shardgate.core.file.DurableFiles;
-
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -1,11 +1,10 @@
 package io.shardgate.disk.file;
 
-import io.shardgate.core.file.DurableFiles;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

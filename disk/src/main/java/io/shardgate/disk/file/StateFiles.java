@@ -1,10 +1,9 @@
 package io.shardgate.disk.file;
 
-import io.shardgate.core.file.DurableFiles;
-import io.shardgate.core.file.FileEnvelope;
-
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.file.DurableFiles;
+import io.shardgate.core.file.FileEnvelope;
 import io.shardgate.core.migration.Format1Migration;
 import java.io.IOException;
 import java.nio.file.Path;

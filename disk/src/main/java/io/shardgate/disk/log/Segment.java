@@ -1,7 +1,7 @@
 package io.shardgate.disk.log;
 
-import io.shardgate.disk.file.DirectIo;
 import io.shardgate.core.file.FileEnvelope;
+import io.shardgate.disk.file.DirectIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.shardgate.disk.log;
 
+import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.BackgroundThread;
 import io.shardgate.disk.file.DirectIo;
-import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
 import java.lang.foreign.Arena;

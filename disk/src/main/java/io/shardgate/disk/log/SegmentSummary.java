@@ -1,8 +1,8 @@
 package io.shardgate.disk.log;
 
 import io.shardgate.core.disk.CorruptionException;
-import io.shardgate.disk.file.DirectIo;
 import io.shardgate.core.file.FileEnvelope;
+import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.log.LogIndex.Extent;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -2,10 +2,10 @@ package io.shardgate.disk.log;
 
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.LogStore;
+import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.disk.file.CloseGuard;
 import io.shardgate.disk.file.DirectIo;
-import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.FileDeleter;
 import io.shardgate.disk.file.FileTask;
 import io.shardgate.disk.log.LogIndex.Extent;

@@ -1,7 +1,7 @@
 package io.shardgate.disk.store;
 
-import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.file.FileFunction;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;

@@ -2,9 +2,9 @@ package io.shardgate.disk.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.file.DirectIo;
-import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;

@@ -1,9 +1,9 @@
 package io.shardgate.disk.store;
 
 import io.shardgate.core.disk.CorruptionException;
-import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.file.FileEnvelope;
+import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

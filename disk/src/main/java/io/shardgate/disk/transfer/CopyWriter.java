@@ -2,9 +2,9 @@ package io.shardgate.disk.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.file.DirectIo;
-import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.FileAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;

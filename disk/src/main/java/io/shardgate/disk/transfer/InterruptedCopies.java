@@ -1,8 +1,8 @@
 package io.shardgate.disk.transfer;
 
 import io.shardgate.core.disk.VolumeSpace;
-import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

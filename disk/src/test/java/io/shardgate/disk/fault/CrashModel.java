@@ -2,8 +2,8 @@ package io.shardgate.disk.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shardgate.disk.fault.FileInterceptor.Event;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.disk.fault.FileInterceptor.Event;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
