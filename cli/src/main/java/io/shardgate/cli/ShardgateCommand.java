@@ -8,6 +8,7 @@ import io.shardgate.cli.admin.GroupCommand;
 import io.shardgate.cli.admin.LocateCommand;
 import io.shardgate.cli.admin.MoveCommand;
 import io.shardgate.cli.admin.NodeCommand;
+import io.shardgate.cli.admin.PoolCommand;
 import io.shardgate.cli.admin.StatusCommand;
 import io.shardgate.cli.local.ClusterCommand;
 import io.shardgate.cli.local.DemoCommand;
@@ -54,6 +55,7 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider {
             LocateCommand.class,
             MoveCommand.class,
             BalancerCommand.class,
+            PoolCommand.class,
             GroupCommand.class,
             NodeCommand.class,
             FaultCommand.class,

@@ -30,7 +30,9 @@ final class Call<T extends @Nullable Object> {
     private static final byte[] NO_REQUEST_ID = {};
     private static final int ENVELOPE_ARGUMENT_COUNT = 6;
 
+    /** {@link ClusterIdentity#UNKNOWN_SHARD_ID} if the client did not know the pool when the call began. */
     final int shardId;
+
     final long deadlineNanos;
     int retryCount;
     boolean hasUnknownAttempt;
@@ -48,6 +50,7 @@ final class Call<T extends @Nullable Object> {
     @Nullable
     RouterConnection lastConnection;
 
+    private final ClusterIdentity identity;
     private final SessionEntries entries;
     private final Command<T> command;
     private final Callback<T> callback;
@@ -62,13 +65,14 @@ final class Call<T extends @Nullable Object> {
             SessionEntries entries,
             Command<T> command,
             Callback<T> callback,
-            int shardId,
+            ClusterIdentity identity,
             long deadlineNanos,
             AtomicInteger inFlightCount) {
         this.entries = entries;
         this.command = command;
         this.callback = callback;
-        this.shardId = shardId;
+        this.identity = identity;
+        this.shardId = identity.findShardId(command.data);
         this.deadlineNanos = deadlineNanos;
         this.inFlightCount = inFlightCount;
         requestId = selectRequestId(command);
@@ -199,15 +203,24 @@ final class Call<T extends @Nullable Object> {
                 return false;
             }
             isFinished = true;
-            if (isEntryInvalid) {
-                entries.invalidateEntry(shardId);
-            } else if (newSequence != NO_SEQUENCE) {
-                entries.raiseEntry(shardId, newSequence, invalidationCount);
-            }
+            updateEntry(newSequence, isEntryInvalid);
             entries.endCall();
         }
         inFlightCount.decrementAndGet();
         return true;
+    }
+
+    /** A router announces a new pool before its first reply for that pool. */
+    private void updateEntry(long newSequence, boolean isEntryInvalid) {
+        int entryShardId = shardId == ClusterIdentity.UNKNOWN_SHARD_ID ? identity.findShardId(command.data) : shardId;
+        if (entryShardId == ClusterIdentity.UNKNOWN_SHARD_ID) {
+            return;
+        }
+        if (isEntryInvalid) {
+            entries.invalidateEntry(entryShardId);
+        } else if (newSequence != NO_SEQUENCE) {
+            entries.raiseEntry(entryShardId, newSequence, invalidationCount);
+        }
     }
 
     private static byte[] selectRequestId(Command<?> command) {

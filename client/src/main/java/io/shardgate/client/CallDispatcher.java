@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
+import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import java.net.InetSocketAddress;
@@ -151,8 +152,16 @@ final class CallDispatcher {
         }
     }
 
-    void handleHandshake(RouterConnection connection, long clusterId, long shardCount) {
-        identity.checkRouter(connection.getAddress(), clusterId, shardCount);
+    void handlePoolList(RespReplyParser reply) {
+        identity.readPools(reply);
+    }
+
+    void handleHandshake(RouterConnection connection, RespReplyParser reply) {
+        // The monitor keeps a new client from returning to its caller before it has the pools.
+        synchronized (identity) {
+            identity.checkRouter(connection.getAddress(), reply.readInteger(), reply.readInteger());
+            identity.readPools(reply);
+        }
         failedConnectionCount = 0;
     }
 

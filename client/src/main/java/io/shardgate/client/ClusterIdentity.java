@@ -1,15 +1,22 @@
 package io.shardgate.client;
 
 import io.shardgate.protocol.MalformedReplyException;
+import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.CommandException;
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.protocol.command.UnknownPoolException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** The cluster that the first router named. Sequences mean nothing on another, so its routers are refused. */
 final class ClusterIdentity {
+    static final int UNKNOWN_SHARD_ID = -1;
+
     private volatile long clusterId;
-    private volatile int shardCount;
+    private volatile PoolTable pools = PoolTable.createInitial(0, 0);
     private String lastError = "no router replied";
     private boolean isPasswordRefused;
 
@@ -17,17 +24,43 @@ final class ClusterIdentity {
         return clusterId;
     }
 
-    int getShardCount() {
-        return shardCount;
+    PoolTable getPools() {
+        return pools;
+    }
+
+    /** Returns {@link #UNKNOWN_SHARD_ID} unless the command is in one known pool. The router then names its pool or refuses it. */
+    int findShardId(DataCommand command) {
+        try {
+            return pools.getPoolOfCommand(command).getShardId(command.slot());
+        } catch (UnknownPoolException | CommandException e) {
+            return UNKNOWN_SHARD_ID;
+        }
+    }
+
+    /** Reads a router's list of named pools, and adopts the new ones. */
+    synchronized void readPools(RespReplyParser reply) {
+        int namedPoolCount = reply.readElementCount();
+        for (int poolIndex = 1; poolIndex <= namedPoolCount; poolIndex++) {
+            reply.readElementCount();
+            String name = reply.readString();
+            int shardCount = Math.toIntExact(reply.readInteger());
+            if (poolIndex == pools.getPoolCount()) {
+                pools = pools.withPool(name, shardCount);
+            }
+            PoolTable.Pool known = pools.getPool(poolIndex);
+            if (!known.name().equals(name) || known.shardCount() != shardCount) {
+                throw new IllegalStateException("a router has pool " + name + "=" + shardCount + ", expected " + known);
+            }
+        }
     }
 
     synchronized void checkRouter(InetSocketAddress router, long routerClusterId, long routerShardCount) {
         if (routerShardCount < 1 || routerShardCount > Slots.SLOT_COUNT) {
             throw new MalformedReplyException("MULTIPLEX returned invalid shardCount=" + routerShardCount);
         }
-        if (shardCount == 0) {
+        if (pools.getShardCount() == 0) {
             clusterId = routerClusterId;
-            shardCount = (int) routerShardCount;
+            pools = PoolTable.createInitial(routerClusterId, (int) routerShardCount);
             notifyAll();
         } else if (routerClusterId != clusterId) {
             throw new IllegalStateException("router " + router.getHostString() + " has clusterId=" + routerClusterId
@@ -46,7 +79,7 @@ final class ClusterIdentity {
     /** Waits for the first handshake. */
     synchronized void awaitRouter(Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (shardCount == 0) {
+        while (pools.getShardCount() == 0) {
             long remainingNanos = deadlineNanos - System.nanoTime();
             if (isPasswordRefused) {
                 throw new NotAppliedException(lastError);

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A multiplexed connection. A call's ID is its index in a table, and is reused only after its reply. */
 final class RouterConnection extends RespConnection {
+    private static final int POOL_PUSH_ELEMENT_COUNT = 2;
+
     private final CallDispatcher dispatcher;
     private final byte[] digits = new byte[20];
 
@@ -89,7 +91,7 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleOpen() {
-        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "CLIENT", dispatcher.clientName);
+        sendCommand("MULTIPLEX", "FRAGMENTS", "DEADLINES", "POOLS", "CLIENT", dispatcher.clientName);
     }
 
     @Override
@@ -99,11 +101,15 @@ final class RouterConnection extends RespConnection {
             closeConnection(reply.readError());
             return;
         }
-        boolean isFragment = reply.isPush();
-        reply.readElementCount();
+        boolean isPush = reply.isPush();
+        int elementCount = reply.readElementCount();
         if (!isReady) {
-            dispatcher.handleHandshake(this, reply.readInteger(), reply.readInteger());
+            dispatcher.handleHandshake(this, reply);
             isReady = true;
+            return;
+        } else if (isPush && elementCount == POOL_PUSH_ELEMENT_COUNT) {
+            reply.skipValue();
+            dispatcher.handlePoolList(reply);
             return;
         }
         long callId = reply.readInteger();
@@ -112,7 +118,7 @@ final class RouterConnection extends RespConnection {
         if (call == null) {
             throw new MalformedReplyException("reply has unknown callId=" + callId);
         }
-        if (isFragment) {
+        if (isPush) {
             handleFragment(call, (int) callId, newSequence, reply);
             return;
         }

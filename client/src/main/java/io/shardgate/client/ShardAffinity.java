@@ -28,7 +28,7 @@ final class ShardAffinity {
     /** Returns null if the partition of {@code shardId} has no connection that can take a call now. */
     @Nullable
     RouterConnection findConnection(int shardId) {
-        RouterConnection connection = connectionsByPartition[shardId % connectionsByPartition.length];
+        RouterConnection connection = connectionsByPartition[Math.floorMod(shardId, connectionsByPartition.length)];
         return connection != null && connection.canSendCall() && connection.getPendingCount() < MAX_PENDING_COUNT
                 ? connection
                 : null;

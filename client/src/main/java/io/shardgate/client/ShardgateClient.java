@@ -9,7 +9,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.shardgate.protocol.SessionToken;
-import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,8 +101,14 @@ public final class ShardgateClient implements AutoCloseable {
         return identity.getClusterId();
     }
 
+    /** Returns the number of shards in all pools of {@link #getPools}. */
     public int getShardCount() {
-        return identity.getShardCount();
+        return getPools().getShardCount();
+    }
+
+    /** Returns the pools that the routers have announced so far. Commands may also name a pool that was added since. */
+    public PoolTable getPools() {
+        return identity.getPools();
     }
 
     /** Returns the number of retries so far, by cause: {@code TRYAGAIN}, {@code TIMEOUT} or {@code DISCONNECTED}. */
@@ -130,9 +136,9 @@ public final class ShardgateClient implements AutoCloseable {
             dispatcher.startTimer();
         }
         boolean isOverloaded = dispatcher.inFlightCount.incrementAndGet() > maxInFlightCount;
-        int shardId = Slots.getShardId(command.data.slot(), getShardCount());
+
         long deadlineNanos = System.nanoTime() + callTimeoutNanos;
-        Call<T> call = new Call<>(entries, command, callback, shardId, deadlineNanos, dispatcher.inFlightCount);
+        Call<T> call = new Call<>(entries, command, callback, identity, deadlineNanos, dispatcher.inFlightCount);
         if (isOverloaded) {
             call.failCall(
                     ShardgateException.OVERLOADED + " the client has reached maxInFlightCount=" + maxInFlightCount);

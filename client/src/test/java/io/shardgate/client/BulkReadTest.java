@@ -114,7 +114,7 @@ class BulkReadTest {
                 new SessionEntries(),
                 Commands.getAllFields("inventory"),
                 null,
-                0,
+                new ClusterIdentity(),
                 nowNanos + TIMEOUT_NANOS,
                 new AtomicInteger()));
     }

@@ -46,6 +46,13 @@ final class FakeRouter implements AutoCloseable {
                             + fragment.length() + "\r\n" + fragment + "\r\n");
         }
 
+        void announcePool(String name, int shardCount) {
+            sendText(
+                    socket,
+                    ">2\r\n$5\r\npools\r\n*1\r\n*2\r\n$" + name.length() + "\r\n" + name + "\r\n:" + shardCount
+                            + "\r\n");
+        }
+
         void sendReply(long newSequence, String encodedReply) {
             sendText(socket, "*3\r\n:" + arguments.get(1) + "\r\n:" + newSequence + "\r\n" + encodedReply + "\r\n");
         }
@@ -110,7 +117,7 @@ final class FakeRouter implements AutoCloseable {
                     } else if (!isAuthenticated) {
                         sendText(socket, "-NOAUTH Authentication required.\r\n");
                     } else if (arguments.get(0).equals("MULTIPLEX")) {
-                        sendText(socket, "*2\r\n:" + clusterId + "\r\n:" + SHARD_COUNT + "\r\n");
+                        sendText(socket, "*3\r\n:" + clusterId + "\r\n:" + SHARD_COUNT + "\r\n*0\r\n");
                     } else {
                         handler.accept(new ReceivedCall(this, socket, arguments));
                     }

@@ -24,6 +24,8 @@ import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.coordinator.move.MoveTracker;
 import io.shardgate.coordinator.placement.PlacementManager;
+import io.shardgate.coordinator.pool.PoolCommands;
+import io.shardgate.coordinator.pool.PoolReplicator;
 import io.shardgate.coordinator.recovery.GroupRecoveries;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
@@ -42,6 +44,7 @@ import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
+import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
@@ -64,6 +67,7 @@ final class ElectedCoordinator {
     private final NodeAdmission admission;
     private final MoveTracker tracker;
     private final GroupRecoveries recoveries;
+    private final PoolReplicator poolReplicator;
     private final Balancer balancer;
     private final StatusBuilder statusBuilder;
     private final LinkFaultService linkFaults;
@@ -94,9 +98,21 @@ final class ElectedCoordinator {
         balancer = new Balancer(context, state, tracker);
         TopologyCommands topology = new TopologyCommands(context, state, supervisors);
         PlacementManager placement = new PlacementManager(context, state, supervisors, topology::replaceNode);
-        statusBuilder = new StatusBuilder(
-                context, routers, coordinators, state, tracker, balancer, publisher, formatLevels, placement);
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
+        poolReplicator = new PoolReplicator(context, state);
+        PoolCommands poolCommands = new PoolCommands(context, state, poolReplicator, scheduler);
+        statusBuilder = new StatusBuilder(
+                context,
+                routers,
+                coordinators,
+                state,
+                tracker,
+                balancer,
+                publisher,
+                formatLevels,
+                placement,
+                poolCommands);
+
         reachability = new ReachabilityMonitor(context, state, supervisors);
         linkFaults = new LinkFaultService(context);
         adminService = new AdminService(
@@ -110,9 +126,10 @@ final class ElectedCoordinator {
                 new BalancerCommands(state, tracker, balancer),
                 statusBuilder,
                 formatLevels,
-                linkFaults);
+                linkFaults,
+                poolCommands);
         tracker.setEndListener(() -> {
-            scheduler.requestDrainStep();
+            scheduler.requestEvacuationStep();
             adminService.handleStateChange();
         });
     }
@@ -136,6 +153,7 @@ final class ElectedCoordinator {
                 publisher.handleSubscribe(sender, request);
                 reachability.addRouter(sender, request.routerId());
             }
+            case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case PrimaryAlert alert -> reachability.handleAlert(sender, alert);
             case SurveyReply reply -> reachability.handleReply(sender, reply);
             case AdminRequest request -> adminService.handleRequest(sender, request);
@@ -194,6 +212,7 @@ final class ElectedCoordinator {
         boolean needsShardReports = false;
         if (group != null) {
             formatLevels.handleMemberHeartbeat(node);
+            poolReplicator.handleMemberHeartbeat(group, node);
             supervisors.getSupervisor(group).handleHeartbeat(node);
             if (heartbeat.isServing() && node.isPrimaryOf(group.getAllocatedTerm())) {
                 needsShardReports = tracker.handlePrimaryHeartbeat(group, heartbeat);

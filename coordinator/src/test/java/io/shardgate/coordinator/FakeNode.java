@@ -26,6 +26,7 @@ import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.NodeCapacity;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.Comparator;
 import java.util.List;
@@ -148,7 +149,8 @@ final class FakeNode extends RecordingPeer {
                 capacity,
                 lastIndex,
                 lastIndex,
-                false));
+                false,
+                PoolCatalog.EMPTY));
     }
 
     @Override

@@ -37,7 +37,8 @@ public final class Slots {
         return getFirstSlot(shardId + 1, shardCount) - 1;
     }
 
-    private static int findByte(byte[] bytes, char value, int fromIndex) {
+    /** Returns the first index of {@code value} from {@code fromIndex} on, or else an index past the end. */
+    public static int findByte(byte[] bytes, char value, int fromIndex) {
         int index = fromIndex;
         while (index < bytes.length && bytes[index] != value) {
             index++;

@@ -18,8 +18,9 @@ import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
-import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
+import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.dispatch.CallDispatcher;
 import io.shardgate.router.dispatch.CallMonitor;
 import io.shardgate.router.dispatch.CallResult;
@@ -32,6 +33,7 @@ import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.MapSubscription;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.RoutingTable;
+import io.shardgate.router.routing.TrafficReporter;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,8 @@ public final class Router implements StateMachine {
     private final CallDispatcher dispatcher;
     private final ResponseHandler responses;
     private final CallMonitor monitor;
+    private final PoolRefresher poolRefresher;
+    private final TrafficReporter trafficReporter;
     private final StallDetector stallDetector = new StallDetector();
     private final PipelineWindow pipelineWindow = new PipelineWindow();
     private final SequenceFloors sequenceFloors = new SequenceFloors();
@@ -75,6 +79,8 @@ public final class Router implements StateMachine {
         dispatcher = new CallDispatcher(environment, settings, routes, stallDetector, reachability);
         responses = new ResponseHandler(routes, dispatcher);
         monitor = new CallMonitor(environment, routes, dispatcher);
+        poolRefresher = new PoolRefresher(environment, routes, dispatcher, monitor);
+        trafficReporter = new TrafficReporter(environment, routes, subscription);
     }
 
     @Override
@@ -104,13 +110,22 @@ public final class Router implements StateMachine {
         return routes.getShardCount();
     }
 
+    /** Valid once {@link #isReady}. Later results may have further pools. */
+    public PoolTable getPools() {
+        return routes.getPools();
+    }
+
+    public PoolRefresher getPoolRefresher() {
+        return poolRefresher;
+    }
+
     public RouterSettings getSettings() {
         return settings;
     }
 
-    /** Returns the last known owner of {@code slot}. Valid once {@link #isReady}. */
-    public int getGroupId(int slot) {
-        return routes.getShard(Slots.getShardId(slot, getShardCount())).groupId;
+    /** Returns the last known owner of {@code clusterSlot}. Valid once {@link #isReady}. */
+    public int getGroupId(int clusterSlot) {
+        return routes.getShard(getPools().getShardId(clusterSlot)).groupId;
     }
 
     public Environment getEnvironment() {
@@ -145,7 +160,12 @@ public final class Router implements StateMachine {
 
     /** Routes {@code request}, and calls {@code callback} exactly once, possibly before returning. */
     public void submitRequest(ShardRequest request, Consumer<CallResult> callback) {
-        dispatcher.submitRequest(request, callback);
+        routes.getShard(request.shardId()).countRequest();
+        if (request.command().type() == CommandType.SHARDSCAN && getPools().hasPools()) {
+            dispatcher.submitRequest(request, page -> poolRefresher.completeScanPage(request, page, callback));
+        } else {
+            dispatcher.submitRequest(request, callback);
+        }
         monitor.scheduleTimeoutCheck();
     }
 
@@ -220,6 +240,7 @@ public final class Router implements StateMachine {
 
     private void runTick() {
         stallDetector.recordTick(environment.getNanoTime());
+        trafficReporter.reportIfDue();
         environment.scheduleTask(TICK_INTERVAL_NANOS, this::runTick);
     }
 
@@ -241,6 +262,7 @@ public final class Router implements StateMachine {
         if (isPublished) {
             contact.recordMapUpdate();
         }
+        routes.learnPools(update.pools());
         update.removedGroupIds().forEach(routes::removeGroup);
         for (GroupRoute route : update.groups()) {
             learnRoutes(null, route, isPublished);

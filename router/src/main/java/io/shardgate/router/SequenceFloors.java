@@ -2,9 +2,10 @@ package io.shardgate.router;
 
 import io.shardgate.protocol.Slots;
 import io.shardgate.router.dispatch.CallResult;
+import java.util.Arrays;
 
 /**
- * The highest sequence that a router's ordered connections have been shown in each slot.
+ * The highest sequence that a router's ordered connections have been shown in each slot of each pool.
  *
  * <p>A pipelined read carries a token that was issued before the command ahead of it, and a lagging follower could satisfy
  * that token with older data. Making the read wait for the floor too keeps the order. The connections share the floors,
@@ -14,12 +15,12 @@ public final class SequenceFloors {
     private long[] floors = {};
 
     public long getFloor(int slot) {
-        return floors.length == 0 ? 0 : floors[slot];
+        return slot >= floors.length ? 0 : floors[slot];
     }
 
     public void recordResult(int slot, CallResult result) {
-        if (floors.length == 0) {
-            floors = new long[Slots.SLOT_COUNT];
+        if (slot >= floors.length) {
+            floors = Arrays.copyOf(floors, (slot / Slots.SLOT_COUNT + 1) * Slots.SLOT_COUNT);
         }
         floors[slot] = Math.max(floors[slot], result.sequence());
     }

@@ -13,6 +13,7 @@ import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandTable;
@@ -44,7 +45,8 @@ public final class RouterFixture {
             10,
             List.of(new ShardRoute(0, 1, 0), new ShardRoute(1, 1, 1)),
             List.of(createRoute(0, 1, "a0", "a1", "a2"), createRoute(1, 1, "b0", "b1", "b2")),
-            List.of());
+            List.of(),
+            PoolCatalog.EMPTY);
 
     public final FakeEnvironment environment = new FakeEnvironment(1);
     public final Router router;
@@ -74,7 +76,8 @@ public final class RouterFixture {
                 .toList();
         return new RouterFixture(
                 RouterSettings.createDefault(COORDINATORS),
-                new MapUpdate(CLUSTER_ID, shardCount, 5, 0, 10, shards, INITIAL_MAP.groups(), List.of()));
+                new MapUpdate(
+                        CLUSTER_ID, shardCount, 5, 0, 10, shards, INITIAL_MAP.groups(), List.of(), PoolCatalog.EMPTY));
     }
 
     public static GroupRoute createRoute(int groupId, long term, String primary, String sync, String async) {

@@ -10,6 +10,7 @@ import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.topology.MapChecksums;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.router.FakeEnvironment.SentMessage;
 import io.shardgate.router.dispatch.RouterSettings;
@@ -97,7 +98,15 @@ class ShardMapTest {
 
     private static MapUpdate createMove(long clusterId, long baseVersion, long version) {
         return new MapUpdate(
-                clusterId, 2, 5, baseVersion, version, List.of(new ShardRoute(0, 2, 1)), List.of(), List.of());
+                clusterId,
+                2,
+                5,
+                baseVersion,
+                version,
+                List.of(new ShardRoute(0, 2, 1)),
+                List.of(),
+                List.of(),
+                PoolCatalog.EMPTY);
     }
 
     private String findWriteAddress() {

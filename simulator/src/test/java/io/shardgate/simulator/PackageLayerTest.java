@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PackageLayerTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            coordinator | root > admin > placement, health, balance > membership > recovery > move > state > runtime, zookeeper > metadata
+            coordinator | root > admin > pool > placement, health, balance > membership > recovery > move > state > runtime, zookeeper > metadata
             router      | server > connection > root > dispatch > routing
             """)
     void packagesUseOnlyLowerLayers(String moduleName, String layers) {

@@ -112,7 +112,8 @@ final class StatusReporter {
                 context.space().describeCapacity(),
                 data.log().getDurableIndex(),
                 Math.min(data.state().getCommitIndex(), data.replicas().getFirstUnappliedIndex() - 1),
-                isLagging);
+                isLagging,
+                includesShards ? data.state().getPools() : null);
     }
 
     void reportReadLoad() {

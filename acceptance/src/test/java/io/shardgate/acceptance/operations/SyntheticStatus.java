@@ -54,6 +54,7 @@ final class SyntheticStatus {
                 List.of("group " + DEGRADED_GROUP_ID + ": " + userText + " is not running"),
                 2,
                 new PlacementStatus(List.of(), List.of(), ""),
+                List.of(),
                 List.of());
     }
 
@@ -117,7 +118,8 @@ final class SyntheticStatus {
                 0,
                 8L << 30,
                 0.85 * load,
-                0.15 * load);
+                0.15 * load,
+                "default");
     }
 
     private MoveStatus createMove(int moveId) {

@@ -43,6 +43,8 @@ final class StatusReport {
                         .toList());
         json.putArray("groups")
                 .addAll(status.groups().stream().map(StatusReport::toJson).toList());
+        json.putArray("pools")
+                .addAll(status.pools().stream().map(PoolReport::toJson).toList());
         json.putArray("nodes")
                 .addAll(status.nodes().stream().map(StatusReport::toJson).toList());
         Set<Integer> pinnedIds = Set.copyOf(status.balancer().pinnedShardIds());
@@ -103,6 +105,9 @@ final class StatusReport {
                 formatGroups(status.groups()),
                 formatNodes(status.nodes(), status.placement().spareIds()),
                 formatShards(status.shards(), Set.copyOf(status.balancer().pinnedShardIds()))));
+        if (status.pools().size() > 1) {
+            sections.add(PoolReport.formatPools(status));
+        }
         if (!status.termChanges().isEmpty()) {
             sections.add(formatTermChanges(status.termChanges()));
         }
@@ -180,6 +185,7 @@ final class StatusReport {
     private static ObjectNode toJson(ShardStatus shard) {
         return Output.createObject()
                 .put("id", shard.shardId())
+                .put("pool", shard.pool())
                 .put("group", shard.groupId())
                 .put("generation", shard.generation())
                 .put("firstSlot", shard.firstSlot())

@@ -1,12 +1,17 @@
 package io.shardgate.cli.local;
 
 import io.shardgate.cli.admin.AdminOptions;
+import io.shardgate.cli.process.PoolConverter;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
 import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.PoolSpecification;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,9 +62,20 @@ public final class ClusterCommand {
 
     @Command(name = "init", description = "Fix the shard count, and spread the shards over the groups added so far.")
     void initializeCluster(
-            @Option(names = "--shards", required = true, paramLabel = "N", description = "Shards, from 1 to 16384.")
+            @Option(
+                            names = "--shards",
+                            required = true,
+                            paramLabel = "N",
+                            description = "Shards of the default pool, from 1 to 16384.")
                     int shardCount,
+            @Option(
+                            names = "--pool",
+                            paramLabel = PoolConverter.LABEL,
+                            converter = PoolConverter.class,
+                            description = PoolConverter.DESCRIPTION)
+                    @Nullable
+                    List<PoolSpecification> pools,
             @Mixin AdminOptions admin) {
-        admin.executeAndPrint(new AdminCommand.InitCluster(shardCount));
+        admin.executeAndPrint(new AdminCommand.InitCluster(shardCount, Objects.requireNonNullElse(pools, List.of())));
     }
 }

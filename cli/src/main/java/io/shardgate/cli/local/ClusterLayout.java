@@ -2,8 +2,11 @@ package io.shardgate.cli.local;
 
 import io.shardgate.cli.CommandException;
 import io.shardgate.cli.process.Role;
+import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.topology.Location;
+import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.transport.Ports;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,17 +16,28 @@ import java.util.stream.IntStream;
 /**
  * The processes and ports of a local cluster, fixed when it is created.
  *
- * @param placement absent in the file of a cluster that an earlier release created
+ * @param placement absent in the file of a cluster that an earlier release created, like {@code pools}
  */
-public record ClusterLayout(int groupCount, int routerCount, int shardCount, int basePort, LocalPlacement placement) {
+public record ClusterLayout(
+        int groupCount,
+        int routerCount,
+        int shardCount,
+        int basePort,
+        LocalPlacement placement,
+        List<PoolSpecification> pools) {
     static final int COORDINATOR_COUNT = 3;
     static final int MEMBER_COUNT = 3;
 
     public ClusterLayout {
         placement = Objects.requireNonNullElse(placement, LocalPlacement.NONE);
+        pools = Objects.requireNonNullElse(pools, List.of());
         requireRange("--groups", groupCount, Slots.SLOT_COUNT);
         requireRange("--routers", routerCount, Ports.MAX_PORT);
         requireRange("--shards", shardCount, Slots.SLOT_COUNT);
+        checkPools(
+                shardCount,
+                pools,
+                placement.regions().stream().limit(groupCount).toList());
         int portCount = countPorts(groupCount, routerCount) + placement.spareCount() * Role.STORAGE.getPortCount();
         if (basePort < 1 || basePort > Ports.MAX_PORT - portCount + 1) {
             throw new CommandException("--base-port is %d, but the cluster needs %d consecutive ports between 1 and %d"
@@ -32,7 +46,7 @@ public record ClusterLayout(int groupCount, int routerCount, int shardCount, int
     }
 
     public ClusterLayout(int groupCount, int routerCount, int shardCount, int basePort) {
-        this(groupCount, routerCount, shardCount, basePort, LocalPlacement.NONE);
+        this(groupCount, routerCount, shardCount, basePort, LocalPlacement.NONE, List.of());
     }
 
     public static int countPorts(int groupCount, int routerCount) {
@@ -81,6 +95,22 @@ public record ClusterLayout(int groupCount, int routerCount, int shardCount, int
                 ? basePort
                 : nodes.getLast().port() + nodes.getLast().role().getPortCount();
         nodes.add(new LocalNode(id, role, port, location));
+    }
+
+    /** The coordinator checks the same, but only after the layout was saved and can no longer change. */
+    private static void checkPools(int shardCount, List<PoolSpecification> pools, List<String> groupRegions) {
+        PoolTable table = PoolTable.createInitial(ClusterIds.createClusterId(1, true, 0), shardCount);
+        for (PoolSpecification pool : pools) {
+            if (!pool.region().isEmpty() && !groupRegions.contains(pool.region())) {
+                throw new CommandException(
+                        "--pool is %s, but the groups are in the regions %s".formatted(pool, groupRegions));
+            }
+            try {
+                table = table.withPool(pool.name(), pool.shardCount());
+            } catch (IllegalArgumentException exception) {
+                throw new CommandException("--pool is invalid: " + exception.getMessage());
+            }
+        }
     }
 
     private static void requireRange(String optionName, int value, int maximum) {

@@ -56,7 +56,8 @@ final class ClusterReadiness {
                             new AdminCommand.AddGroup(ClusterLayout.listMemberIds(groupId), true, true),
                             AdminResult.GroupAdded.class);
                 }
-                session.executeCommand(new AdminCommand.InitCluster(layout.shardCount()), AdminResult.Done.class);
+                session.executeCommand(
+                        new AdminCommand.InitCluster(layout.shardCount(), layout.pools()), AdminResult.Done.class);
                 cluster.markInitialized();
             }
             waitForResolution(() -> findShardProblem(session.getStatus()));

@@ -3,8 +3,10 @@ package io.shardgate.cli.local;
 import io.shardgate.cli.CommandException;
 import io.shardgate.cli.process.Machine;
 import io.shardgate.cli.text.Units;
+import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.protocol.Slots;
 import io.shardgate.server.RecordedCoordinators;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -22,7 +24,8 @@ record ClusterRequest(
         @Nullable Integer basePort,
         LocalPlacementOptions placement,
         boolean adoptsCoordinators,
-        Map<String, String> settings) {
+        Map<String, String> settings,
+        @Nullable List<PoolSpecification> pools) {
     static final String MEMORY_OPTION = "--memory";
     static final int DEFAULT_GROUP_COUNT = 2;
     static final int DEFAULT_ROUTER_COUNT = 1;
@@ -37,6 +40,7 @@ record ClusterRequest(
         requireUnchanged("--groups", groupCount, layout.groupCount());
         requireUnchanged("--routers", routerCount, layout.routerCount());
         requireUnchanged("--shards", shardCount, layout.shardCount());
+        requireUnchanged("--pool", pools, layout.pools());
         placement.requireUnchanged(layout.placement());
         if (basePort != null && basePort != layout.basePort()) {
             if (isRunning || !adoptsCoordinators) {
@@ -45,7 +49,12 @@ record ClusterRequest(
                         .formatted(basePort, layout.basePort(), RecordedCoordinators.ADOPT_OPTION));
             }
             layout = new ClusterLayout(
-                    layout.groupCount(), layout.routerCount(), layout.shardCount(), basePort, layout.placement());
+                    layout.groupCount(),
+                    layout.routerCount(),
+                    layout.shardCount(),
+                    basePort,
+                    layout.placement(),
+                    layout.pools());
         }
         if (isRunning) {
             settings.forEach((name, value) -> {
@@ -68,7 +77,8 @@ record ClusterRequest(
                 Objects.requireNonNullElse(routerCount, DEFAULT_ROUTER_COUNT),
                 Objects.requireNonNullElse(shardCount, Math.min(groups * DEFAULT_SHARDS_PER_GROUP, Slots.SLOT_COUNT)),
                 Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
-                placement.createPlacement());
+                placement.createPlacement(),
+                Objects.requireNonNullElse(pools, List.of()));
     }
 
     private static LaunchConfiguration createConfiguration(

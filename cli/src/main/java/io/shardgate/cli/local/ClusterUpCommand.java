@@ -3,6 +3,7 @@ package io.shardgate.cli.local;
 import io.shardgate.cli.Deadline;
 import io.shardgate.cli.process.CommonServerOptions;
 import io.shardgate.cli.process.CoordinatorOptions;
+import io.shardgate.cli.process.PoolConverter;
 import io.shardgate.cli.process.ProcessResources;
 import io.shardgate.cli.process.ResourceOptions;
 import io.shardgate.cli.process.Role;
@@ -10,6 +11,7 @@ import io.shardgate.cli.process.RouterOptions;
 import io.shardgate.cli.process.StorageOptions;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Units;
+import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.topology.Location;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.RecordedCoordinators;
@@ -63,8 +65,16 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Option(
             names = "--shards",
             paramLabel = "N",
-            description = "Shards. Default: " + ClusterRequest.DEFAULT_SHARDS_PER_GROUP + " per group.")
+            description =
+                    "Shards of the default pool. Default: " + ClusterRequest.DEFAULT_SHARDS_PER_GROUP + " per group.")
     private @Nullable Integer shardCount;
+
+    @Option(
+            names = "--pool",
+            paramLabel = PoolConverter.LABEL,
+            converter = PoolConverter.class,
+            description = PoolConverter.DESCRIPTION)
+    private @Nullable List<PoolSpecification> pools;
 
     @Option(
             names = "--base-port",
@@ -148,7 +158,8 @@ final class ClusterUpCommand implements Callable<Integer> {
                     basePort,
                     placementOptions,
                     adoptsCoordinators,
-                    collectSettings()));
+                    collectSettings(),
+                    pools));
             new ClusterReadiness(cluster, configuration, timeout).waitUntilReady();
             return configuration.layout();
         } catch (IOException | RuntimeException failure) {
@@ -203,7 +214,10 @@ final class ClusterUpCommand implements Callable<Integer> {
                 Status page:  %s%s""".formatted(
                         cluster.getDirectory().getRoot(),
                         layout.groupCount(),
-                        layout.shardCount(),
+                        layout.shardCount()
+                                + layout.pools().stream()
+                                        .mapToInt(PoolSpecification::shardCount)
+                                        .sum(),
                         routers.size() <= LISTED_ROUTER_COUNT
                                 ? String.join(",", routers)
                                 : routers.getFirst() + " and " + (routers.size() - 1) + " more in cluster.json",

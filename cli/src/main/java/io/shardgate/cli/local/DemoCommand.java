@@ -52,7 +52,8 @@ public final class DemoCommand implements Callable<Integer> {
                 basePort,
                 new LocalPlacementOptions(),
                 false,
-                Map.of("--enable-fault-injection", "true")));
+                Map.of("--enable-fault-injection", "true"),
+                null));
         new ClusterReadiness(cluster, configuration, STARTUP_TIMEOUT).waitUntilReady();
 
         System.out.printf(

@@ -9,8 +9,8 @@ import tools.jackson.databind.json.JsonMapper;
 class ClusterLayoutTest {
     @Test
     void assignsRegionsAndZonesInTurn() {
-        ClusterLayout layout =
-                new ClusterLayout(2, 2, 4, 7400, new LocalPlacement(3, List.of("a", "b", "c"), List.of("eu", "us")));
+        ClusterLayout layout = new ClusterLayout(
+                2, 2, 4, 7400, new LocalPlacement(3, List.of("a", "b", "c"), List.of("eu", "us")), List.of());
         assertThat(layout.listNodes())
                 .extracting(node -> node.id() + " " + node.location().formatName())
                 .containsExactly(

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.coordinator.metadata.RequestLog;
+import io.shardgate.coordinator.pool.PoolCommands;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminCommand.AddGroup;
+import io.shardgate.core.admin.AdminCommand.AddPool;
 import io.shardgate.core.admin.AdminCommand.AwaitMove;
+import io.shardgate.core.admin.AdminCommand.BindPool;
 import io.shardgate.core.admin.AdminCommand.CancelDrain;
 import io.shardgate.core.admin.AdminCommand.CancelMove;
 import io.shardgate.core.admin.AdminCommand.CheckStop;
@@ -60,6 +63,7 @@ public final class AdminService {
     private final CoordinatorContext context;
     private final RequestLog requestLog;
     private final CoordinatorRegistry coordinators;
+    private final PoolCommands pools;
     private final FormatLevelManager formatLevels;
     private final TopologyCommands topology;
     private final MaintenanceCommands maintenance;
@@ -84,10 +88,12 @@ public final class AdminService {
             BalancerCommands balancer,
             StatusBuilder statusBuilder,
             FormatLevelManager formatLevels,
-            LinkFaultService linkFaults) {
+            LinkFaultService linkFaults,
+            PoolCommands pools) {
         this.context = context;
         this.requestLog = requestLog;
         this.coordinators = coordinators;
+        this.pools = pools;
         this.formatLevels = formatLevels;
         this.topology = topology;
         this.maintenance = maintenance;
@@ -208,6 +214,8 @@ public final class AdminService {
                 yield topology.initCluster(init);
             }
             case UpgradeCluster _ -> formatLevels.upgradeCluster();
+            case AddPool add -> pools.addPool(add.pool());
+            case BindPool bind -> pools.bindPool(requestId, bind);
             case AddGroup add -> topology.addGroup(add);
             case RemoveGroup remove -> topology.removeGroup(remove);
             case ReplaceNode replace
@@ -240,7 +248,7 @@ public final class AdminService {
         return switch (command) {
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;
-            case SetLinkFault _ -> true;
+            case SetLinkFault _, AddPool _, BindPool _ -> true;
             default -> false;
         };
     }

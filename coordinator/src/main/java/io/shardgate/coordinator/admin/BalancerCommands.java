@@ -7,6 +7,7 @@ import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
+import io.shardgate.coordinator.state.RegionRules;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.admin.AdminCommand.PinShard;
 import io.shardgate.core.admin.AdminCommand.SetBalancer;
@@ -50,6 +51,10 @@ public final class BalancerCommands {
                     throw new AdminCommandException("shardId=" + shard.id + " must leave groupId=" + group.id
                             + ", which is draining; wait for that, or cancel the drain");
                 }
+            }
+            if (RegionRules.isMisplaced(state, shard)) {
+                throw new AdminCommandException(
+                        RegionRules.describeBinding(shard) + "; wait until the shard has moved there");
             }
             state.requestLog.startOperation(requestId, new Pinning(shard.id));
         }

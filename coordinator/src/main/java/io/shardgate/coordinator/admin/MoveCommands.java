@@ -9,6 +9,7 @@ import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
+import io.shardgate.coordinator.state.RegionRules;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.admin.AdminCommand.CancelDrain;
 import io.shardgate.core.admin.AdminCommand.CancelMove;
@@ -105,6 +106,11 @@ public final class MoveCommands {
             throw new AdminCommandException("no other group can receive the shards of groupId=" + group.id
                     + (group.isDraining() ? "; the drain waits" : ""));
         }
+        String regionRefusal = RegionRules.findDrainRefusal(state, group);
+        if (!regionRefusal.isEmpty()) {
+            throw new AdminCommandException(
+                    regionRefusal + (group.isDraining() ? "; the drain waits" : "; the drain has not started"));
+        }
         String shortage = group.isDraining()
                 ? CapacityCheck.findDrainBlocker(state, group)
                 : CapacityCheck.findDrainShortage(state, group);
@@ -114,7 +120,7 @@ public final class MoveCommands {
         }
         if (!group.isDraining()) {
             group.updateRecord(stored -> stored.withDraining(true));
-            scheduler.requestDrainStep();
+            scheduler.requestEvacuationStep();
         }
         if (isEmpty) {
             return new Done("Group " + group.id + " has no shards");

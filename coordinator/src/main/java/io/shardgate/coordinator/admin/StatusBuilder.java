@@ -3,6 +3,7 @@ package io.shardgate.coordinator.admin;
 import io.shardgate.coordinator.balance.Balancer;
 import io.shardgate.coordinator.move.MoveTracker;
 import io.shardgate.coordinator.placement.PlacementManager;
+import io.shardgate.coordinator.pool.PoolCommands;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
@@ -21,7 +22,7 @@ import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
-import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class StatusBuilder {
     private final CoordinatorContext context;
     private final RouterRegistry routers;
     private final CoordinatorRegistry coordinators;
+    private final PoolCommands pools;
     private final FormatLevelManager formatLevels;
     private final ClusterState state;
     private final MoveTracker tracker;
@@ -50,10 +52,12 @@ public final class StatusBuilder {
             Balancer balancer,
             MapPublisher publisher,
             FormatLevelManager formatLevels,
-            PlacementManager placement) {
+            PlacementManager placement,
+            PoolCommands pools) {
         this.context = context;
         this.routers = routers;
         this.coordinators = coordinators;
+        this.pools = pools;
         this.formatLevels = formatLevels;
         this.state = state;
         this.tracker = tracker;
@@ -63,8 +67,10 @@ public final class StatusBuilder {
     }
 
     public ClusterStatus buildStatus() {
-        List<ShardStatus> shards =
-                state.getShards().stream().map(this::describeShard).toList();
+        PoolTable table = state.createPoolTable();
+        List<ShardStatus> shards = state.getShards().stream()
+                .map(shard -> describeShard(shard, table.getPoolOfShard(shard.id)))
+                .toList();
         return new ClusterStatus(
                 state.getClusterId(),
                 context.settings.nodeId(),
@@ -81,7 +87,8 @@ public final class StatusBuilder {
                 listProblems(),
                 formatLevels.getFormatLevel(),
                 placement.getStatus(),
-                state.termChanges.listChanges());
+                state.termChanges.listChanges(),
+                pools.listStatuses());
     }
 
     private List<String> listProblems() {
@@ -96,6 +103,7 @@ public final class StatusBuilder {
         }
         problems.addAll(new StoreProblems(state).listProblems());
         problems.addAll(CapacityCheck.listProblems(state));
+        problems.addAll(pools.listProblems());
         problems.addAll(placement.listProblems());
         problems.addAll(coordinators.listProblems());
         problems.addAll(routers.listProblems());
@@ -188,19 +196,20 @@ public final class StatusBuilder {
         return route.asyncFollower().nodeId().equals(nodeId) ? Role.ASYNC_FOLLOWER : Role.NONE;
     }
 
-    private ShardStatus describeShard(Shard shard) {
+    private ShardStatus describeShard(Shard shard, PoolTable.Pool pool) {
         Group owner = state.getGroups().get(shard.getRoute().groupId());
         return new ShardStatus(
                 shard.id,
                 shard.getRoute().groupId(),
                 shard.getRoute().generation(),
-                Slots.getFirstSlot(shard.id, state.getShards().size()),
-                Slots.getLastSlot(shard.id, state.getShards().size()),
+                pool.getFirstSlot(shard.id),
+                pool.getLastSlot(shard.id),
                 shard.isActivated() && owner != null && owner.isServing(),
                 shard.getSequence(),
                 shard.getSizeBytes(),
                 shard.load.getReadsPerSecond(),
-                shard.load.getWritesPerSecond());
+                shard.load.getWritesPerSecond(),
+                pool.name());
     }
 
     private List<MoveStatus> describeMoves() {

@@ -5,16 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.coordinator.membership.DirectoryAdvice;
 import io.shardgate.coordinator.membership.GroupSupervisors;
 import io.shardgate.coordinator.membership.PlacementPolicy;
-import io.shardgate.coordinator.metadata.ClusterRecord;
 import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.PoolsRecord;
 import io.shardgate.coordinator.metadata.RequestLog;
 import io.shardgate.coordinator.metadata.RequestLog.Replacement;
+import io.shardgate.coordinator.pool.PoolPlacement;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.RegionRules;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.admin.AdminCommand.AddGroup;
 import io.shardgate.core.admin.AdminCommand.InitCluster;
@@ -24,10 +26,14 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.GroupAdded;
 import io.shardgate.core.admin.AdminResult.Pending;
+import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
-import io.shardgate.protocol.Slots;
+import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.core.topology.PoolDefinition;
+import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -50,22 +56,22 @@ public final class TopologyCommands {
 
     AdminResult initCluster(InitCluster command) throws AdminCommandException {
         int shardCount = command.shardCount();
-        if (shardCount < 1 || shardCount > Slots.SLOT_COUNT) {
-            throw new AdminCommandException("shardCount=" + shardCount + " must be between 1 and " + Slots.SLOT_COUNT);
+        int maxShardCount = PoolTable.MAX_SHARD_COUNT - command.pools().size();
+        if (shardCount < 1 || shardCount > maxShardCount) {
+            throw new AdminCommandException("shardCount=" + shardCount + " must be between 1 and " + maxShardCount);
         } else if (!state.isInitialized()) {
-            for (Group group : state.getGroups().values()) {
-                requireDescriptors(
-                        group.listMemberIds(),
-                        Math.ceilDiv(shardCount, state.getGroups().size()));
-            }
-            long clusterId = ClusterRecord.createClusterId(shardCount, context.createRandomId());
-            state.saveCluster(state.getRecord().withClusterId(clusterId));
-            placeShards();
-        } else if (state.getShards().size() != shardCount) {
+            createCluster(command);
+        } else if (ClusterIds.getDefaultShardCount(state.getClusterId()) != shardCount) {
             throw new AdminCommandException("the cluster is already initialized with shardCount="
-                    + state.getShards().size());
+                    + ClusterIds.getDefaultShardCount(state.getClusterId()));
         }
-        return new Done("The cluster has " + shardCount + " shards"
+        for (PoolSpecification requested : command.pools()) {
+            PoolTable.Pool pool = state.createPoolTable().findPoolByName(requested.name());
+            if (pool == null || pool.shardCount() != requested.shardCount()) {
+                throw new AdminCommandException("the cluster is already initialized without the pool " + requested);
+            }
+        }
+        return new Done("The cluster has " + state.getShards().size() + " shards"
                 + (state.getGroups().isEmpty() ? "; the first group to be added receives all of them" : ""));
     }
 
@@ -88,7 +94,8 @@ public final class TopologyCommands {
         }
         PlacementPolicy.requireSeparation(members, command.allowsSharedHost(), command.allowsSharedZone());
         if (state.isInitialized() && !state.getRecord().hasPlacedShards()) {
-            requireDescriptors(nodeIds, state.getShards().size());
+            PoolPlacement.requireNodeDescriptors(
+                    state, nodeIds, state.getShards().size());
         }
         Membership membership = new Membership(
                 1, PlacementPolicy.sortByPrimaryCount(members, state.getGroups().values()), context.createRandomId());
@@ -110,6 +117,9 @@ public final class TopologyCommands {
         } else if (state.getRecord().hasPlacedShards()
                 && !state.getShards().stream().allMatch(Shard::isActivated)) {
             return new Pending("some shards are not served, so groupId=" + group.id + " may still hold one");
+        } else if (Stream.ofNullable(state.getPoolCatalog().proposal())
+                .anyMatch(pool -> pool.initialGroupIds().contains(group.id))) {
+            return new Pending("a pool that is being added may create shards in groupId=" + group.id);
         } else if (isAwaitedByImport(group)) {
             return new Pending("another group has not yet learned the outcome of a move from groupId=" + group.id);
         }
@@ -141,6 +151,10 @@ public final class TopologyCommands {
         Member newMember = formerMember != null ? formerMember : findUnusedNode(newNodeId);
         if (newMember == null) {
             return awaitHeartbeat(newNodeId);
+        }
+        String regionRefusal = RegionRules.findMemberRefusal(state, group, oldNodeId, newMember);
+        if (!regionRefusal.isEmpty()) {
+            throw new AdminCommandException(regionRefusal);
         }
         String shortage = formerMember != null
                 ? ""
@@ -215,20 +229,34 @@ public final class TopologyCommands {
                                         : "; " + replacements.getFirst().newNodeId() + " has replaced it")));
     }
 
-    private void requireDescriptors(List<String> nodeIds, int shardCount) throws AdminCommandException {
-        for (String nodeId : nodeIds) {
-            Node node = state.getNodes().get(nodeId);
-            String shortage = node == null ? "" : CapacityCheck.findCreationShortage(node, shardCount);
-            if (!shortage.isEmpty()) {
-                throw new AdminCommandException("a group cannot hold shardCount=" + shardCount + ": " + shortage);
-            }
+    private void createCluster(InitCluster command) throws AdminCommandException {
+        long clusterId = ClusterIds.createClusterId(
+                command.shardCount(), !command.pools().isEmpty(), context.createRandomId());
+        List<PoolDefinition> pools = new ArrayList<>();
+        for (PoolDefinition pool : PoolPlacement.definePools(
+                context, PoolTable.createInitial(clusterId, command.shardCount()), command.pools())) {
+            boolean awaitsFirstGroup =
+                    state.getGroups().isEmpty() && pool.region().isEmpty();
+            pools.add(awaitsFirstGroup ? pool : PoolPlacement.placePool(state, pool));
         }
+        PoolPlacement.requireDescriptors(
+                state,
+                pools,
+                Math.ceilDiv(command.shardCount(), Math.max(1, state.getGroups().size())));
+        state.saveCluster(state.getRecord().withClusterId(clusterId));
+        state.savePools(PoolsRecord.EMPTY.withCatalog(new PoolCatalog(pools, null)));
+        placeShards();
     }
 
-    private void placeShards() {
+    private void placeShards() throws AdminCommandException {
         if (state.isInitialized()
                 && !state.getRecord().hasPlacedShards()
                 && !state.getGroups().isEmpty()) {
+            PoolsRecord placed = PoolsRecord.EMPTY;
+            for (PoolDefinition pool : state.getPoolCatalog().pools()) {
+                placed = placed.withPlacedPool(PoolPlacement.placePool(state, pool));
+            }
+            state.savePools(placed);
             state.saveCluster(state.getRecord()
                     .withPlacement(List.copyOf(state.getGroups().keySet())));
         }

@@ -18,13 +18,17 @@ import io.shardgate.core.admin.BalancerPlan;
 import io.shardgate.core.admin.BalancerPlan.PlannedMove;
 import io.shardgate.core.admin.BalancerStatus;
 import io.shardgate.core.admin.MoveStatus.Initiator;
+import io.shardgate.core.message.MapMessage.TrafficReport;
+import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.MoveProgress.Phase;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,22 +42,40 @@ public final class Balancer {
     private static final int MAX_PREVIEW_MOVE_COUNT = 200;
     private static final long MIN_DELAY_MILLIS = 20_000;
 
-    /** One reason to move shards, and its hysteresis. */
-    private static final class Goal {
-        final String problem;
-        final Function<BalanceModel, BalancePlanner> plannerFactory;
-        long satisfiedAtMillis;
-        boolean isActive;
+    /** The reasons to move shards within a region, by priority. */
+    private enum Goal {
+        SPACE("a disk is nearly full"),
+        LOAD("the sustained load is uneven"),
+        SIZE("the shards are spread unevenly");
 
-        Goal(String problem, Function<BalanceModel, BalancePlanner> plannerFactory) {
+        final String problem;
+
+        Goal(String problem) {
             this.problem = problem;
-            this.plannerFactory = plannerFactory;
+        }
+
+        BalancePlanner createPlanner(BalanceModel model) {
+            return switch (this) {
+                case SPACE -> new SpacePlanner(model);
+                case LOAD -> new LoadPlanner(model);
+                case SIZE -> new SizePlanner(model);
+            };
         }
     }
 
-    private final Goal spaceGoal = new Goal("a disk is nearly full", SpacePlanner::new);
-    private final Goal loadGoal = new Goal("the sustained load is uneven", LoadPlanner::new);
-    private final Goal sizeGoal = new Goal("the shards are spread unevenly", SizePlanner::new);
+    /** The groups without a region are balanced with each other, as the empty {@code region}. */
+    private record RegionalGoal(String region, Goal goal) {
+        String describeProblem() {
+            return goal.problem + (region.isEmpty() ? "" : " in region " + region);
+        }
+    }
+
+    private static final class Hysteresis {
+        long satisfiedAtMillis;
+        boolean isActive;
+    }
+
+    private final Map<RegionalGoal, Hysteresis> hysteresesByGoal = new HashMap<>();
     private final CoordinatorContext context;
     private final ClusterState state;
     private final MoveTracker tracker;
@@ -67,54 +89,67 @@ public final class Balancer {
         this.sampler = new LoadSampler(context, state);
     }
 
+    public void handleTrafficReport(Peer router, TrafficReport report) {
+        sampler.origins.recordReport(router, report, context.getMillis());
+    }
+
     void runRound() {
         sampler.closeIntervalIfDue();
-        BalanceModel model = createModel();
-        boolean wasMoving = countOwnMoves() > 0;
-        String waitReason = "";
-        for (Goal goal : listGoals()) {
-            String goalWaitReason = pursueGoal(goal, model, wasMoving);
-            waitReason = waitReason.isEmpty() ? goalWaitReason : waitReason;
+        Map<String, BalanceModel> models = createModels();
+        if (state.getRecord().isBalancerEnabled()) {
+            new RegionPlanner(models, sampler.origins).planMoves();
         }
-        if (!wasMoving) {
-            lastDecision = waitReason.isEmpty() ? describeMeasurement("no move is needed") : waitReason;
+        List<String> waitReasons = new ArrayList<>();
+        models.forEach((region, model) -> listGoals(region).forEach(goal -> waitReasons.add(pursueGoal(goal, model))));
+        if (countOwnMoves() == 0) {
+            lastDecision = waitReasons.stream()
+                    .filter(reason -> !reason.isEmpty())
+                    .findFirst()
+                    .orElseGet(() -> describeMeasurement("no move is needed"));
         }
-        model.plannedMoves.forEach(this::startMove);
+        listPlannedMoves(models).forEach(this::startMove);
     }
 
     /** Plans to the end, as if the present state had lasted and each move completed. Changes nothing. */
     public BalancerPlan previewMoves() {
-        BalanceModel model = createModel();
-        model.completeMoves(context.settings.maxMovesPerGroup());
+        Map<String, BalanceModel> models = createModels();
+        do {
+            models.values().forEach(model -> model.completeMoves(context.settings.maxMovesPerGroup()));
+        } while (listPlannedMoves(models).size() < MAX_PREVIEW_MOVE_COUNT
+                && new RegionPlanner(models, sampler.origins).planMoves());
         String summary = "no move is needed";
-        for (Goal goal : listGoals()) {
-            BalancePlanner planner = goal.plannerFactory.apply(model);
-            boolean needsMoves = planner.needsMoves(goal.isActive);
-            while (needsMoves && model.plannedMoves.size() < MAX_PREVIEW_MOVE_COUNT) {
-                int formerCount = model.plannedMoves.size();
-                planner.planMoves(true);
-                model.completeMoves(context.settings.maxMovesPerGroup());
-                needsMoves = model.plannedMoves.size() > formerCount && planner.needsMoves(true);
-                summary = describeImpasse(goal);
+        for (Map.Entry<String, BalanceModel> region : models.entrySet()) {
+            BalanceModel model = region.getValue();
+            for (RegionalGoal goal : listGoals(region.getKey())) {
+                BalancePlanner planner = goal.goal().createPlanner(model);
+                boolean needsMoves = planner.needsMoves(getHysteresis(goal).isActive);
+                while (needsMoves && listPlannedMoves(models).size() < MAX_PREVIEW_MOVE_COUNT) {
+                    int formerCount = model.plannedMoves.size();
+                    planner.planMoves(true);
+                    model.completeMoves(context.settings.maxMovesPerGroup());
+                    needsMoves = model.plannedMoves.size() > formerCount && planner.needsMoves(true);
+                    summary = describeImpasse(goal);
+                }
             }
         }
-        int moveCount = model.plannedMoves.size();
-        if (moveCount > 0) {
-            summary = "the balancer would " + (moveCount < MAX_PREVIEW_MOVE_COUNT ? "make " : "begin with ") + moveCount
-                    + " moves if the present state lasts";
+        List<PlannedMove> moves = listPlannedMoves(models);
+        if (!moves.isEmpty()) {
+            summary = "the balancer would " + (moves.size() < MAX_PREVIEW_MOVE_COUNT ? "make " : "begin with ")
+                    + moves.size() + " moves if the present state lasts";
         }
-        return new BalancerPlan(List.copyOf(model.plannedMoves), describeMeasurement(summary));
+        return new BalancerPlan(moves, describeMeasurement(summary));
     }
 
-    /** Uses the current load, as the status shows it, and not the sustained one. */
+    /** Returns the highest ratio of a group's load to the mean of its region. Uses the current load, not the sustained one. */
     public double getImbalance() {
-        DoubleSummaryStatistics loads = listGroups()
-                .mapToDouble(group -> group.getShardIds().stream()
-                        .mapToDouble(
-                                shardId -> state.getShards().get(shardId).load.getOperationsPerSecond())
-                        .sum())
-                .summaryStatistics();
-        return loads.getMax() < 1 ? 1 : loads.getMax() / loads.getAverage();
+        return listGroups()
+                .collect(Collectors.groupingBy(
+                        Balancer::getRegionKey, Collectors.summarizingDouble(this::sumCurrentLoad)))
+                .values()
+                .stream()
+                .mapToDouble(loads -> loads.getMax() < 1 ? 1 : loads.getMax() / loads.getAverage())
+                .max()
+                .orElse(1);
     }
 
     public BalancerStatus getStatus() {
@@ -127,51 +162,67 @@ public final class Balancer {
                 state.shardPins.listShardIds());
     }
 
-    /** Returns the goals by priority. A full disk cannot wait until the load is known. */
-    private List<Goal> listGoals() {
-        return sampler.getRemainingWarmUpMillis() > 0 ? List.of(spaceGoal) : List.of(spaceGoal, loadGoal, sizeGoal);
+    /** A full disk cannot wait until the load is known. */
+    private List<RegionalGoal> listGoals(String region) {
+        return Stream.of(Goal.values())
+                .filter(goal -> goal == Goal.SPACE || sampler.getRemainingWarmUpMillis() == 0)
+                .map(goal -> new RegionalGoal(region, goal))
+                .toList();
+    }
+
+    private Hysteresis getHysteresis(RegionalGoal goal) {
+        return hysteresesByGoal.computeIfAbsent(goal, _ -> new Hysteresis());
     }
 
     /** Plans the moves that are due. Returns why needed moves were not planned, or an empty string. */
-    private String pursueGoal(Goal goal, BalanceModel model, boolean wasMoving) {
-        BalancePlanner planner = goal.plannerFactory.apply(model);
+    private String pursueGoal(RegionalGoal goal, BalanceModel model) {
+        BalancePlanner planner = goal.goal().createPlanner(model);
+        Hysteresis hysteresis = getHysteresis(goal);
+        List<Move> runningMoves = state.getGroups().values().stream()
+                .filter(group ->
+                        !group.getMoves().isEmpty() && getRegionKey(group).equals(goal.region()))
+                .flatMap(group -> group.getMoves().stream())
+                .toList();
         boolean isEnabled = state.getRecord().isBalancerEnabled();
         // A source frees its space some time after the end of a move, so each further move for space waits again.
-        boolean wasActive = goal.isActive && !goal.equals(spaceGoal);
-        goal.isActive = wasActive && wasMoving && isEnabled;
+        boolean wasActive = hysteresis.isActive && goal.goal() != Goal.SPACE;
+        hysteresis.isActive =
+                wasActive && isEnabled && runningMoves.stream().anyMatch(move -> move.initiator == Initiator.BALANCER);
         if (!planner.needsMoves(wasActive)) {
-            goal.satisfiedAtMillis = context.getMillis();
+            hysteresis.satisfiedAtMillis = context.getMillis();
             return "";
         }
-        long remainingMillis = goal.satisfiedAtMillis + getStartDelayMillis(goal) - context.getMillis();
+        long remainingMillis = hysteresis.satisfiedAtMillis + getStartDelayMillis(goal.goal()) - context.getMillis();
         if (!isEnabled || (!wasActive && remainingMillis > 0)) {
-            return goal.problem + "; moves start if that lasts another " + Math.max(1, remainingMillis / 1000) + " s";
+            return goal.describeProblem() + "; moves start if that lasts another " + Math.max(1, remainingMillis / 1000)
+                    + " s";
         }
         int formerCount = model.plannedMoves.size();
-        boolean isIdle = tracker.countRunningMoves() + formerCount == 0;
+        boolean isIdle = runningMoves.isEmpty() && formerCount == 0;
         planner.planMoves(isIdle);
         if (model.plannedMoves.size() == formerCount) {
             return isIdle ? describeImpasse(goal) : "waiting for running moves";
         }
-        goal.isActive = true;
-        goal.satisfiedAtMillis = context.getMillis();
+        hysteresis.isActive = true;
+        hysteresis.satisfiedAtMillis = context.getMillis();
         return "";
     }
 
     /** The sustained loads have lasted already, but those of different shards follow one shift an interval apart. */
     private long getStartDelayMillis(Goal goal) {
-        if (goal.equals(loadGoal)) {
-            return sampler.getIntervalMillis() * 3 / 2;
-        }
-        return goal.equals(spaceGoal) ? MIN_DELAY_MILLIS : getCooldownMillis();
+        return switch (goal) {
+            case SPACE -> MIN_DELAY_MILLIS;
+            case LOAD -> sampler.getIntervalMillis() * 3 / 2;
+            case SIZE -> getCooldownMillis();
+        };
     }
 
     private long getCooldownMillis() {
         return Math.max(MIN_DELAY_MILLIS, sampler.getPersistenceMillis());
     }
 
-    private static String describeImpasse(Goal goal) {
-        return goal.problem + ", but no permitted move would help enough";
+    private static String describeImpasse(RegionalGoal goal) {
+        return goal.describeProblem() + ", but no permitted move would help enough";
     }
 
     private String describeMeasurement(String decision) {
@@ -193,7 +244,7 @@ public final class Balancer {
 
     private boolean isEligibleTarget(int shardId, int groupId) {
         Group target = requireNonNull(state.getGroups().get(groupId));
-        return target.isHealthy()
+        return tracker.findWaitReason(state.getShards().get(shardId), target).isEmpty()
                 && MoveTargets.findRefusal(state, state.getShards().get(shardId), target)
                         .isEmpty();
     }
@@ -210,7 +261,24 @@ public final class Balancer {
                 .filter(group -> !group.isDraining() && group.getShardReports() != null && group.isServing());
     }
 
-    private BalanceModel createModel() {
+    private double sumCurrentLoad(Group group) {
+        return group.getShardIds().stream()
+                .mapToDouble(shardId -> state.getShards().get(shardId).load.getOperationsPerSecond())
+                .sum();
+    }
+
+    private static String getRegionKey(Group group) {
+        return Objects.requireNonNullElse(group.findRegion(), "");
+    }
+
+    private static List<PlannedMove> listPlannedMoves(Map<String, BalanceModel> models) {
+        return models.values().stream()
+                .flatMap(model -> model.plannedMoves.stream())
+                .toList();
+    }
+
+    /** Returns one model for each region. */
+    private Map<String, BalanceModel> createModels() {
         Map<Integer, GroupEstimate> estimates = new TreeMap<>();
         listGroups().forEach(group -> estimates.put(group.id, estimateGroup(group)));
         for (Shard shard : state.getShards()) {
@@ -228,10 +296,18 @@ public final class Balancer {
                         shard.id, load.getSustainedRate(), load.getLatestRate(), shard.getSizeBytes(), isMovable));
             }
         }
-        return new BalanceModel(
-                List.copyOf(estimates.values()),
-                sampler.getMinLoad(),
-                (shard, target) -> isEligibleTarget(shard.shardId(), target.groupId));
+        Map<String, BalanceModel> models = new TreeMap<>();
+        listGroups()
+                .collect(Collectors.groupingBy(Balancer::getRegionKey))
+                .forEach((region, groups) -> models.put(
+                        region,
+                        new BalanceModel(
+                                groups.stream()
+                                        .map(group -> requireNonNull(estimates.get(group.id)))
+                                        .toList(),
+                                sampler.getMinLoad(),
+                                (shard, target) -> isEligibleTarget(shard.shardId(), target.groupId))));
+        return models;
     }
 
     private GroupEstimate estimateGroup(Group group) {

@@ -21,6 +21,7 @@ final class LoadSampler {
     /** Copying this much is taken to cost as much as one request. */
     private static final double COPIED_BYTES_PER_OPERATION = 16 << 10;
 
+    final TrafficOrigins origins = new TrafficOrigins();
     private final CoordinatorContext context;
     private final ClusterState state;
     private double typicalSizeBytes;
@@ -44,6 +45,7 @@ final class LoadSampler {
         long elapsedMillis = context.getMillis() - intervalStartMillis;
         if (elapsedMillis >= getIntervalMillis()) {
             state.getShards().forEach(shard -> shard.load.sustained.closeInterval(elapsedMillis));
+            origins.closeInterval(state, elapsedMillis, context.getMillis());
             intervalStartMillis += elapsedMillis;
             closedIntervalCount++;
         }

@@ -196,7 +196,8 @@ final class FenceAttempt {
                 fence.attemptId(),
                 syncFollowerId,
                 state.listInitialShardIds(group),
-                forced);
+                forced,
+                state.getPoolCatalog().withoutProposal());
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);

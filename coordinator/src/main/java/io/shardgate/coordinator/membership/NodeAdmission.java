@@ -2,14 +2,17 @@ package io.shardgate.coordinator.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shardgate.coordinator.metadata.ClusterRecord;
+import io.shardgate.coordinator.metadata.PoolsRecord;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.NodeRegistry;
+import io.shardgate.coordinator.state.RegionRules;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.Slots;
 import java.util.List;
 import java.util.Optional;
@@ -78,7 +81,7 @@ public final class NodeAdmission {
      */
     private void repairClusterId(Heartbeat heartbeat) {
         Membership membership = heartbeat.membership();
-        int shardCount = ClusterRecord.extractShardCount(heartbeat.clusterId());
+        int shardCount = ClusterIds.getDefaultShardCount(heartbeat.clusterId());
         if (membership == null || shardCount < 1 || shardCount > Slots.SLOT_COUNT) {
             return;
         }
@@ -91,6 +94,7 @@ public final class NodeAdmission {
                 .count();
         if (isPlausible && agreeingCount >= 2) {
             LOGGER.warn("restored clusterId={} and shardCount={} from heartbeats", heartbeat.clusterId(), shardCount);
+            state.savePools(PoolsRecord.EMPTY);
             state.saveCluster(
                     state.getRecord().withClusterId(heartbeat.clusterId()).withPlacement(List.of()));
         }
@@ -106,6 +110,19 @@ public final class NodeAdmission {
         if (!problem.isEmpty()) {
             return node.getId() + " has a data directory of groupId=" + heartbeat.groupId() + ", " + problem + "; "
                     + DirectoryAdvice.createAdvice(state, node);
+        }
+        PoolCatalog pools = node.getPools();
+        if (pools != null && !pools.isCompatibleWith(state.getPoolCatalog())) {
+            return node.getId()
+                    + " has a data directory with other pools than the cluster, as from before a restore; keep the directory";
+        }
+        // A blank member would copy the data to its region. One that has the data joins in any region if the group
+        // needs it.
+        if (group != null && !heartbeat.hasJoined() && (heartbeat.isBlank() || group.hasQuorumWithout(node.getId()))) {
+            String refusal = RegionRules.findMemberRefusal(state, group, node.getId(), node.toMember());
+            if (!refusal.isEmpty()) {
+                return refusal + "; start the node in the pool's region, or run 'pool bind' first";
+            }
         }
         // A group that needs the member takes it in any zone, and the status then reports the conflict.
         if (group != null

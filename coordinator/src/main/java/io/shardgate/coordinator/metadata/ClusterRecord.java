@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /**
  * The stored state of the whole cluster.
  *
- * @param clusterId 0 before initialization. Its high bits hold the shard count, so that a heartbeat restores both.
+ * @param clusterId 0 before initialization. See {@link io.shardgate.protocol.ClusterIds}
  * @param hasPlacedShards some group has been told to create shards, so no later group may create them
  * @param initialGroupIds the groups that create the shards, in turn; empty if that was lost
  */
@@ -20,15 +20,6 @@ public record ClusterRecord(
         @Tag(5) boolean isBalancerEnabled)
         implements StoredMetadata.Entry {
     static final ClusterRecord UNINITIALIZED = new ClusterRecord(0, false, List.of(), List.of(), false);
-    private static final int RANDOM_BIT_COUNT = 48;
-
-    public static long createClusterId(int shardCount, long randomBits) {
-        return (long) shardCount << RANDOM_BIT_COUNT | (randomBits & ((1L << RANDOM_BIT_COUNT) - 1));
-    }
-
-    public static int extractShardCount(long clusterId) {
-        return (int) (clusterId >>> RANDOM_BIT_COUNT);
-    }
 
     @Override
     public String getKey() {

@@ -43,6 +43,9 @@ public final class RequestLog {
     @Tag(5)
     public record Pinning(@Tag(1) int shardId) implements Operation {}
 
+    @Tag(10)
+    public record Binding(@Tag(1) String poolName) implements Operation {}
+
     /**
      * One request.
      *

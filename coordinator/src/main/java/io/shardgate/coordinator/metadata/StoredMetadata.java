@@ -28,13 +28,15 @@ public record StoredMetadata(
         List<CoordinatorNamesRecord.CoordinatorName> coordinatorNames,
         List<AppointmentsRecord> appointments,
         List<LostRangesRecord> lostRanges,
-        List<PrimaryPinRecord> primaryPins) {
+        List<PrimaryPinRecord> primaryPins,
+        PoolsRecord pools) {
     private static final byte FORMAT_VERSION = 2;
     private static final RecordCodec<Entry> CODEC = new RecordCodec<>(Entry.class);
 
     /** A value in the store. */
     public sealed interface Entry
             permits FormatRecord,
+                    PoolsRecord,
                     CoordinatorNamesRecord,
                     ClusterRecord,
                     GroupRecord,
@@ -58,6 +60,7 @@ public record StoredMetadata(
 
     public static StoredMetadata decodeEntries(Map<String, byte[]> contents) {
         ClusterRecord cluster = ClusterRecord.UNINITIALIZED;
+        PoolsRecord pools = PoolsRecord.EMPTY;
         List<GroupRecord> groups = new ArrayList<>();
         List<ShardRoute> shardRoutes = new ArrayList<>();
         List<MoveRecord> moves = new ArrayList<>();
@@ -71,6 +74,7 @@ public record StoredMetadata(
             switch (decodeEntry(pair.getKey(), pair.getValue())) {
                 case FormatRecord _ -> {}
                 case CoordinatorNamesRecord entry -> coordinatorNames = entry.names();
+                case PoolsRecord entry -> pools = entry;
                 case ClusterRecord entry -> cluster = entry;
                 case GroupRecord entry -> groups.add(entry);
                 case ShardRecord entry -> shardRoutes.add(entry.route());
@@ -92,7 +96,8 @@ public record StoredMetadata(
                 coordinatorNames,
                 appointments,
                 lostRanges,
-                primaryPins);
+                primaryPins,
+                pools);
     }
 
     /** Decodes the value of {@link MetadataStore#FORMAT_KEY}, which every release can read. */

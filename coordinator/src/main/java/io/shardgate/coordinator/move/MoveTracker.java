@@ -23,6 +23,7 @@ import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.ClusterIds;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -104,6 +105,9 @@ public final class MoveTracker {
                     + shard.getRoute().groupId();
         } else if (!target.isHealthy()) {
             return "target groupId=" + target.id + " is not healthy: " + target.describeProblem();
+        } else if (ClusterIds.hasPools(state.getClusterId())
+                && !target.hasCommittedPools(state.getPoolCatalog().withoutProposal())) {
+            return "target groupId=" + target.id + " has not stored the current pools";
         }
         return "";
     }

@@ -28,8 +28,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -313,8 +315,14 @@ public final class GroupRecovery {
         stores.forEach(
                 store -> state.recoveryRecords.recordLostRanges(store.route().shardId(), store.lostRanges()));
         plan.routesByShardId.values().forEach(state::learnShardRoute);
+        // The kept log may end at a pool's proposal, and must not create the shards again that have left the group
+        // since.
+        Set<Integer> initialShardIds = state.getPoolCatalog().pools().stream()
+                .flatMap(pool -> pool.listInitialShardIds(group.id).stream())
+                .collect(Collectors.toSet());
         List<ShardRoute> droppedRoutes = plan.routesByShardId.values().stream()
-                .filter(route -> route.groupId() != group.id && mayHoldShard(plan, route.shardId()))
+                .filter(route -> route.groupId() != group.id
+                        && (initialShardIds.contains(route.shardId()) || mayHoldShard(plan, route.shardId())))
                 .toList();
         for (Move move : List.copyOf(group.getMoves())) {
             Group source = state.getGroups().get(move.getPlan().source().groupId());

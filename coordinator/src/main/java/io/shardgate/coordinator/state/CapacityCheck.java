@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Tells whether shards fit the disk space and the file descriptors of their destination. Each check returns what is short, or
@@ -58,18 +59,26 @@ public final class CapacityCheck {
         return findShortage(target, sumIncomingMoves(state, target).addShard(shard.getSizeBytes()));
     }
 
-    /** Checks that all shards of {@code source} that are not moving fit into {@code targets} together. */
+    /** Checks that all shards of {@code source} that are not moving fit into the other groups together. */
     public static String findDrainShortage(ClusterState state, Group source) {
-        List<Group> targets = listDrainTargets(state, source);
+        return findTotalShortage(
+                state,
+                source.getShardIds().stream().map(state.getShards()::get).toList(),
+                shard -> RegionRules.listEvacuationTargets(state, shard));
+    }
+
+    /** Checks that those of {@code leavingShards} that are not moving fit into their possible targets together. */
+    public static String findTotalShortage(
+            ClusterState state, List<Shard> leavingShards, Function<Shard, List<Group>> targetFinder) {
         Map<Group, Demand> demands = new HashMap<>();
-        targets.forEach(target -> demands.put(target, sumIncomingMoves(state, target)));
-        List<Shard> shards = source.getShardIds().stream()
-                .map(state.getShards()::get)
+        state.getGroups().values().forEach(target -> demands.put(target, sumIncomingMoves(state, target)));
+        List<Shard> shards = leavingShards.stream()
                 .filter(shard -> shard.getMoves().isEmpty())
                 .sorted(Comparator.comparingLong(shard -> -shard.getSizeBytes()))
                 .toList();
         String shortage = "";
         for (Shard shard : shards) {
+            List<Group> targets = targetFinder.apply(shard);
             for (Group target : targets) {
                 Demand demand = demands.getOrDefault(target, Demand.NONE).addShard(shard.getSizeBytes());
                 String targetShortage = findShortage(target, demand);
@@ -86,11 +95,11 @@ public final class CapacityCheck {
 
     /** Checks that the drain of {@code source} can continue with at least one shard. */
     public static String findDrainBlocker(ClusterState state, Group source) {
-        List<Group> targets = listDrainTargets(state, source);
+
         boolean canContinue = !source.getMoves().isEmpty()
                 || source.getShardIds().stream()
                         .map(state.getShards()::get)
-                        .anyMatch(shard -> targets.stream()
+                        .anyMatch(shard -> RegionRules.listEvacuationTargets(state, shard).stream()
                                 .anyMatch(target -> !target.getMoves().isEmpty()
                                         || findMoveShortage(state, shard, target)
                                                 .isEmpty()));
@@ -152,12 +161,6 @@ public final class CapacityCheck {
             }
         }
         return problems;
-    }
-
-    private static List<Group> listDrainTargets(ClusterState state, Group source) {
-        return state.getGroups().values().stream()
-                .filter(group -> group.id != source.id && !group.isDraining())
-                .toList();
     }
 
     private static Demand sumIncomingMoves(ClusterState state, Group target) {

@@ -2,6 +2,7 @@ package io.shardgate.coordinator.state;
 
 import io.shardgate.coordinator.metadata.ClusterRecord;
 import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.PoolsRecord;
 import io.shardgate.coordinator.metadata.RequestLog;
 import io.shardgate.coordinator.metadata.ShardPins;
 import io.shardgate.coordinator.metadata.StoredMetadata;
@@ -10,7 +11,11 @@ import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,11 +44,15 @@ public final class ClusterState {
     private final CoordinatorContext context;
     private final MapPublisher publisher;
     private ClusterRecord cluster;
+    private PoolsRecord pools;
+    private PoolCatalog durableCatalog;
 
     public ClusterState(CoordinatorContext context, MapPublisher publisher, StoredMetadata stored) {
         this.context = context;
         this.publisher = publisher;
         this.cluster = stored.cluster();
+        this.pools = stored.pools();
+        this.durableCatalog = pools.catalog();
         this.recoveryRecords = new RecoveryRecords(context.writer, stored);
         this.primaryPins = new PrimaryPins(context.writer, stored.primaryPins());
         this.requestLog = new RequestLog(context.writer, stored.requests());
@@ -61,6 +70,7 @@ public final class ClusterState {
         createShards();
         stored.shardRoutes().forEach(this::applyRoute);
         publisher.publishClusterId(cluster.clusterId());
+        publisher.publishPools(durableCatalog);
     }
 
     public Map<String, Node> getNodes() {
@@ -101,6 +111,41 @@ public final class ClusterState {
         context.writer.putEntry(cluster);
         createShards();
         context.writer.runWhenDurable(() -> publisher.publishClusterId(newCluster.clusterId()));
+    }
+
+    public PoolsRecord getPoolsRecord() {
+        return pools;
+    }
+
+    public PoolCatalog getPoolCatalog() {
+        return pools.catalog();
+    }
+
+    /** Returns the catalog that may be sent to other processes. */
+    public PoolCatalog getDurablePoolCatalog() {
+        return durableCatalog;
+    }
+
+    public PoolTable createPoolTable() {
+        PoolTable table = PoolTable.createInitial(getClusterId(), ClusterIds.getDefaultShardCount(getClusterId()));
+        return pools.catalog().extendTable(table);
+    }
+
+    /** Stores {@code newPools}, and derives their shards and bindings from it. */
+    public void savePools(PoolsRecord newPools) {
+        if (!newPools.equals(pools)) {
+            pools = newPools;
+            context.writer.putEntry(pools);
+            createShards();
+            context.writer.runWhenDurable(() -> {
+                durableCatalog = newPools.catalog();
+                publisher.publishPools(durableCatalog);
+            });
+        }
+    }
+
+    public List<Shard> listShards(PoolDefinition pool) {
+        return List.copyOf(shards.subList(pool.firstShardId(), pool.firstShardId() + pool.shardCount()));
     }
 
     public @Nullable Group findGroupOf(String nodeId) {
@@ -214,7 +259,7 @@ public final class ClusterState {
     }
 
     private void createShards() {
-        int shardCount = ClusterRecord.extractShardCount(cluster.clusterId());
+        int shardCount = createPoolTable().getShardCount();
         List<Integer> groupIds = cluster.initialGroupIds();
         for (int shardId = 0; shardId < shardCount; shardId++) {
             if (shardId == shards.size()) {
@@ -222,6 +267,12 @@ public final class ClusterState {
             }
             if (!groupIds.isEmpty()) {
                 applyRoute(new ShardRoute(shardId, 1, groupIds.get(shardId % groupIds.size())));
+            }
+        }
+        for (PoolDefinition pool : pools.catalog().pools()) {
+            listShards(pool).forEach(shard -> shard.pool = pool);
+            if (pools.placedNames().contains(pool.name())) {
+                pool.listInitialRoutes().forEach(this::applyRoute);
             }
         }
     }

@@ -8,6 +8,7 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.PoolCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -122,6 +123,20 @@ public final class Group {
                 .distinct()
                 .toList();
         return regions.size() == 1 && !regions.getFirst().isEmpty() ? regions.getFirst() : null;
+    }
+
+    /** Returns whether all three members are in {@code region}. Every group is in the empty region. */
+    public boolean isInRegion(String region) {
+        return region.isEmpty() || region.equals(findRegion());
+    }
+
+    /** Returns whether the serving primary has reported a committed catalog that includes all of {@code catalog}. */
+    public boolean hasCommittedPools(PoolCatalog catalog) {
+        Node primary = findServingPrimary();
+        PoolCatalog reported = primary == null ? null : primary.pools;
+        return reported != null
+                && reported.isCompatibleWith(catalog)
+                && reported.mergeWith(catalog).equals(reported);
     }
 
     /** Returns the members that have sent a heartbeat and satisfy {@code filter}. */

@@ -2,7 +2,6 @@ package io.shardgate.coordinator.state;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shardgate.coordinator.metadata.ClusterRecord;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.MapUpdate;
@@ -10,7 +9,9 @@ import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MapChecksums;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.ClusterIds;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -46,6 +47,7 @@ public final class MapPublisher {
     private final LinkedHashMap<Peer, List<Integer>> resyncQueue = new LinkedHashMap<>();
 
     private final Map<Long, MapUpdate> updatesByBaseVersion = new HashMap<>();
+    private Versioned<PoolCatalog> pools = new Versioned<>(0, PoolCatalog.EMPTY);
     private long clusterId;
     private long version = 1;
     private long flushedAtMillis = CoordinatorContext.NEVER;
@@ -63,6 +65,21 @@ public final class MapPublisher {
             advanceVersion();
             // Routes that were sent without a shard count are sent again.
             List.copyOf(sentVersions.keySet()).forEach(router -> enqueueResync(router, List.of()));
+        }
+    }
+
+    void publishPools(PoolCatalog catalog) {
+        int formerCount = pools.value().pools().size();
+        if (catalog.pools().size() != formerCount) {
+            pools = new Versioned<>(advanceVersion(), catalog.withoutProposal());
+            // Routers have ignored the routes of the shards that they did not know.
+            catalog.pools().stream()
+                    .skip(formerCount)
+                    .findFirst()
+                    .ifPresent(firstNewPool -> List.copyOf(shardRoutes.values()).stream()
+                            .map(Versioned::value)
+                            .filter(route -> route.shardId() >= firstNewPool.firstShardId())
+                            .forEach(this::publishShard));
         }
     }
 
@@ -158,13 +175,14 @@ public final class MapPublisher {
     private MapUpdate createUpdate(long baseVersion, IntPredicate isIdIncluded) {
         return new MapUpdate(
                 clusterId,
-                ClusterRecord.extractShardCount(clusterId),
+                ClusterIds.getDefaultShardCount(clusterId),
                 streamId,
                 baseVersion,
                 version,
                 clusterId == 0 ? List.of() : listChanges(shardRoutes, baseVersion, isIdIncluded),
                 listChanges(groupRoutes, baseVersion, isIdIncluded),
-                listChanges(removals, baseVersion, isIdIncluded));
+                listChanges(removals, baseVersion, isIdIncluded),
+                pools.version() > baseVersion ? pools.value() : PoolCatalog.EMPTY);
     }
 
     private static <T> List<T> listChanges(

@@ -8,6 +8,7 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,9 @@ public final class Node {
     /** The shards in the data directory; absent until a heartbeat has listed them. */
     @Nullable
     List<Integer> storedShardIds;
+    /** The committed pool catalog; absent until a heartbeat has included it. */
+    @Nullable
+    PoolCatalog pools;
     /** The last incarnation that claimed this node ID while this process held it. */
     long duplicateIncarnation;
 
@@ -139,6 +143,10 @@ public final class Node {
     /** Returns whether the process is verified, and has stored a member list that names its disk. */
     public boolean isVerified() {
         return isActive() && heartbeat.isVerified() && !heartbeat.isBlank();
+    }
+
+    public @Nullable PoolCatalog getPools() {
+        return pools;
     }
 
     public boolean hasStoredShards() {

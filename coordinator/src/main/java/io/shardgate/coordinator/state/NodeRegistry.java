@@ -55,6 +55,9 @@ public final class NodeRegistry {
             node.acknowledgedAtMillis = CoordinatorContext.NEVER;
         }
         node.heartbeat = heartbeat;
+        if (heartbeat.pools() != null) {
+            node.pools = heartbeat.pools();
+        }
         if (heartbeat.storedShardIds() != null) {
             node.storedShardIds = heartbeat.storedShardIds();
         }

@@ -1,10 +1,13 @@
 package io.shardgate.coordinator.state;
 
 import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinator's view of a shard. */
 public final class Shard {
@@ -19,6 +22,10 @@ public final class Shard {
     long sizeBytes;
     /** More than one only while an earlier move's end is unreported, or after metadata was lost. */
     private final List<Move> moves = new ArrayList<>(0);
+
+    /** Absent in the default pool. */
+    @Nullable
+    PoolDefinition pool;
 
     long highestEndedMoveId;
     long lastMoveEndedAtMillis = CoordinatorContext.NEVER;
@@ -91,5 +98,14 @@ public final class Shard {
 
     public boolean isActivated() {
         return activatedGeneration > 0 && activatedGeneration == route.generation();
+    }
+
+    public String getPoolName() {
+        return pool == null ? PoolTable.DEFAULT_POOL_NAME : pool.name();
+    }
+
+    /** Returns the region that the shard's pool is bound to, or an empty string. */
+    public String getBoundRegion() {
+        return pool == null ? "" : pool.region();
     }
 }

@@ -17,7 +17,19 @@ public sealed interface AdminCommand {
      * see {@link ClusterStatus#isReady}.
      */
     @Tag(2)
-    record InitCluster(@Tag(1) int shardCount) implements AdminCommand {}
+    record InitCluster(@Tag(1) int shardCount, @Tag(2) List<PoolSpecification> pools) implements AdminCommand {
+        public InitCluster(int shardCount) {
+            this(shardCount, List.of());
+        }
+    }
+
+    /** Adds a pool to a cluster that was created with pools. Pending until every group stores it and its shards are served. */
+    @Tag(130)
+    record AddPool(@Tag(1) PoolSpecification pool) implements AdminCommand {}
+
+    /** Restricts a pool to {@code region}, or to none if that is empty. Pending until all of its shards are there. */
+    @Tag(131)
+    record BindPool(@Tag(1) String name, @Tag(2) String region) implements AdminCommand {}
 
     /**
      * Creates a group and returns {@link AdminResult.GroupAdded}; group IDs count from 0. It is pending until the three

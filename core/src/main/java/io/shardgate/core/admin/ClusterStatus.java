@@ -4,6 +4,7 @@ import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.RebuildProgress;
+import io.shardgate.protocol.command.PoolTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,8 @@ public record ClusterStatus(
         @Tag(20) List<String> problems,
         @Tag(30) int formatLevel,
         @Tag(60) PlacementStatus placement,
-        @Tag(80) List<TermChange> termChanges) {
+        @Tag(80) List<TermChange> termChanges,
+        @Tag(130) List<PoolStatus> pools) {
     /**
      * A storage group. The roles are those of {@code term}, and absent before the first appointment.
      *
@@ -121,5 +123,28 @@ public record ClusterStatus(
             @Tag(7) long sequence,
             @Tag(8) long sizeBytes,
             @Tag(9) double readsPerSecond,
-            @Tag(10) double writesPerSecond) {}
+            @Tag(10) double writesPerSecond,
+            @Tag(130) String pool) {}
+
+    /**
+     * A pool. The default pool is the first one of every initialized cluster.
+     *
+     * @param region absent unless the pool is bound
+     * @param misplacedShardCount the shards that have yet to move to {@code region}
+     */
+    public record PoolStatus(
+            @Tag(1) String name,
+            @Tag(2) int firstShardId,
+            @Tag(3) int shardCount,
+            @Tag(4) @Nullable String region,
+            @Tag(5) int misplacedShardCount) {}
+
+    /** Requires an initialized cluster. */
+    public PoolTable createPoolTable() {
+        PoolTable table = PoolTable.createInitial(clusterId, pools.getFirst().shardCount());
+        for (PoolStatus pool : pools.subList(1, pools.size())) {
+            table = table.withPool(pool.name(), pool.shardCount());
+        }
+        return table;
+    }
 }

@@ -41,7 +41,10 @@ public record MoveStatus(
         @Tag(3)
         BALANCER,
         @Tag(4)
-        UNKNOWN
+        UNKNOWN,
+        /** The shard was outside the region of its pool. */
+        @Tag(10)
+        POOL
     }
 
     public boolean hasEnded() {

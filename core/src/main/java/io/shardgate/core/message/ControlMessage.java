@@ -9,6 +9,7 @@ import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.NodeCapacity;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
@@ -43,6 +44,7 @@ public sealed interface ControlMessage extends Message {
      * @param appliedIndex every entry up to it is committed and applied to its store
      * @param isLagging the verdict of the last {@link HeartbeatAck}, which a newly elected coordinator starts from
      * @param location the zone and region of the process
+     * @param pools the member's committed catalog; present once a second
      */
     @Tag(70)
     record Heartbeat(
@@ -80,7 +82,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(90) @Nullable NodeCapacity capacity,
             @Tag(80) long durableIndex,
             @Tag(81) long appliedIndex,
-            @Tag(82) boolean isLagging)
+            @Tag(82) boolean isLagging,
+            @Tag(130) @Nullable PoolCatalog pools)
             implements ControlMessage {}
 
     /**
@@ -180,6 +183,7 @@ public sealed interface ControlMessage extends Message {
      *
      * @param initialShardIds the shards that the group creates if the appointee's log is empty
      * @param recovery present only for a forced recovery
+     * @param pools logged with the first entry of the term, so that a new or recovered group never serves without them
      */
     @Tag(79)
     record Appoint(
@@ -188,7 +192,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(3) long attemptId,
             @Tag(4) String syncFollowerId,
             @Tag(5) List<Integer> initialShardIds,
-            @Tag(6) @Nullable ForcedRecovery recovery)
+            @Tag(6) @Nullable ForcedRecovery recovery,
+            @Tag(7) PoolCatalog pools)
             implements ControlMessage {}
 
     /**
@@ -235,6 +240,10 @@ public sealed interface ControlMessage extends Message {
     /** The cluster's durable format level. A primary logs it, and a storage node or router that does not support it stops. */
     @Tag(119)
     record FormatNotice(@Tag(1) int formatLevel) implements ControlMessage {}
+
+    /** Asks the primary of {@code term} to merge {@code pools} into its group's catalog. */
+    @Tag(400)
+    record PoolNotice(@Tag(1) long term, @Tag(2) PoolCatalog pools) implements ControlMessage {}
 
     /** Asks the primary to append an entry without effect, unless its log has reached {@code index}. */
     @Tag(315)

@@ -4,6 +4,7 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MapChecksums;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.List;
 
@@ -37,8 +38,8 @@ public sealed interface MapMessage extends Message {
      * The routes that changed after {@code baseVersion}, or, if that is 0, all routes of the buckets whose checksums
      * differ from the subscription's. {@code streamId} changes with each coordinator election. Within one stream, a
      * router keeps the newer of its own route and the listed one.
-     * Shard boundaries follow from {@code shardCount}, which is 0 before the cluster is
-     * initialized.
+     * {@code shardCount} is that of the default pool, or 0 before the cluster is initialized. {@code pools} is empty unless
+     * it changed after {@code baseVersion}.
      */
     @Tag(121)
     record MapUpdate(
@@ -49,6 +50,22 @@ public sealed interface MapMessage extends Message {
             @Tag(5) long version,
             @Tag(6) List<ShardRoute> shards,
             @Tag(7) List<GroupRoute> groups,
-            @Tag(8) List<Integer> removedGroupIds)
+            @Tag(8) List<Integer> removedGroupIds,
+            @Tag(9) PoolCatalog pools)
             implements MapMessage {}
+
+    /**
+     * The requests that one event loop of a router has routed, by shard. Routers send it only in a cluster of several regions.
+     *
+     * @param region empty if the router has none
+     */
+    @Tag(401)
+    record TrafficReport(
+            @Tag(1) String region,
+            @Tag(2) long elapsedMillis,
+            @Tag(3) List<Integer> shardIds,
+            @Tag(4) List<Integer> requestCounts)
+            implements MapMessage {
+        public static final long INTERVAL_MILLIS = 4_000;
+    }
 }

@@ -41,6 +41,8 @@ public enum CommandType {
     REQUESTID(3, Category.INTERNAL, Layout.KEY),
     /** See {@link InternalCommands#createWatch}. */
     SHARDWATCH(2, Category.INTERNAL, Layout.KEY),
+    /** See {@link InternalCommands#READ_POOLS}. */
+    SHARDPOOLS(1, Category.INTERNAL, Layout.NO_KEY),
     /** See {@link InternalCommands#createScan}. */
     SHARDSCAN(-3, Category.INTERNAL, Layout.NO_KEY);
 

@@ -3,6 +3,7 @@ package io.shardgate.protocol.command;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,10 @@ import java.util.Objects;
 public final class InternalCommands {
     /** The reply of a {@link #createBatch} that has changed nothing. Its writes must be sent one at a time. */
     public static final String UNBATCH_ERROR = "UNBATCH a request ID is not new, or the replies are too large";
+
+    /** The read of the pool catalog of a shard's group; send it as a fresh read. The node answers it without the shard's rows. */
+    public static final DataCommand READ_POOLS = new DataCommand(
+            CommandType.SHARDPOOLS, new byte[][] {encodeName(CommandType.SHARDPOOLS)}, 0, false, List.of());
 
     /** A key and the integer that {@link #createWatch} replied for it. */
     public record Watch(byte[] key, long sequence) {}
@@ -83,6 +88,10 @@ public final class InternalCommands {
         arguments[1] = Arguments.formatInteger(lastSlot);
         System.arraycopy(scan.arguments(), 1, arguments, 2, scan.arguments().length - 1);
         return new DataCommand(CommandType.SHARDSCAN, arguments, getScanSlot(scan), false, List.of());
+    }
+
+    public static boolean isPoolRead(byte[][] arguments) {
+        return arguments.length == 1 && Arrays.equals(arguments[0], READ_POOLS.arguments()[0]);
     }
 
     static byte[] encodeName(CommandType type) {

@@ -7,12 +7,13 @@ import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.ScanCursors;
 import java.util.List;
 
 /**
  * Converts between the {@code SCAN} cursors of {@code CALL} and those of storage nodes. A cursor in {@code CALL} is a whole
- * 64-bit position, because a multiplexing client takes the slot from its top 14 bits.
+ * 64-bit position, because a multiplexing client takes the slot from its top 14 bits. Its lowest 6 bits hold the pool index.
  */
 final class CallCursors {
     private CallCursors() {}
@@ -38,7 +39,8 @@ final class CallCursors {
         List<byte[]> elements = RespValues.splitArray(reply);
         if (command.steps().isEmpty()) {
             long cursor = ScanCursors.parseCursor(RespValues.readBulkString(elements.getFirst()));
-            String position = Long.toUnsignedString(ScanCursors.convertToPosition(cursor));
+            String position =
+                    Long.toUnsignedString(ScanCursors.convertToPosition(cursor) | ScanCursors.getPoolIndex(cursor));
             elements.set(0, new RespWriter().writeBulkString(position).toByteArray());
         } else if (elements.getLast()[0] == '*') {
             List<byte[]> stepReplies = RespValues.splitArray(elements.getLast());
@@ -63,7 +65,8 @@ final class CallCursors {
         if (nameIndex + 1 < endIndex && Arguments.isKeyword(arguments[nameIndex], "SCAN")) {
             try {
                 long position = ScanCursors.parseCursor(arguments[nameIndex + 1]);
-                arguments[nameIndex + 1] = Arguments.formatInteger(ScanCursors.convertToKeyCursor(position));
+                arguments[nameIndex + 1] = Arguments.formatInteger(ScanCursors.addPoolIndex(
+                        ScanCursors.convertToKeyCursor(position), Math.floorMod(position, PoolTable.MAX_POOL_COUNT)));
             } catch (CommandException _) {
                 // The command table reports the invalid cursor, together with the index of its step.
             }

@@ -6,7 +6,10 @@ import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
+import io.shardgate.protocol.command.UnknownPoolException;
+import io.shardgate.router.PoolRefresher;
 import io.shardgate.router.Router;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,10 @@ public final class ClientConnection {
     private final TransactionCommands transaction;
     private @Nullable MultiplexedCalls multiplexedCalls;
     private @Nullable RefusedCommands refusedCommands;
+
+    /** Present while a command waits for a refresh of the pools. It holds the commands that arrived after that one. */
+    private @Nullable List<Runnable> deferredCommands;
+
     private boolean isInputEnded;
     private boolean isClosed;
 
@@ -50,6 +57,8 @@ public final class ClientConnection {
     public boolean isAcceptingCommands() {
         if (isInputEnded || refusedCommands != null) {
             return !isInputEnded;
+        } else if (deferredCommands != null) {
+            return false;
         }
         if (multiplexedCalls == null) {
             return channel.isWritable() && pipeline.hasCapacity();
@@ -69,6 +78,7 @@ public final class ClientConnection {
 
     public boolean hasPendingCommands() {
         return !pipeline.isEmpty()
+                || deferredCommands != null
                 || (multiplexedCalls != null && !multiplexedCalls.isEmpty())
                 || (refusedCommands != null && !refusedCommands.isEmpty());
     }
@@ -98,7 +108,7 @@ public final class ClientConnection {
 
     /** Reports new input, before {@link ClientChannel#hasUnparsedInput} includes it. */
     public void handleInputArrival() {
-        if (!channel.hasUnparsedInput()) {
+        if (!channel.hasUnparsedInput() && deferredCommands == null) {
             pipeline.handleNewInput(isIdle());
         }
     }
@@ -148,11 +158,46 @@ public final class ClientConnection {
     }
 
     public void handleCommand(byte[][] arguments, CommandParser parser) {
-        if (isInputEnded || countRefusedCommand()) {
+        if (!isInputEnded) {
+            executeCommand(arguments, parser, PoolRefresher.Outcome.NOT_REFRESHED);
+        }
+    }
+
+    private void executeAfterPoolRefresh(byte[][] arguments, CommandParser parser) {
+        List<Runnable> laterCommands = new ArrayList<>();
+        deferredCommands = laterCommands;
+        long requestBytes = ConnectionMemory.estimateBytes(arguments);
+        memory.addBytes(requestBytes);
+        router.getPoolRefresher().refreshPools(router.computeDeadlineNanos(), outcome -> {
+            deferredCommands = null;
+            memory.addBytes(-requestBytes);
+            executeCommand(arguments, parser, outcome);
+            laterCommands.forEach(Runnable::run);
+            handleProgress();
+        });
+    }
+
+    private void executeCommand(byte[][] arguments, CommandParser parser, PoolRefresher.Outcome refreshOutcome) {
+        if (countRefusedCommand()) {
+            return;
+        } else if (deferredCommands != null) {
+            deferredCommands.add(() -> executeCommand(arguments, parser, refreshOutcome));
             return;
         }
         try {
             dispatchCommand(arguments, parser);
+        } catch (UnknownPoolException error) {
+            // EXEC has already ended its transaction. It meets an unknown pool only if it was queued before the first
+            // map.
+            if (refreshOutcome == PoolRefresher.Outcome.NOT_REFRESHED
+                    && RouterCommand.findCommand(arguments[0]) != RouterCommand.EXEC) {
+                executeAfterPoolRefresh(arguments, parser);
+            } else {
+                if (RouterCommand.findCommand(arguments[0]) == RouterCommand.WATCH) {
+                    transaction.abortTransaction(TransactionCommands.ABORT_ERROR);
+                }
+                addError(refreshOutcome.formatError(error));
+            }
         } catch (CommandException error) {
             addError(error.getMessage());
         } catch (InvalidTokenException error) {
@@ -307,7 +352,10 @@ public final class ClientConnection {
     private byte[] executeMultiplex(byte[][] arguments) {
         MultiplexOptions options = MultiplexOptions.parseOptions(arguments);
         DataCommands.checkReady(router);
-        if (!pipeline.isEmpty()) {
+        if (router.getPools().hasPools() && !options.supportsPools()) {
+            throw new CommandException(
+                    "ERR this cluster has pools, so MULTIPLEX needs the option POOLS; upgrade the client");
+        } else if (!pipeline.isEmpty()) {
             throw new CommandException("ERR MULTIPLEX must wait for the replies of earlier data commands");
         }
         if (multiplexedCalls == null) {
@@ -318,11 +366,7 @@ public final class ClientConnection {
             state.setName(options.clientName());
         }
         state.switchToResp3();
-        return new RespWriter()
-                .writeArrayHeader(2)
-                .writeInteger(router.getClusterId())
-                .writeInteger(router.getShardCount())
-                .toByteArray();
+        return multiplexedCalls.encodeHandshake(options);
     }
 
     private byte[] executeFault(byte[][] arguments) {

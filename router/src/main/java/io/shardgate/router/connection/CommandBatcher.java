@@ -94,7 +94,8 @@ final class CommandBatcher {
                 first.deadlineNanos);
         router.submitRequest(request, received -> {
             CallResult result = memory.admitResult(received, exec.isWrite());
-            resultListener.accept(result, exec.slot());
+            resultListener.accept(
+                    result, router.getPools().getPoolOfShard(shardId).getClusterSlot(exec.slot()));
             if (UNBATCH_PREFIXES.stream().anyMatch(prefix -> RespValues.hasPrefix(result.reply(), prefix))) {
                 pipeline.cancelBatch(batch);
                 return;

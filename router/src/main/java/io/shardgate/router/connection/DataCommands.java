@@ -101,7 +101,7 @@ final class DataCommands {
         for (int i = 0; i < parts.size(); i++) {
             int partIndex = i;
             ShardCommand part = parts.get(i);
-            int[] slots = part.command().listSlots();
+            int[] slots = part.listClusterSlots(router.getPools());
             long floorSequence = NO_SEQUENCE;
             for (int j = 0; needsFloors && session != null && j < slots.length; j++) {
                 floorSequence = Math.max(floorSequence, floors.getFloor(slots[j]));
@@ -137,9 +137,10 @@ final class DataCommands {
         if (pipeline.isClosed() && !command.isWrite()) {
             return;
         }
-        List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getShardCount());
+        List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getPools());
         long requestBytes = ConnectionMemory.estimateBytes(command.arguments());
-        PendingCommand added = new PendingCommand(command.listSlots(), command.isWrite(), isResp3);
+        PendingCommand added =
+                new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
         added.batchableCommand =
                 (session == null || command.isWrite()) && CommandBatcher.isBatchable(command) ? command : null;
         if (session != null) {
@@ -178,7 +179,7 @@ final class DataCommands {
         }
         List<byte[]> values = new ArrayList<>();
         for (byte[] key : command.getKeys()) {
-            int shardId = ShardCommand.computeShardId(key, router.getShardCount());
+            int shardId = router.getPools().computeShardId(key);
             values.add(Objects.requireNonNull(valuesByShardId.get(shardId)).next());
         }
         return RespValues.joinArray(values);

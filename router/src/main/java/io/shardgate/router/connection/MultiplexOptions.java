@@ -8,25 +8,30 @@ import org.jspecify.annotations.Nullable;
  * The options of {@code MULTIPLEX}, which may come in any order.
  *
  * @param hasDeadlines whether each {@code CALL} has a timeout after its request ID
+ * @param supportsPools whether the client computes shards from the list of pools
  * @param clientName names the client process, whose connections then share one part of each queue
  */
-record MultiplexOptions(boolean isFragmenting, boolean hasDeadlines, byte @Nullable [] clientName) {
+record MultiplexOptions(
+        boolean isFragmenting, boolean hasDeadlines, boolean supportsPools, byte @Nullable [] clientName) {
     static MultiplexOptions parseOptions(byte[][] arguments) {
         boolean isFragmenting = false;
         boolean hasDeadlines = false;
+        boolean supportsPools = false;
         byte[] clientName = null;
         for (int index = 1; index < arguments.length; index++) {
             if (Arguments.isKeyword(arguments[index], "FRAGMENTS")) {
                 isFragmenting = true;
             } else if (Arguments.isKeyword(arguments[index], "DEADLINES")) {
                 hasDeadlines = true;
+            } else if (Arguments.isKeyword(arguments[index], "POOLS")) {
+                supportsPools = true;
             } else if (Arguments.isKeyword(arguments[index], "CLIENT") && index + 1 < arguments.length) {
                 clientName = ClientState.parseName(arguments[++index]);
             } else {
                 throw new CommandException(
-                        "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [CLIENT <name>]");
+                        "ERR syntax error; expected MULTIPLEX [FRAGMENTS] [DEADLINES] [POOLS] [CLIENT <name>]");
             }
         }
-        return new MultiplexOptions(isFragmenting, hasDeadlines, clientName);
+        return new MultiplexOptions(isFragmenting, hasDeadlines, supportsPools, clientName);
     }
 }

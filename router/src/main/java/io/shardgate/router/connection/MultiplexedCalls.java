@@ -12,6 +12,9 @@ import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.protocol.command.UnknownPoolException;
+import io.shardgate.router.PoolRefresher;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.ShardRequest;
@@ -44,6 +47,7 @@ final class MultiplexedCalls {
     private final ReplySizeEstimator replySizes;
     private final ArrayDeque<PendingCall> waitingReads = new ArrayDeque<>(0);
     private final CoalescedTask timedResumeTask;
+    private int announcedPoolCount = 1;
     private boolean isFragmenting;
     private boolean hasDeadlines;
     private int pendingCount;
@@ -71,6 +75,26 @@ final class MultiplexedCalls {
     void enableOptions(MultiplexOptions options) {
         isFragmenting |= options.isFragmenting();
         hasDeadlines |= options.hasDeadlines();
+    }
+
+    /** Returns the reply of {@code MULTIPLEX}. */
+    byte[] encodeHandshake(MultiplexOptions options) {
+        RespWriter reply = new RespWriter()
+                .writeArrayHeader(options.supportsPools() ? 3 : 2)
+                .writeInteger(router.getClusterId())
+                .writeInteger(router.getPools().getPool(0).shardCount());
+        return (options.supportsPools() ? announcePools(reply) : reply).toByteArray();
+    }
+
+    private RespWriter announcePools(RespWriter output) {
+        PoolTable pools = router.getPools();
+        announcedPoolCount = pools.getPoolCount();
+        output.writeArrayHeader(announcedPoolCount - 1L);
+        pools.listPools().stream()
+                .skip(1)
+                .forEach(pool ->
+                        output.writeArrayHeader(2).writeBulkString(pool.name()).writeInteger(pool.shardCount()));
+        return output;
     }
 
     boolean hasFragments() {
@@ -107,20 +131,41 @@ final class MultiplexedCalls {
     /** Throws only if the call ID is not an integer; every other error is the call's reply. */
     void startCall(byte[][] arguments, CommandParser parser) {
         long callId = Arguments.parseInteger(arguments[1], "ERR call-id must be a 64-bit integer");
+        admitCall(callId, arguments, parser, router.computeDeadlineNanos(), PoolRefresher.Outcome.NOT_REFRESHED);
+    }
+
+    private void admitCall(
+            long callId,
+            byte[][] arguments,
+            CommandParser parser,
+            long deadlineNanos,
+            PoolRefresher.Outcome refreshOutcome) {
         ShardRequest request;
         try {
-            request = parseRequest(arguments, parser);
+            request = parseRequest(arguments, parser, deadlineNanos);
+        } catch (UnknownPoolException error) {
+            if (refreshOutcome == PoolRefresher.Outcome.NOT_REFRESHED && !isAtCallLimit()) {
+                admitAfterPoolRefresh(callId, arguments, parser, deadlineNanos);
+            } else {
+                writeReply(callId, NO_SEQUENCE, RespWriter.encodeError(refreshOutcome.formatError(error)));
+            }
+            return;
         } catch (CommandException error) {
             writeReply(callId, NO_SEQUENCE, RespWriter.encodeError(error.getMessage()));
             return;
         }
+        if (router.getPools().getPoolCount() > announcedPoolCount) {
+            // The client needs the call's shard ID when the reply arrives.
+            channel.writeBytes(announcePools(new RespWriter().writePushHeader(2).writeBulkString("pools"))
+                    .toByteArray());
+        }
         long requestBytes = ConnectionMemory.estimateBytes(arguments);
-        if (pendingCount >= MAX_PENDING_COUNT || smallRequestBytes >= CONNECTION_WINDOW_BYTES) {
+        if (isAtCallLimit()) {
             writeReply(callId, NO_SEQUENCE, OVERLOADED.reply());
             return;
         }
         PendingCall call = new PendingCall(callId, request, requestBytes);
-        call.countRequest(1);
+        countRequest(1, requestBytes);
         int replyBytes = call.estimateReplyBytes();
         if ((replyBytes < BULK_BYTES || waitingReads.isEmpty()) && hasReplyMemory(replyBytes)) {
             call.submitRequest(replyBytes);
@@ -129,6 +174,33 @@ final class MultiplexedCalls {
         } else {
             waitingReads.add(call);
             timedResumeTask.scheduleRun(TIME_SLICE_NANOS);
+        }
+    }
+
+    private void admitAfterPoolRefresh(long callId, byte[][] arguments, CommandParser parser, long deadlineNanos) {
+        long requestBytes = ConnectionMemory.estimateBytes(arguments);
+        countRequest(1, requestBytes);
+        router.getPoolRefresher().refreshPools(deadlineNanos, outcome -> {
+            countRequest(-1, requestBytes);
+            if (!isClosed) {
+                admitCall(callId, arguments, parser, deadlineNanos, outcome);
+                progressListener.run();
+            }
+        });
+    }
+
+    private boolean isAtCallLimit() {
+        return pendingCount >= MAX_PENDING_COUNT || smallRequestBytes >= CONNECTION_WINDOW_BYTES;
+    }
+
+    /** Adds a call to the connection's counts, or with {@code sign} -1 removes it. */
+    private void countRequest(int sign, long requestBytes) {
+        pendingCount += sign;
+        memory.addBytes(sign * requestBytes);
+        if (requestBytes < BULK_BYTES) {
+            smallRequestBytes += sign * requestBytes;
+        } else {
+            largeRequestBytes += sign * requestBytes;
         }
     }
 
@@ -167,7 +239,7 @@ final class MultiplexedCalls {
         }
     }
 
-    private ShardRequest parseRequest(byte[][] arguments, CommandParser parser) {
+    private ShardRequest parseRequest(byte[][] arguments, CommandParser parser, long deadlineNanos) {
         if (arguments.length <= getCommandIndex()) {
             throw new CommandException(Arguments.formatArityError("call"));
         }
@@ -181,11 +253,11 @@ final class MultiplexedCalls {
         if (requestId != null) {
             Arguments.checkRequestId(requestId);
         }
-        long deadlineNanos = router.computeDeadlineNanos();
+
         long clientDeadlineNanos =
                 hasDeadlines ? parseDeadline(arguments[TIMEOUT_INDEX], deadlineNanos) : deadlineNanos;
         DataCommand command = parser.parseCall(arguments, getCommandIndex());
-        List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getShardCount());
+        List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getPools());
         if (parts.size() > 1) {
             throw new CommandException("CROSSSLOT the keys of a CALL must be in one shard, not in " + parts.size());
         }
@@ -255,17 +327,6 @@ final class MultiplexedCalls {
             return replyBytes == ReplySizeEstimator.UNKNOWN_BYTES ? (int) memory.getEstimatedReplyBytes() : replyBytes;
         }
 
-        /** Adds the call to the connection's counts, or with {@code sign} -1 removes it. */
-        void countRequest(int sign) {
-            pendingCount += sign;
-            memory.addBytes(sign * requestBytes);
-            if (requestBytes < BULK_BYTES) {
-                smallRequestBytes += sign * requestBytes;
-            } else {
-                largeRequestBytes += sign * requestBytes;
-            }
-        }
-
         void submitRequest(int replyBytes) {
             reservedBytes = replyBytes;
             reservedReplyBytes += replyBytes;
@@ -275,7 +336,7 @@ final class MultiplexedCalls {
         @Override
         public void accept(CallResult received) {
             CallResult result = memory.admitResult(received, isWrite);
-            countRequest(-1);
+            countRequest(-1, requestBytes);
             reservedReplyBytes -= reservedBytes;
             if (!received.isError()) {
                 memory.recordReplySize(received.reply().length);

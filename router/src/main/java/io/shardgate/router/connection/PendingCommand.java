@@ -2,6 +2,7 @@ package io.shardgate.router.connection;
 
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A command in a {@link CommandPipeline}, from its arrival until its reply is written. */
 final class PendingCommand {
-    /** The slots that the command is limited to; none for a scan of all keys. */
+    /** The {@linkplain PoolTable.Pool#getClusterSlot cluster slots} that the command is limited to; none for a scan of all keys. */
     final int[] slots;
 
     final boolean isWrite;

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.Slots;
 import io.shardgate.router.Router;
 import java.util.BitSet;
 import java.util.Collection;
@@ -33,6 +32,7 @@ final class PipelineFailures {
     private final Set<Integer> refusedGroupIds = new HashSet<>();
     private long groupRefusalEndNanos;
     private @Nullable BitSet refusedSlots;
+    private boolean areAllSlotsRefused;
     private boolean arePlainWritesRefused;
 
     PipelineFailures(Router router, ClientChannel channel) {
@@ -70,19 +70,20 @@ final class PipelineFailures {
     }
 
     void refuseAllSlots() {
-        getRefusedSlots().set(0, Slots.SLOT_COUNT);
+        areAllSlotsRefused = true;
     }
 
     /** Ends the refusals, because the next input may be the client's reaction to the errors. */
     void clearRefusals() {
         refusedSlots = null;
+        areAllSlotsRefused = false;
         refusedGroupIds.clear();
         arePlainWritesRefused = false;
     }
 
     boolean isRefused(PendingCommand command) {
         for (int slot : command.slots) {
-            if ((refusedSlots != null && refusedSlots.get(slot)) || isGroupRefused(slot)) {
+            if (areAllSlotsRefused || (refusedSlots != null && refusedSlots.get(slot)) || isGroupRefused(slot)) {
                 return true;
             }
         }

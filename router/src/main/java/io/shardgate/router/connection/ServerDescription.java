@@ -7,6 +7,7 @@ import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.Router;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** {@code INFO}, {@code COMMAND} and {@code CONFIG GET}: a router describes itself as one standalone Redis server. */
 final class ServerDescription {
@@ -38,7 +40,10 @@ final class ServerDescription {
         sections.put("Persistence", "loading:" + (router.isReady() ? 0 : 1));
         sections.put("Replication", "role:master\r\nconnected_slaves:0");
         sections.put("Cluster", "cluster_enabled:0");
-        sections.put("Shardgate", "cluster_id:" + router.getClusterId() + "\r\nshard_count:" + router.getShardCount());
+        sections.put(
+                "Shardgate",
+                "cluster_id:" + router.getClusterId() + "\r\nshard_count:" + router.getShardCount()
+                        + describePools(router.getPools()));
         List<String> names = listLowerCaseArguments(arguments, 1);
         boolean isAll =
                 names.isEmpty() || names.contains("all") || names.contains("default") || names.contains("everything");
@@ -91,6 +96,14 @@ final class ServerDescription {
     static CommandException createSubcommandError(byte[][] arguments, String commandName, String supportedNames) {
         return new CommandException("ERR unknown subcommand or wrong number of arguments for "
                 + Arguments.quoteArgument(arguments[1]) + ". " + commandName + " supports " + supportedNames + ".");
+    }
+
+    private static String describePools(PoolTable pools) {
+        return pools.hasPools()
+                ? pools.listPools().stream()
+                        .map(pool -> pool.name() + "=" + pool.shardCount())
+                        .collect(Collectors.joining(",", "\r\npools:", ""))
+                : "";
     }
 
     private static boolean matchesName(String pattern, String name) {

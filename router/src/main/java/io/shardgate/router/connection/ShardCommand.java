@@ -1,10 +1,14 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
+import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.protocol.command.ScanCursors;
+import io.shardgate.protocol.command.UnknownPoolException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,21 +16,20 @@ import java.util.TreeMap;
 /** The part of a client's command that one shard executes. */
 record ShardCommand(int shardId, DataCommand command) {
     /** Returns one part for each shard that {@code command} names, each with its keys in their original order. */
-    static List<ShardCommand> splitCommand(DataCommand command, int shardCount) {
+    static List<ShardCommand> splitCommand(DataCommand command, PoolTable pools) {
         if (command.slot() != DataCommand.MULTIPLE_SLOTS) {
-            return List.of(new ShardCommand(Slots.getShardId(command.slot(), shardCount), command));
+            return List.of(new ShardCommand(pools.getPoolOfCommand(command).getShardId(command.slot()), command));
         }
         if (command.type() == CommandType.SCAN) {
-            int shardId = Slots.getShardId(InternalCommands.getScanSlot(command), shardCount);
-            return List.of(new ShardCommand(
-                    shardId, InternalCommands.createScan(command, Slots.getLastSlot(shardId, shardCount))));
+            PoolTable.Pool pool = getScanPool(command, pools);
+            int shardId = pool.getShardId(InternalCommands.getScanSlot(command));
+            return List.of(new ShardCommand(shardId, InternalCommands.createScan(command, pool.getLastSlot(shardId))));
         }
         Map<Integer, List<byte[]>> argumentsByShardId = new TreeMap<>();
         for (byte[] key : command.getKeys()) {
             argumentsByShardId
                     .computeIfAbsent(
-                            computeShardId(key, shardCount),
-                            shardId -> new ArrayList<>(List.of(command.arguments()[0])))
+                            pools.computeShardId(key), shardId -> new ArrayList<>(List.of(command.arguments()[0])))
                     .add(key);
         }
         List<ShardCommand> parts = new ArrayList<>();
@@ -41,7 +44,31 @@ record ShardCommand(int shardId, DataCommand command) {
         return parts;
     }
 
-    static int computeShardId(byte[] key, int shardCount) {
-        return Slots.getShardId(Slots.computeSlot(key), shardCount);
+    /** Returns the cluster slots of all {@code parts}, with repetitions; none for a scan of all keys. */
+    static int[] listClusterSlots(List<ShardCommand> parts, PoolTable pools) {
+        return parts.size() == 1
+                ? parts.getFirst().listClusterSlots(pools)
+                : parts.stream()
+                        .flatMapToInt(part -> Arrays.stream(part.listClusterSlots(pools)))
+                        .toArray();
+    }
+
+    int[] listClusterSlots(PoolTable pools) {
+        PoolTable.Pool pool = pools.getPoolOfShard(shardId);
+        int[] slots = command.listSlots();
+        for (int index = 0; index < slots.length; index++) {
+            slots[index] = pool.getClusterSlot(slots[index]);
+        }
+        return slots;
+    }
+
+    private static PoolTable.Pool getScanPool(DataCommand scan, PoolTable pools) {
+        int poolIndex = ScanCursors.getPoolIndex(ScanCursors.parseCursor(scan.arguments()[1]));
+        if (poolIndex >= pools.getPoolCount()) {
+            throw pools.hasPools()
+                    ? new UnknownPoolException("invalid cursor")
+                    : new CommandException(ScanCursors.INVALID_CURSOR_ERROR);
+        }
+        return pools.getPool(poolIndex);
     }
 }

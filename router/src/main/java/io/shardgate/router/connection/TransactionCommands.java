@@ -5,12 +5,12 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.protocol.command.InternalCommands.Watch;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.Router;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,6 +112,10 @@ final class TransactionCommands {
 
     byte[] queueCommand(byte[][] arguments) {
         DataCommand command = CommandTable.parseQueuedCommand(arguments);
+        if (router.getPools().hasPools()) {
+            // An unknown pool must be reported now, while the command can be repeated after a refresh.
+            var _ = streamClusterSlots(command).toArray();
+        }
         reserveBytes(ConnectionMemory.estimateBytes(arguments) + ENTRY_OVERHEAD_BYTES);
         transaction.commands.add(command);
         return QUEUED;
@@ -138,7 +142,7 @@ final class TransactionCommands {
             Map<Integer, Integer> partIndexesByShardId = new TreeMap<>();
             for (int i = 0; i < keys.size(); i++) {
                 DataCommand read = InternalCommands.createWatch(keys.get(i));
-                int shardId = ShardCommand.computeShardId(keys.get(i), router.getShardCount());
+                int shardId = router.getPools().computeShardId(keys.get(i));
                 partIndexes[i] = partIndexesByShardId.computeIfAbsent(shardId, _ -> parts.size());
                 if (partIndexes[i] == parts.size()) {
                     parts.add(new ShardCommand(shardId, read));
@@ -152,7 +156,12 @@ final class TransactionCommands {
         }
         transaction.watchedKeys.addAll(watchedKeys);
         pipeline.addCommand(
-                new PendingCommand(keys.stream().mapToInt(Slots::computeSlot).toArray(), false, isResp3),
+                new PendingCommand(
+                        keys.stream()
+                                .mapToInt(router.getPools()::computeClusterSlot)
+                                .toArray(),
+                        false,
+                        isResp3),
                 requestBytes,
                 pending -> dataCommands.sendParts(pending, parts, results -> {
                     for (int i = 0; i < partIndexes.length; i++) {
@@ -178,13 +187,21 @@ final class TransactionCommands {
         queued.commands.forEach(command -> DataCommands.checkPlainIncrement(router, command));
         DataCommands.checkReady(router);
         int[] slots = IntStream.concat(
-                        queued.watchedKeys.stream().mapToInt(watchedKey -> Slots.computeSlot(watchedKey.key)),
-                        queued.commands.stream().flatMapToInt(command -> Arrays.stream(command.listSlots())))
+                        queued.watchedKeys.stream()
+                                .mapToInt(watchedKey -> router.getPools().computeClusterSlot(watchedKey.key)),
+                        queued.commands.stream().flatMapToInt(this::streamClusterSlots))
                 .distinct()
                 .toArray();
         boolean isWrite = queued.commands.stream().anyMatch(DataCommand::isWrite);
         pipeline.addCommand(
                 new PendingCommand(slots, isWrite, isResp3), queued.byteCount, pending -> sendExec(pending, queued));
+    }
+
+    private IntStream streamClusterSlots(DataCommand command) {
+        PoolTable pools = router.getPools();
+        return command.slot() == DataCommand.MULTIPLE_SLOTS
+                ? command.getKeys().stream().mapToInt(pools::computeClusterSlot)
+                : IntStream.of(pools.getPoolOfCommand(command).getClusterSlot(command.slot()));
     }
 
     /** Runs after every {@code WATCH} of the transaction has completed, because they share slots. */
@@ -198,7 +215,10 @@ final class TransactionCommands {
             }
             watches.add(new Watch(watchedKey.key, watchedKey.sequence));
         }
-        if (queued.commands.size() > MAX_INLINE_COMMAND_COUNT) {
+        if (pending.slots.length > 1) {
+            // The command table does not distinguish the equal slots of different pools.
+            pipeline.completeCommand(pending, null, RespWriter.encodeError(CommandTable.CROSS_SLOT_ERROR));
+        } else if (queued.commands.size() > MAX_INLINE_COMMAND_COUNT) {
             router.runOnWorker(() -> prepareExec(pending, queued, watches, abortReply), Runnable::run);
         } else {
             prepareExec(pending, queued, watches, abortReply).run();
@@ -213,12 +233,11 @@ final class TransactionCommands {
         } catch (CommandException error) {
             return () -> pipeline.completeCommand(pending, null, RespWriter.encodeError(error.getMessage()));
         }
-        return () ->
-                dataCommands.sendParts(pending, ShardCommand.splitCommand(exec, router.getShardCount()), results -> {
-                    byte[] reply = results[0].reply();
-                    boolean isAborted = Arrays.equals(reply, RespValues.NULL);
-                    pipeline.completeCommand(pending, null, isAborted ? abortReply : insertLocalReplies(queued, reply));
-                });
+        return () -> dataCommands.sendParts(pending, ShardCommand.splitCommand(exec, router.getPools()), results -> {
+            byte[] reply = results[0].reply();
+            boolean isAborted = Arrays.equals(reply, RespValues.NULL);
+            pipeline.completeCommand(pending, null, isAborted ? abortReply : insertLocalReplies(queued, reply));
+        });
     }
 
     private static byte[] insertLocalReplies(Transaction queued, byte[] reply) {

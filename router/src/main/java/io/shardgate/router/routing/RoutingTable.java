@@ -4,7 +4,10 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MapChecksums;
+import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +26,8 @@ public final class RoutingTable {
     private final Map<Peer, Node> nodesByPeer = new HashMap<>();
     private final MapChecksums checksums = new MapChecksums();
     private Shard[] shards = new Shard[0];
+    private PoolTable pools = PoolTable.createInitial(0, 0);
+    private PoolCatalog catalog = PoolCatalog.EMPTY;
     private long clusterId;
     private long streamId;
 
@@ -34,10 +39,58 @@ public final class RoutingTable {
     public boolean bindCluster(long offeredClusterId, int shardCount) {
         if (shards.length == 0) {
             clusterId = offeredClusterId;
-            shards = new Shard[shardCount];
-            Arrays.setAll(shards, shardId -> new Shard());
+            setPools(PoolTable.createInitial(clusterId, shardCount));
         }
-        return clusterId == offeredClusterId && shards.length == shardCount;
+        return clusterId == offeredClusterId && pools.getPool(0).shardCount() == shardCount;
+    }
+
+    public PoolTable getPools() {
+        return pools;
+    }
+
+    /**
+     * Adds the pools of {@code offered} that the table lacks, and returns them. Their shards have no routes yet. A conflict, as
+     * after a restore from an older backup, stops the process, because its clients would read and write the wrong shards.
+     */
+    public List<PoolDefinition> learnPools(PoolCatalog offered) {
+        int formerCount = catalog.pools().size();
+        catalog = catalog.mergeWith(offered.withoutProposal());
+        if (catalog.pools().size() > formerCount) {
+            setPools(catalog.extendTable(pools));
+        }
+        return catalog.pools().subList(formerCount, catalog.pools().size());
+    }
+
+    /** Returns a random shard, if possible one whose primary is responsive and in this router's region. */
+    public int selectNearShardId() {
+        int firstShardId = environment.getRandom().nextInt(shards.length);
+        int selectedId = firstShardId;
+        for (int offset = 0; offset < shards.length; offset++) {
+            int shardId = (firstShardId + offset) % shards.length;
+            Group group = findGroup(shards[shardId].groupId);
+            if (group != null && group.getNode(Role.PRIMARY).health == Node.Health.RESPONSIVE) {
+                selectedId = shardId;
+                if (group.getNode(Role.PRIMARY).distance != Distance.OTHER_REGION) {
+                    break;
+                }
+            }
+        }
+        return selectedId;
+    }
+
+    boolean hasSeveralRegions() {
+        return groupsById.values().stream()
+                        .map(group -> group.route.primary().getLocation().region())
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
+    private void setPools(PoolTable newPools) {
+        Shard[] formerShards = shards;
+        pools = newPools;
+        shards = new Shard[newPools.getShardCount()];
+        Arrays.setAll(shards, shardId -> shardId < formerShards.length ? formerShards[shardId] : new Shard());
     }
 
     public long getClusterId() {

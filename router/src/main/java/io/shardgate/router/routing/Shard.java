@@ -15,10 +15,17 @@ public final class Shard {
     /** The time that the shard last suggested for request IDs, minus the router's time. */
     public long requestIdOffsetMillis;
 
+    /** The requests since the last {@link TrafficReporter} report. */
+    int requestCount;
+
     public final FreshReadStall freshReadStall = new FreshReadStall();
 
     private @Nullable Node sampledNode;
     private long sampledSequence;
+
+    public void countRequest() {
+        requestCount++;
+    }
 
     public void recordPosition(Node node, long committedSequence) {
         sampledNode = node;

@@ -10,6 +10,7 @@ import io.shardgate.core.migration.Format1Migration;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +44,20 @@ public sealed interface ControlEntry {
 
     /** The first entry of each term. The first entry of a group also creates its shards. */
     @Tag(1)
-    record TermBegin(@Tag(1) List<Integer> createdShardIds) implements ControlEntry {}
+    record TermBegin(
+            @Tag(1) List<Integer> createdShardIds,
+            @Tag(2) @Nullable PoolCatalog pools) implements ControlEntry {
+        public TermBegin(List<Integer> createdShardIds) {
+            this(createdShardIds, null);
+        }
+    }
+
+    /**
+     * Merges {@code pools} into the group's catalog, as a TermBegin also does. The group creates its shards of a new pool only if
+     * that turns its own proposal into a pool, so a group that is new or has lost its history never creates them again.
+     */
+    @Tag(40)
+    record PoolChange(@Tag(1) PoolCatalog pools) implements ControlEntry {}
 
     /** Once it has committed, the group may store the tags of {@code formatLevel}. A member that lacks that level stops at it. */
     @Tag(30)

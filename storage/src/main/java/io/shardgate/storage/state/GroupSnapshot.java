@@ -10,6 +10,7 @@ import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.RecoveryPoint;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.log.TermHistory;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param recoveryTerm the term of the last forced recovery, or 0
  * @param recoveries oldest first; format 1 did not record them
  * @param formatLevel 0 if the state was migrated from format 1
+ * @param pools absent if the state was migrated from format 1
  */
 public record GroupSnapshot(
         @Tag(1) long index,
@@ -32,7 +34,8 @@ public record GroupSnapshot(
         @Tag(4) long recoveryTerm,
         @Tag(5) List<Shard> shards,
         @Tag(10) List<RecoveryPoint> recoveries,
-        @Tag(30) int formatLevel) {
+        @Tag(30) int formatLevel,
+        @Tag(40) @Nullable PoolCatalog pools) {
     private static final RecordCodec<GroupSnapshot> CODEC = new RecordCodec<>(GroupSnapshot.class);
     public static final String FILE_NAME = "group";
 

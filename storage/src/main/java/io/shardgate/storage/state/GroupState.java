@@ -8,6 +8,7 @@ import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.LogPosition;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.RecoveryPoint;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
@@ -27,6 +28,7 @@ import io.shardgate.storage.shard.ShardReplica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ public final class GroupState {
 
     private long knownCommitIndex;
     private List<RecoveryPoint> recoveries = List.of();
+    private PoolCatalog pools = PoolCatalog.EMPTY;
     private int formatLevel;
     private long changeCount;
     private boolean isAdvancing;
@@ -75,6 +78,10 @@ public final class GroupState {
     /** Returns the level whose tags this group may log and store. */
     public int getFormatLevel() {
         return formatLevel;
+    }
+
+    public PoolCatalog getPools() {
+        return pools;
     }
 
     public long getCommitIndex() {
@@ -131,7 +138,8 @@ public final class GroupState {
                 getRecoveryTerm(),
                 shards.stream().map(ShardState::createSnapshot).toList(),
                 recoveries,
-                formatLevel);
+                formatLevel,
+                pools);
     }
 
     /** Replaces the state. A shard whose store the node lacks is damaged. */
@@ -140,6 +148,7 @@ public final class GroupState {
         Arrays.fill(shardsById, null);
         snapshot.shards().forEach(saved -> attachReplica(addShard(new ShardState(saved))));
         formatLevel = Math.max(FormatLevels.MIN_SUPPORTED, snapshot.formatLevel());
+        pools = Objects.requireNonNullElse(snapshot.pools(), PoolCatalog.EMPTY);
         commitIndex = snapshot.index();
         knownCommitIndex = commitIndex;
         recoveries = snapshot.listAllRecoveries();
@@ -247,9 +256,10 @@ public final class GroupState {
     }
 
     private void commitControlEntry(ControlEntry control, long term) {
-        ShardTransitions.applyControlEntry(control, commitIndex, member.getGroupId(), this::changeShard);
+        ShardTransitions.applyControlEntry(control, commitIndex, member.getGroupId(), pools, this::changeShard);
+        pools = ShardTransitions.mergePools(pools, control);
         switch (control) {
-            case TermBegin _, NoOperation _, CommitSetChange _, MoveEntry _ -> {}
+            case TermBegin _, ControlEntry.PoolChange _, NoOperation _, CommitSetChange _, MoveEntry _ -> {}
             case FormatLevelRaise entry -> raiseFormatLevel(entry.formatLevel());
             case RecoveryBegin entry -> commitRecovery(entry, term);
             case ControlEntry.ScrubEntry entry -> commitScrubEntry(entry);
@@ -290,9 +300,10 @@ public final class GroupState {
     /** Returns whether the stores exist that {@code control} begins empty. Otherwise the commit resumes once they do. */
     private boolean prepareStores(ControlEntry control) {
         List<StoreId> storeIds = new ArrayList<>();
-        if (control instanceof TermBegin entry) {
-            entry.createdShardIds().forEach(shardId -> storeIds.add(new StoreId(shardId, 0)));
-        } else if (control instanceof RecoveryBegin entry) {
+        ShardTransitions.listCreatedShardIds(control, member.getGroupId(), pools).stream()
+                .filter(shardId -> findShard(shardId) == null)
+                .forEach(shardId -> storeIds.add(new StoreId(shardId, 0)));
+        if (control instanceof RecoveryBegin entry) {
             entry.keptShards().stream()
                     .filter(kept -> kept.lostRange().first() == 1)
                     .forEach(kept -> storeIds.add(new StoreId(kept.shardId(), kept.storeMoveId())));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.MoveInAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
@@ -20,6 +21,7 @@ public final class LogProjection {
 
     private final int groupId;
     private final TreeMap<Integer, ShardState> shardsById = new TreeMap<>();
+    private PoolCatalog pools;
     private long index;
     private long recoveryTerm;
     private @Nullable MovedStore movedStore;
@@ -27,6 +29,7 @@ public final class LogProjection {
 
     public LogProjection(MemberData data) {
         groupId = data.member().getGroupId();
+        pools = data.state().getPools();
         index = data.state().getCommitIndex();
         recoveryTerm = data.state().getRecoveryTerm();
         data.state()
@@ -85,7 +88,9 @@ public final class LogProjection {
                 control,
                 index,
                 groupId,
+                pools,
                 (shardId, transition) ->
                         transition.accept(shardsById.computeIfAbsent(shardId, ShardState::createUnknown)));
+        pools = ShardTransitions.mergePools(pools, control);
     }
 }

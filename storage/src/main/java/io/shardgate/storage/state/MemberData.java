@@ -5,6 +5,7 @@ import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.Disk;
 import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.runtime.NodeContext;
@@ -23,7 +24,8 @@ public record MemberData(
         LocalMember member = new LocalMember(context);
         byte[] content = context.disk().readStateFile(GroupSnapshot.FILE_NAME);
         GroupSnapshot saved = content == null
-                ? new GroupSnapshot(0, List.of(), 1, 0, List.of(), List.of(), FormatLevels.MIN_SUPPORTED)
+                ? new GroupSnapshot(
+                        0, List.of(), 1, 0, List.of(), List.of(), FormatLevels.MIN_SUPPORTED, PoolCatalog.EMPTY)
                 : GroupSnapshot.decodeSnapshot(content, context.environment().getMaxFormatLevel());
         LogStore store = openLog(context.disk(), saved);
         if (member.getClusterId() == 0 && store.getLastIndex() > 0) {

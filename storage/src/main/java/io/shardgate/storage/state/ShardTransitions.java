@@ -6,6 +6,7 @@ import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.MoveState.Stage;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.Activate;
@@ -24,6 +25,7 @@ import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -46,16 +48,17 @@ final class ShardTransitions {
 
     /** Passes each shard that {@code control} changes, with its transition, to {@code shardChanger}, which must run that. */
     static void applyControlEntry(
-            ControlEntry control, long index, int groupId, BiConsumer<Integer, Consumer<ShardState>> shardChanger) {
+            ControlEntry control,
+            long index,
+            int groupId,
+            PoolCatalog pools,
+            BiConsumer<Integer, Consumer<ShardState>> shardChanger) {
+        for (int shardId : listCreatedShardIds(control, groupId, pools)) {
+            shardChanger.accept(shardId, shard -> createShard(shard, groupId));
+        }
         if (control instanceof MoveEntry entry) {
             shardChanger.accept(entry.shardId(), shard -> applyEntry(shard, entry, index));
-        } else if (control instanceof TermBegin entry) {
-            for (int shardId : entry.createdShardIds()) {
-                shardChanger.accept(shardId, shard -> {
-                    shard.route = new ShardRoute(shardId, 1, groupId);
-                    shard.phase = ShardPhase.OWNED;
-                });
-            }
+
         } else if (control instanceof RecoveryBegin entry) {
             for (DroppedShard dropped : entry.droppedShards()) {
                 shardChanger.accept(
@@ -65,6 +68,31 @@ final class ShardTransitions {
                 shardChanger.accept(
                         kept.shardId(), shard -> keepRecoveredShard(shard, kept, groupId, entry.highestMoveId()));
             }
+        }
+    }
+
+    /** Returns the catalog that follows {@code pools} once {@code control} has taken effect. */
+    static PoolCatalog mergePools(PoolCatalog pools, ControlEntry control) {
+        return switch (control) {
+            case TermBegin entry -> pools.mergeWith(Objects.requireNonNullElse(entry.pools(), PoolCatalog.EMPTY));
+            case ControlEntry.PoolChange entry -> pools.mergeWith(entry.pools());
+            default -> pools;
+        };
+    }
+
+    /** Returns the shards that {@code control} creates, unless the group knows them. {@code pools} is the catalog before it. */
+    static List<Integer> listCreatedShardIds(ControlEntry control, int groupId, PoolCatalog pools) {
+        if (pools.isProposalAcceptedBy(mergePools(pools, control))) {
+            return pools.listProposedShardIds(groupId);
+        }
+        return control instanceof TermBegin entry ? entry.createdShardIds() : List.of();
+    }
+
+    /** A forced recovery may have kept or dropped the shard already. */
+    private static void createShard(ShardState shard, int groupId) {
+        if (shard.route.generation() == 0) {
+            shard.route = new ShardRoute(shard.getShardId(), 1, groupId);
+            shard.phase = ShardPhase.OWNED;
         }
     }
 

@@ -84,7 +84,13 @@ public final class UnusedStores {
     private boolean isUnused(StoreId storeId, GroupSnapshot saved, Map<Integer, GroupSnapshot.Shard> savedShards) {
         GroupSnapshot.Shard shard = savedShards.get(storeId.shardId());
         ShardState current = data.state().findShard(storeId.shardId());
-        if (current == null) {
+        if (current == null
+                && data.state()
+                        .getPools()
+                        .listProposedShardIds(data.member().getGroupId())
+                        .contains(storeId.shardId())) {
+            return false;
+        } else if (current == null) {
             // A recovered history does not know the shard, which belongs to another group.
             return saved.recoveries().stream()
                     .anyMatch(recovery ->

@@ -1,0 +1,113 @@
+package io.shardgate.coordinator.balance;
+
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Shard;
+import io.shardgate.coordinator.state.SustainedLoad;
+import io.shardgate.core.message.MapMessage.TrafficReport;
+import io.shardgate.core.runtime.Peer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the region from which most of each unbound shard's requests keep coming, from the routers' reports. */
+final class TrafficOrigins {
+    /** It is above one half, so that a shard with evenly divided traffic does not alternate between two regions. */
+    private static final double MIN_SHARE = 0.6;
+
+    /** The required excess over one half, in standard deviations of an even division. It protects quiet shards from noise. */
+    private static final double MIN_STANDARD_DEVIATIONS = 6;
+
+    private static final long REPORT_VALIDITY_MILLIS = 2 * TrafficReport.INTERVAL_MILLIS;
+
+    private record ReceivedReport(TrafficReport report, long receivedAtMillis) {}
+
+    /** The consecutive intervals in which {@code region} has sent more than half of a shard's requests. */
+    record Majority(String region, int intervalCount, double regionRequestCount, double totalRequestCount) {
+        double getShare() {
+            return regionRequestCount / totalRequestCount;
+        }
+    }
+
+    private final Map<Peer, ReceivedReport> reportsByRouter = new LinkedHashMap<>();
+    private final Map<Integer, Majority> majoritiesByShardId = new HashMap<>();
+
+    void recordReport(Peer router, TrafficReport report, long nowMillis) {
+        reportsByRouter.put(router, new ReceivedReport(report, nowMillis));
+    }
+
+    /** Returns null unless one region's majority has lasted as long as a change of load must. */
+    @Nullable
+    Majority findSustainedMajority(int shardId) {
+        Majority majority = majoritiesByShardId.get(shardId);
+        return majority != null
+                        && majority.intervalCount() >= SustainedLoad.MAJORITY_COUNT
+                        && majority.getShare()
+                                >= Math.max(
+                                        MIN_SHARE,
+                                        0.5 + MIN_STANDARD_DEVIATIONS * 0.5 / Math.sqrt(majority.totalRequestCount()))
+                ? majority
+                : null;
+    }
+
+    void closeInterval(ClusterState state, long intervalMillis, long nowMillis) {
+        reportsByRouter.values().removeIf(received -> nowMillis - received.receivedAtMillis() > REPORT_VALIDITY_MILLIS);
+        Map<String, double[]> countsByRegion =
+                sumRequestCounts(state.getShards().size(), intervalMillis);
+        for (Shard shard : state.getShards()) {
+            String topRegion = "";
+            double topCount = 0;
+            double reportedCount = 0;
+            for (Map.Entry<String, double[]> region : countsByRegion.entrySet()) {
+                double count = region.getValue()[shard.id];
+                reportedCount += count;
+                if (count > topCount) {
+                    topCount = count;
+                    topRegion = region.getKey();
+                }
+            }
+            // Routers that cannot reach this coordinator send no report, but the shard's group still counts their
+            // requests.
+            double totalCount = Math.max(reportedCount, shard.load.sustained.getLatestRate() * intervalMillis / 1000);
+            Group owner = state.getGroups().get(shard.getRoute().groupId());
+            if (!shard.getBoundRegion().isEmpty()
+                    || owner == null
+                    || !owner.isServing()
+                    || (totalCount > 0 && (topRegion.isEmpty() || 2 * topCount <= totalCount))) {
+                majoritiesByShardId.remove(shard.id);
+            } else if (totalCount > 0) {
+                majoritiesByShardId.merge(
+                        shard.id, new Majority(topRegion, 1, topCount, totalCount), TrafficOrigins::extendMajority);
+            }
+        }
+    }
+
+    private static Majority extendMajority(Majority earlier, Majority latest) {
+        return earlier.region().equals(latest.region())
+                ? new Majority(
+                        latest.region(),
+                        earlier.intervalCount() + 1,
+                        earlier.regionRequestCount() + latest.regionRequestCount(),
+                        earlier.totalRequestCount() + latest.totalRequestCount())
+                : latest;
+    }
+
+    /** Scales each router's latest report to {@code intervalMillis}. The arrays are indexed by shard ID. */
+    private Map<String, double[]> sumRequestCounts(int shardCount, long intervalMillis) {
+        Map<String, double[]> countsByRegion = new TreeMap<>();
+        for (ReceivedReport received : reportsByRouter.values()) {
+            TrafficReport report = received.report();
+            double[] counts = countsByRegion.computeIfAbsent(report.region(), _ -> new double[shardCount]);
+            for (int index = 0; index < report.shardIds().size(); index++) {
+                int shardId = report.shardIds().get(index);
+                if (shardId < shardCount) {
+                    counts[shardId] +=
+                            (double) report.requestCounts().get(index) * intervalMillis / report.elapsedMillis();
+                }
+            }
+        }
+        return countsByRegion;
+    }
+}

@@ -1,0 +1,48 @@
+package io.shardgate.core.topology;
+
+import io.shardgate.core.codec.Tag;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A named pool. Only its binding to a region ever changes.
+ *
+ * @param identity distinguishes the pools that coordinators have proposed for one index, of which the highest wins
+ * @param initialGroupIds the groups that create the shards, in turn
+ * @param region the only region that may hold the shards, or empty
+ * @param bindingVersion increases with each change of {@code region}
+ */
+public record PoolDefinition(
+        @Tag(1) String name,
+        @Tag(2) long identity,
+        @Tag(3) int firstShardId,
+        @Tag(4) int shardCount,
+        @Tag(5) List<Integer> initialGroupIds,
+        @Tag(6) String region,
+        @Tag(7) long bindingVersion) {
+    static final Comparator<PoolDefinition> VERSION_ORDER = Comparator.comparingLong(PoolDefinition::identity)
+            .thenComparingLong(PoolDefinition::bindingVersion)
+            .thenComparing(PoolDefinition::region);
+
+    public List<ShardRoute> listInitialRoutes() {
+        return IntStream.range(firstShardId, firstShardId + shardCount)
+                .mapToObj(shardId -> new ShardRoute(shardId, 1, initialGroupIds.get(shardId % initialGroupIds.size())))
+                .toList();
+    }
+
+    public List<Integer> listInitialShardIds(int groupId) {
+        return listInitialRoutes().stream()
+                .filter(route -> route.groupId() == groupId)
+                .map(ShardRoute::shardId)
+                .toList();
+    }
+
+    public PoolDefinition withInitialGroups(List<Integer> groupIds) {
+        return new PoolDefinition(name, identity, firstShardId, shardCount, groupIds, region, bindingVersion);
+    }
+
+    public PoolDefinition withBinding(String newRegion, long newVersion) {
+        return new PoolDefinition(name, identity, firstShardId, shardCount, initialGroupIds, newRegion, newVersion);
+    }
+}

@@ -1,0 +1,196 @@
+package io.shardgate.protocol.command;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.shardgate.protocol.ClusterIds;
+import io.shardgate.protocol.Slots;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps keys to the shards of a cluster. In a cluster with pools, a hash tag that starts with {@code @NAME:} selects a pool, and
+ * every other key is in the default pool. Pools are only appended, so an outdated table lacks pools but is never wrong.
+ * Instances are immutable.
+ */
+public final class PoolTable {
+    public static final String DEFAULT_POOL_NAME = "default";
+
+    /** Includes the default pool. A scan cursor has 6 bits for the pool index. */
+    public static final int MAX_POOL_COUNT = 64;
+
+    /** The limit for all pools together. */
+    public static final int MAX_SHARD_COUNT = Slots.SLOT_COUNT;
+
+    private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,32}");
+
+    /** Consecutive shards that divide their own 16,384 slots among them. */
+    public record Pool(int index, String name, int firstShardId, int shardCount) {
+        public int getShardId(int slot) {
+            return firstShardId + Slots.getShardId(slot, shardCount);
+        }
+
+        public int getFirstSlot(int shardId) {
+            return Slots.getFirstSlot(shardId - firstShardId, shardCount);
+        }
+
+        public int getLastSlot(int shardId) {
+            return Slots.getLastSlot(shardId - firstShardId, shardCount);
+        }
+
+        /** Returns a number for {@code slot} that is unique among the slots of all pools. */
+        public int getClusterSlot(int slot) {
+            return index * Slots.SLOT_COUNT + slot;
+        }
+    }
+
+    private final boolean hasPools;
+    private final Pool[] pools;
+    private final byte[][] tagPrefixes;
+
+    private PoolTable(boolean hasPools, Pool... pools) {
+        this.hasPools = hasPools;
+        this.pools = pools;
+        tagPrefixes = new byte[pools.length][];
+        Arrays.setAll(tagPrefixes, index -> ("@" + pools[index].name() + ":").getBytes(US_ASCII));
+    }
+
+    /** Returns the table that has only the default pool. */
+    public static PoolTable createInitial(long clusterId, int defaultShardCount) {
+        return new PoolTable(ClusterIds.hasPools(clusterId), new Pool(0, DEFAULT_POOL_NAME, 0, defaultShardCount));
+    }
+
+    /**
+     * Returns this table with a further pool.
+     *
+     * @throws IllegalArgumentException if the name is invalid or in use, or if a limit is exceeded
+     */
+    public PoolTable withPool(String name, int shardCount) {
+        int freeShardCount = MAX_SHARD_COUNT - getShardCount();
+        if (!hasPools) {
+            throw new IllegalArgumentException(
+                    "the cluster was created without --pool, so '@' has no meaning in its keys, and a pool could hide some of them");
+        } else if (!NAME_PATTERN.matcher(name).matches()) {
+            throw new IllegalArgumentException(
+                    "pool name '" + name + "' must have 1 to 32 ASCII letters, digits, '.', '_' or '-'");
+        } else if (findPoolByName(name) != null) {
+            throw new IllegalArgumentException("pool name '" + name + "' is already in use");
+        } else if (pools.length == MAX_POOL_COUNT) {
+            throw new IllegalArgumentException(
+                    "pool '" + name + "' exceeds the limit of " + MAX_POOL_COUNT + " pools, the default one included");
+        } else if (shardCount < 1 || shardCount > freeShardCount) {
+            throw new IllegalArgumentException(
+                    "shardCount=" + shardCount + " of pool '" + name + "' must be positive, and at most the "
+                            + freeShardCount + " that remain of the cluster's limit of " + MAX_SHARD_COUNT);
+        }
+        Pool[] extended = Arrays.copyOf(pools, pools.length + 1);
+        extended[pools.length] = new Pool(pools.length, name, getShardCount(), shardCount);
+        return new PoolTable(true, extended);
+    }
+
+    /** Returns whether the cluster was created with pools, even if this table lists none yet. */
+    public boolean hasPools() {
+        return hasPools;
+    }
+
+    public List<Pool> listPools() {
+        return List.of(pools);
+    }
+
+    public int getPoolCount() {
+        return pools.length;
+    }
+
+    /** Returns the number of shards in all pools. */
+    public int getShardCount() {
+        Pool last = pools[pools.length - 1];
+        return last.firstShardId() + last.shardCount();
+    }
+
+    public Pool getPool(int poolIndex) {
+        return pools[poolIndex];
+    }
+
+    public @Nullable Pool findPoolByName(String name) {
+        return Arrays.stream(pools)
+                .filter(pool -> pool.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public Pool getPoolOfShard(int shardId) {
+        int index = pools.length - 1;
+        while (pools[index].firstShardId() > shardId) {
+            index--;
+        }
+        return pools[index];
+    }
+
+    /** Returns the shard of a result of {@link Pool#getClusterSlot}. */
+    public int getShardId(int clusterSlot) {
+        return pools[clusterSlot / Slots.SLOT_COUNT].getShardId(clusterSlot % Slots.SLOT_COUNT);
+    }
+
+    /** Throws {@link UnknownPoolException} like {@link #getPoolOfKey}. */
+    public int computeClusterSlot(byte[] key) {
+        return getPoolOfKey(key).getClusterSlot(Slots.computeSlot(key));
+    }
+
+    /** Throws {@link UnknownPoolException} like {@link #getPoolOfKey}. */
+    public int computeShardId(byte[] key) {
+        return getPoolOfKey(key).getShardId(Slots.computeSlot(key));
+    }
+
+    /** Throws {@link UnknownPoolException} if the hash tag of {@code key} names a pool that this table lacks. */
+    public Pool getPoolOfKey(byte[] key) {
+        return hasPools ? getPoolOfTag(Slots.getHashTag(key)) : pools[0];
+    }
+
+    /**
+     * Returns the pool of a command that has a single slot.
+     *
+     * @throws CommandException {@code CROSSSLOT} if its keys are in different pools
+     * @throws UnknownPoolException if one of its keys names a pool that this table lacks
+     */
+    public Pool getPoolOfCommand(DataCommand command) {
+        if (!hasPools) {
+            return pools[0];
+        } else if (command.type() == CommandType.SCAN) {
+            return getPoolOfTag(Objects.requireNonNull(
+                    ScanOptions.parseKeyScanOptions(command.arguments(), 2).findHashTag()));
+        }
+        Pool pool = null;
+        if (command.steps().isEmpty()) {
+            for (byte[] key : command.getKeys()) {
+                pool = requireSamePool(pool, getPoolOfKey(key));
+            }
+        }
+        for (DataCommand step : command.steps()) {
+            pool = requireSamePool(pool, getPoolOfCommand(step));
+        }
+        return Objects.requireNonNull(pool);
+    }
+
+    private static Pool requireSamePool(@Nullable Pool previous, Pool next) {
+        if (previous != null && previous.index() != next.index()) {
+            throw new CommandException(CommandTable.CROSS_SLOT_ERROR);
+        }
+        return next;
+    }
+
+    private Pool getPoolOfTag(byte[] tag) {
+        int prefixLength = tag.length > 0 && tag[0] == '@' ? Slots.findByte(tag, ':', 1) + 1 : Integer.MAX_VALUE;
+        if (prefixLength > tag.length) {
+            return pools[0];
+        }
+        for (int index = 0; index < pools.length; index++) {
+            if (Arrays.equals(tag, 0, prefixLength, tagPrefixes[index], 0, tagPrefixes[index].length)) {
+                return pools[index];
+            }
+        }
+        throw new UnknownPoolException(
+                "unknown pool " + Arguments.quoteArgument(Arrays.copyOfRange(tag, 1, prefixLength - 1)));
+    }
+}

@@ -1,0 +1,142 @@
+package io.shardgate.router;
+
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.InternalCommands;
+import io.shardgate.protocol.command.ScanCursors;
+import io.shardgate.protocol.command.UnknownPoolException;
+import io.shardgate.router.dispatch.CallDispatcher;
+import io.shardgate.router.dispatch.CallMonitor;
+import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.ShardRequest;
+import io.shardgate.router.routing.RoutingTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Confirms that the router knows every pool that has keys, before it refuses a pool's name or ends a scan. A fresh read of any
+ * one group shows that, because every group stores a pool's proposal before its shards exist. No coordinator is needed.
+ */
+public final class PoolRefresher {
+    private static final String UNCONFIRMED_REASON = "the router cannot confirm the cluster's list of pools";
+    private static final long PROPOSAL_POLL_NANOS = MILLISECONDS.toNanos(50);
+
+    /** What is known about the router's pools since a command arrived. */
+    public enum Outcome {
+        NOT_REFRESHED,
+        CONFIRMED,
+        UNCONFIRMED;
+
+        public String formatError(UnknownPoolException error) {
+            return this == CONFIRMED ? "ERR " + error.getMessage() : "TRYAGAIN " + UNCONFIRMED_REASON;
+        }
+    }
+
+    private record Waiter(long deadlineNanos, Consumer<Outcome> callback) {}
+
+    private final Environment environment;
+    private final RoutingTable routes;
+    private final CallDispatcher dispatcher;
+    private final CallMonitor monitor;
+    private List<Waiter> waiters = new ArrayList<>();
+    private boolean isReading;
+
+    PoolRefresher(Environment environment, RoutingTable routes, CallDispatcher dispatcher, CallMonitor monitor) {
+        this.environment = environment;
+        this.routes = routes;
+        this.dispatcher = dispatcher;
+        this.monitor = monitor;
+    }
+
+    /** Runs {@code callback} in a later event. Concurrent callers share one read, which starts after their calls. */
+    public void refreshPools(long deadlineNanos, Consumer<Outcome> callback) {
+        waiters.add(new Waiter(deadlineNanos, callback));
+        scheduleRead(0);
+    }
+
+    /** Adds the pool index to the cursor of {@code page}. At the end of a pool, the cursor becomes the start of the next one. */
+    void completeScanPage(ShardRequest scan, CallResult page, Consumer<CallResult> callback) {
+        if (page.isError()) {
+            callback.accept(page);
+            return;
+        }
+        int poolIndex = routes.getPools().getPoolOfShard(scan.shardId()).index();
+        List<byte[]> elements = RespValues.splitArray(page.reply());
+        long nodeCursor = ScanCursors.parseCursor(RespValues.readBulkString(elements.getFirst()));
+        int nextPoolIndex = nodeCursor == 0 ? poolIndex + 1 : poolIndex;
+        Consumer<Outcome> completion = outcome -> {
+            boolean isLastPage = nextPoolIndex == routes.getPools().getPoolCount();
+            long cursor = isLastPage ? 0 : ScanCursors.addPoolIndex(nodeCursor, nextPoolIndex);
+            elements.set(
+                    0, new RespWriter().writeBulkString(Long.toString(cursor)).toByteArray());
+            callback.accept(
+                    isLastPage && outcome != Outcome.CONFIRMED
+                            ? CallResult.createError(CallResult.Status.TRYAGAIN, UNCONFIRMED_REASON)
+                            : new CallResult(page.status(), RespValues.joinArray(elements), page.sequence()));
+        };
+        if (nextPoolIndex < routes.getPools().getPoolCount()) {
+            completion.accept(Outcome.NOT_REFRESHED);
+        } else {
+            refreshPools(scan.deadlineNanos(), completion);
+        }
+    }
+
+    private void scheduleRead(long delayNanos) {
+        if (!isReading && !waiters.isEmpty()) {
+            isReading = true;
+            environment.scheduleTask(delayNanos, this::startRead);
+        }
+    }
+
+    private void startRead() {
+        List<Waiter> batch = waiters;
+        waiters = new ArrayList<>();
+        long deadlineNanos = batch.getFirst().deadlineNanos();
+        dispatcher.submitRequest(
+                new ShardRequest(
+                        routes.selectNearShardId(),
+                        InternalCommands.READ_POOLS,
+                        NO_SEQUENCE,
+                        NO_SEQUENCE,
+                        true,
+                        null,
+                        deadlineNanos,
+                        false,
+                        null,
+                        0,
+                        deadlineNanos),
+                result -> finishRead(batch, result));
+        monitor.scheduleTimeoutCheck();
+    }
+
+    private void finishRead(List<Waiter> batch, CallResult result) {
+        boolean isConfirmed = !result.isError() && adoptCatalog(PoolCatalog.decodeReply(result.reply()));
+        long nextReadNanos = environment.getNanoTime() + PROPOSAL_POLL_NANOS;
+        List<Waiter> remaining = new ArrayList<>();
+        for (Waiter waiter : batch) {
+            if (isConfirmed || result.isError() || dispatcher.isDeadlineNear(waiter.deadlineNanos(), nextReadNanos)) {
+                waiter.callback().accept(isConfirmed ? Outcome.CONFIRMED : Outcome.UNCONFIRMED);
+            } else {
+                remaining.add(waiter);
+            }
+        }
+        waiters.addAll(0, remaining);
+        isReading = false;
+        scheduleRead(remaining.isEmpty() ? 0 : PROPOSAL_POLL_NANOS);
+    }
+
+    /** Returns false if the proposal of {@code catalog} may have become a pool that this router lacks. */
+    private boolean adoptCatalog(PoolCatalog catalog) {
+        // Without a coordinator, a shard's first owner leads to its current one.
+        routes.learnPools(catalog)
+                .forEach(pool -> pool.listInitialRoutes().forEach(route -> routes.updateShard(route, false)));
+        int namedPoolCount = routes.getPools().getPoolCount() - 1;
+        return catalog.proposal() == null || namedPoolCount > catalog.pools().size();
+    }
+}
