@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rebuild of a member with three shards, in a group that retains the log of about 200 writes for a follower. */
 class RebuildTest {
@@ -91,6 +92,34 @@ class RebuildTest {
 
         assertThat(snapshotSessionIds).isEmpty();
         assertThat(storeRequests).map(RebuildTest::getShardId).containsOnly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildOutlastsThePinnedLogWhileAPeerStaysDamaged(boolean isBlank) {
+        Fault lastCopyHold = damage.holdCopies(member, 2);
+        startRebuild(isBlank);
+        member.killProcess();
+        Fault repairHold = damage.damageShardAndHoldRepair(follower, 0);
+        member.startProcess();
+        scenario.runForMillis(5_000);
+        storeRequests.clear();
+        snapshotSessionIds.clear();
+
+        // Beside a blank member, the damaged shard has one usable store and takes no writes.
+        for (int index = 0; index < 300; index++) {
+            scenario.completeWrite(scenario.createDeposit(
+                    scenario.players.getShardPlayers(1 + index % 2).getFirst()));
+        }
+        scenario.runForMillis(1_500);
+
+        assertThat(member.getStatus().lastIndex()).isEqualTo(primary.getStatus().lastIndex());
+        lastCopyHold.endFault();
+        scenario.runUntil(() -> member.getImage().listStores().size() == SHARD_COUNT && !isDamaged(member, 2));
+        assertThat(snapshotSessionIds).isEmpty();
+        assertThat(storeRequests).map(RebuildTest::getShardId).containsOnly(2);
+        repairHold.endFault();
+        scenario.checkRecovery();
     }
 
     @Test

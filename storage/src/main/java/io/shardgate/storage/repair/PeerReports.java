@@ -83,12 +83,12 @@ public final class PeerReports {
     }
 
     /**
-     * Returns the log index up to which both peers have every store, in the history after the forced recovery of {@code
-     * recoveryTerm}; or -1. This member's log and stores hold nothing up to there that is not in two other places.
+     * Returns the log index up to which both peers have the store of {@code shardId}, in the history after the forced recovery of {@code
+     * recoveryTerm}; or -1. This member holds nothing of that shard up to there that is not in two other places.
      */
-    public long findRedundantIndex(long recoveryTerm) {
+    public long findRedundantIndex(int shardId, long recoveryTerm) {
         List<Long> indexes = listRecentReports().stream()
-                .filter(report -> !report.isBlank() && report.damagedShardIds().isEmpty())
+                .filter(report -> !report.isBlank() && !report.damagedShardIds().contains(shardId))
                 .filter(report -> report.recoveryTerm() == recoveryTerm)
                 .map(StoreReport::commitIndex)
                 .toList();

@@ -113,11 +113,10 @@ public final class RepairService implements ReplicaSet.DamageListener {
      * of writes that an intact, lagging peer lacks. A repair that has yet to begin needs no entry.
      */
     public long getRetainedIndex() {
-        List<ShardState> damagedShards = data.state().listDamagedShards();
-        long index = damagedShards.isEmpty()
-                ? Long.MAX_VALUE
-                : peerReports.findRedundantIndex(data.state().getRecoveryTerm()) + 1;
-        for (ShardState shard : damagedShards) {
+        long recoveryTerm = data.state().getRecoveryTerm();
+        long index = Long.MAX_VALUE;
+        for (ShardState shard : data.state().listDamagedShards()) {
+            index = Math.min(index, peerReports.findRedundantIndex(shard.getShardId(), recoveryTerm) + 1);
             ShardRepair repair = repairs.get(shard.getStoreId());
             if (repair != null) {
                 index = Math.min(index, repair.getRetainedIndex());

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Brings a follower to the primary's snapshot. It replaces the stores one at a time, each from either peer, which is harmless under the old
  * state because a store may be ahead of the log. Saving the snapshot's state is the atomic installation.
  *
- * <p>While both peers are known to have every store, it copies none. It deletes the outdated ones and installs the state, so
+ * <p>It copies no store that both peers are known to have. It deletes the outdated ones and installs the state, so
  * that the member stores the log while {@link RepairService} copies them. No other member then has to retain that log.
  */
 final class SnapshotInstaller {
@@ -81,7 +81,7 @@ final class SnapshotInstaller {
             // A store may have been damaged since its turn. The log that could repair it is about to be discarded.
             snapshot.listStoredShards().stream()
                     .filter(stored -> !data.replicas().hasReplica(stored.getStoreId(), stored.sequence()))
-                    .filter(stored -> !canCopyLater() || hasFiles(stored.getStoreId()))
+                    .filter(stored -> !canCopyLater(stored) || hasFiles(stored.getStoreId()))
                     .forEach(remainingShards::add);
             if (remainingShards.isEmpty() && !data.compactor().isSaving()) {
                 installState();
@@ -104,7 +104,7 @@ final class SnapshotInstaller {
         } else if (shard.sequence() == 0) {
             isWaitingForDisk = true;
             data.state().createStore(shard.getStoreId(), this::resumeInstallation);
-        } else if (canCopyLater()) {
+        } else if (canCopyLater(shard)) {
             fetcher.cancelFetch();
             isWaitingForDisk = true;
             repairs.recordDeferredStore(shard.getStoreId());
@@ -125,8 +125,8 @@ final class SnapshotInstaller {
         }
     }
 
-    /** Otherwise this member's old stores and log, with a damaged peer's log, may be the only second copy of a shard. */
-    private boolean canCopyLater() {
+    /** Otherwise this member's old store and log, with a damaged peer's log, may be the only second copy of the shard. */
+    private boolean canCopyLater(GroupSnapshot.Shard shard) {
         // A peer may have been damaged since its report. If its log continues this one, the primary then relies on
         // both.
         boolean isContinued = repairs.getPeerReports().listRecentReports().stream()
@@ -134,7 +134,8 @@ final class SnapshotInstaller {
         if (isContinued && !data.member().isBlank()) {
             return false;
         }
-        return repairs.getPeerReports().findRedundantIndex(snapshot.recoveryTerm()) >= snapshot.index();
+        return repairs.getPeerReports().findRedundantIndex(shard.route().shardId(), snapshot.recoveryTerm())
+                >= snapshot.index();
     }
 
     private boolean hasFiles(StoreId storeId) {
