@@ -26,7 +26,7 @@ public final class ScenarioOptions {
     @Option(
             names = "--after-switch",
             description = "hot-shard: time after the switch that belongs to a move's window. Default: the move's"
-                    + " duration, from 2s to 10s; from 300ms after ten moves of small players.")
+                    + " duration, from 2s to 10s; 300ms for a shorter move after the first ten.")
     private @Nullable Duration afterSwitch;
 
     @Option(
@@ -59,7 +59,7 @@ public final class ScenarioOptions {
     private ByteSize catchUpRate = new ByteSize(0);
 
     @Option(names = "--shard", paramLabel = "N", description = "hot-shard, stale-routers: the moved shard. Default: 0.")
-    private int shardId;
+    private @Nullable Integer shardId;
 
     @Option(
             names = "--shard-size",
@@ -140,8 +140,13 @@ public final class ScenarioOptions {
     }
 
     public int getShardId(int shardCount) {
-        checkRange("--shard", shardId, 0, shardCount - 1L);
-        return shardId;
+        int selectedId = Objects.requireNonNullElse(shardId, 0);
+        checkRange("--shard", selectedId, 0, shardCount - 1L);
+        return selectedId;
+    }
+
+    public boolean hasShardOptions() {
+        return shardId != null || shardSize != null;
     }
 
     public long getShardBytes(long defaultBytes) {

@@ -2,13 +2,15 @@ package io.shardgate.bench.driver;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.shardgate.bench.driver.Request.Answer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Checks every byte of one read of a whole real player, field by field and in any order. */
+/** Checks every byte of one read of a whole real player, whose fields may have any order. */
 public final class InventoryCheck {
     private static final byte[] NAME_PREFIX = PlayerRecords.ITEM_PREFIX.getBytes(ISO_8859_1);
     private static final int MAX_ID_DIGIT_COUNT = 18;
@@ -19,6 +21,7 @@ public final class InventoryCheck {
     private final long[] itemIds;
     private final byte[] buffer;
     private final Map<String, String> counters = new HashMap<>();
+    private final List<byte[]> namesAndValues = new ArrayList<>();
     private int itemCount;
     private long checksumTotal;
     private @Nullable String problem;
@@ -31,7 +34,18 @@ public final class InventoryCheck {
         buffer = items.createBuffer(Items.getInitialId(0));
     }
 
+    /** Keeps the arrays until the check has run. */
     public void addField(byte[] name, byte[] value) {
+        namesAndValues.add(name);
+        namesAndValues.add(value);
+    }
+
+    /** Returns an answer with a pending check of all added fields. {@code profile} is from the same read. */
+    public Answer createAnswer(Answer profile, byte @Nullable [] savedGame) {
+        return profile.outcome() == Outcome.OK ? profile.withPendingCheck(() -> checkPlayer(profile, savedGame)) : profile;
+    }
+
+    private void checkField(byte[] name, byte[] value) {
         long itemId = parseItemId(name);
         int position = Items.getPosition(itemId);
         if (itemId < Items.ID_STEP) {
@@ -47,10 +61,9 @@ public final class InventoryCheck {
         }
     }
 
-    /** Returns the answer after the last field. {@code profile} is the checked profile of the same read. */
-    public Answer createAnswer(Answer profile, byte @Nullable [] savedGame) {
-        if (profile.outcome() != Outcome.OK) {
-            return profile;
+    private Answer checkPlayer(Answer profile, byte @Nullable [] savedGame) {
+        for (int index = 0; index < namesAndValues.size(); index += 2) {
+            checkField(namesAndValues.get(index), namesAndValues.get(index + 1));
         }
         addValue(Items.SAVE_ID, savedGame, items.createBuffer(Items.SAVE_ID));
         if (problem == null && itemCount != itemIds.length) {

@@ -1,5 +1,6 @@
 package io.shardgate.bench.driver;
 
+import java.util.function.Supplier;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,8 @@ public abstract class Request {
      * @param itemTotal the sum of the inventory's values, or {@link #NO_ITEM_TOTAL}
      * @param errorText starts with the kind of error; empty if there is none
      * @param itemIds the item at each position, if the reply has a whole real player
+     * @param pendingCheck checks a large reply and returns the final answer. That takes too long for an I/O thread, and
+     *     must not count as latency
      */
     public record Answer(
             Outcome outcome,
@@ -60,25 +63,35 @@ public abstract class Request {
             long itemTotal,
             String errorText,
             @Nullable ContentSummary content,
-            long @Nullable [] itemIds) {
+            long @Nullable [] itemIds,
+@Nullable Supplier<Answer> pendingCheck) {
         public static Answer createState(long purchaseCount, long gold, long itemTotal) {
-            return new Answer(Outcome.OK, purchaseCount, gold, itemTotal, "", null, null);
+            return new Answer(Outcome.OK, purchaseCount, gold, itemTotal, "", null, null, null);
         }
 
         public Answer withContent(ContentSummary summary) {
-            return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, summary, itemIds);
+            return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, summary, itemIds, pendingCheck);
         }
 
         public Answer withPurchaseCount(long newCount) {
-            return new Answer(outcome, newCount, gold, itemTotal, errorText, content, itemIds);
+            return new Answer(outcome, newCount, gold, itemTotal, errorText, content, itemIds, pendingCheck);
         }
 
         Answer withItemIds(long[] newItemIds) {
-            return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, content, newItemIds);
+            return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, content, newItemIds, pendingCheck);
+        }
+
+        Answer withPendingCheck(Supplier<Answer> check) {
+            return new Answer(outcome, purchaseCount, gold, itemTotal, errorText, content, itemIds, check);
+        }
+
+        /** Runs the pending check, if any, and returns the final answer. */
+        public Answer finishCheck() {
+            return pendingCheck == null ? this : pendingCheck.get();
         }
 
         public static Answer createWithoutState(Outcome outcome, String errorText) {
-            return new Answer(outcome, 0, 0, NO_ITEM_TOTAL, errorText, null, null);
+            return new Answer(outcome, 0, 0, NO_ITEM_TOTAL, errorText, null, null, null);
         }
     }
 

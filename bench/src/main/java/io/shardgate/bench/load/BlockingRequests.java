@@ -127,7 +127,7 @@ public final class BlockingRequests {
             };
             long startNanos = System.nanoTime();
             session.driverSession().submitRequest(request);
-            Answer answer = future.join();
+            Answer answer = future.join().finishCheck();
             long endNanos = System.nanoTime();
             boolean isProbe =
                     type == RequestType.CREATE || (kind == Kind.INITIAL_READ && type == RequestType.READ_PROFILE);

@@ -1,5 +1,7 @@
 package io.shardgate.bench.load;
 
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
 import io.shardgate.bench.driver.Driver.DriverSession;
@@ -43,11 +45,15 @@ public final class LoadContext {
     private final AtomicReferenceArray<@Nullable WriteWindow> windowsByShard;
     private final Map<String, Double> rateFactors = new ConcurrentHashMap<>();
     private final Map<String, StreamLogs> logsByStream = new ConcurrentHashMap<>();
+    private final Map<String, AtomicReference<PlayerSet>> playersByStream = new ConcurrentHashMap<>();
     private volatile Phase phase = new Phase();
     private volatile List<Integer> shardGroupIds = List.of();
 
     /** A session with its ID in the history. */
     public record GameSession(long id, DriverSession driverSession) {}
+
+    /** Players, busiest first, and the shard of each. */
+    record PlayerSet(int[] playerIds, int[] shardIds) {}
 
     /** {@code historySinks} creates a thread-safe receiver of operations for each busy thread. */
     public LoadContext(Driver driver, Dataset dataset, int generatorIndex, Supplier<Consumer<Operation>> historySinks) {
@@ -89,6 +95,15 @@ public final class LoadContext {
      */
     public void setRateFactor(String streamName, double factor) {
         rateFactors.put(streamName, factor);
+    }
+
+    /** Directs a stream of small players to {@code playerIds} from now on. They must exist. */
+    public void replacePlayers(String streamName, int[] playerIds) {
+        getPlayers(streamName).set(new PlayerSet(playerIds, Arrays.stream(playerIds).map(this::computeShardId).toArray()));
+    }
+
+    AtomicReference<PlayerSet> getPlayers(String streamName) {
+        return playersByStream.computeIfAbsent(streamName, _ -> new AtomicReference<>());
     }
 
     /** Logs each answered request of a stream. Call it before the stream's workers are created. */

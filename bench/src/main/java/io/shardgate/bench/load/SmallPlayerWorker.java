@@ -1,5 +1,8 @@
 package io.shardgate.bench.load;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import io.shardgate.bench.load.LoadContext.PlayerSet;
 import io.shardgate.bench.driver.Request.RequestType;
 import io.shardgate.bench.history.Operation.Kind;
 import io.shardgate.bench.load.LoadContext.GameSession;
@@ -16,15 +19,14 @@ final class SmallPlayerWorker extends Worker {
     private final @Nullable GameSession[] sessions;
     private final RecentWriters recentWriters;
 
-    /** What the workers of a stream share. {@code shardIds} has the order of the stream's {@code playerIds}. */
-    record Population(int[] shardIds, int sessionsPerWorker, ZipfSampler sessionRanks, ZipfSampler playerRanks) {
+    /** What the workers of a stream share. */
+    record Population(AtomicReference<PlayerSet> players, int sessionsPerWorker, ZipfSampler sessionRanks, ZipfSampler playerRanks) {
         static Population createPopulation(LoadContext context, LoadStream stream) {
             int sessionCount = Math.ceilDiv(stream.sessionCount(), stream.threadCount());
             double exponent = stream.mix().zipfExponent();
+            context.replacePlayers(stream.name(), stream.playerIds());
             return new Population(
-                    Arrays.stream(stream.playerIds())
-                            .map(context::computeShardId)
-                            .toArray(),
+context.getPlayers(stream.name()),
                     sessionCount,
                     new ZipfSampler(sessionCount, exponent),
                     new ZipfSampler(stream.playerIds().length, exponent));
@@ -54,10 +56,10 @@ final class SmallPlayerWorker extends Worker {
     @Override
     void sendWrite() {
         int sessionIndex = population.sessionRanks.drawRank(random);
-        submitPurchase(
-                createTarget(sessionIndex, sessionIndex),
+        Target target = createTarget(sessionIndex, sessionIndex);
+        submitPurchase(target,
                 createPurchase(),
-                () -> createResendTarget(sessionIndex),
+                () -> createResendTarget(sessionIndex, target),
                 answer -> {
                     if (mix.recentReadShare() > 0 && !answer.outcome().isError()) {
                         recentWriters.addWriter(sessionIndex, System.nanoTime());
@@ -92,20 +94,25 @@ final class SmallPlayerWorker extends Worker {
     }
 
     /** Half of the resends start a new session, to which a duplicate must not give an old sequence. */
-    private Target createResendTarget(int sessionIndex) {
+    private Target createResendTarget(int sessionIndex, Target original) {
         if (random.nextBoolean()) {
             sessions[sessionIndex] = null;
         }
-        return createTarget(sessionIndex, sessionIndex);
+        return new Target(getSession(sessionIndex), original.playerId(), original.shardId());
     }
 
     private Target createTarget(int sessionIndex, int playerRank) {
+        PlayerSet players = Objects.requireNonNull(population.players.get());
+        int index = playerRank % players.playerIds().length;
+        return new Target(getSession(sessionIndex), players.playerIds()[index], players.shardIds()[index]);
+    }
+
+    private GameSession getSession(int sessionIndex) {
         GameSession session = sessions[sessionIndex];
         if (session == null) {
             session = context.createSession(context.driver);
             sessions[sessionIndex] = session;
         }
-        int index = playerRank % population.shardIds.length;
-        return new Target(session, stream.playerIds()[index], population.shardIds[index]);
+        return session;
     }
 }

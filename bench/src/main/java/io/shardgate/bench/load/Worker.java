@@ -1,5 +1,6 @@
 package io.shardgate.bench.load;
 
+import java.util.concurrent.ForkJoinPool;
 import io.shardgate.bench.driver.Items;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.driver.Request;
@@ -239,6 +240,14 @@ abstract class Worker {
         @Override
         public void completeRequest(Answer reply) {
             long endNanos = System.nanoTime();
+            if (reply.pendingCheck() == null) {
+                recordAnswer(reply, endNanos);
+            } else {
+                ForkJoinPool.commonPool().execute(() -> recordAnswer(reply.finishCheck(), endNanos));
+            }
+        }
+
+        private void recordAnswer(Answer reply, long endNanos) {
             Answer answer = listener.apply(reply);
             history.accept(context.createOperation(kind, this, shardId, session.id(), startNanos, endNanos, answer));
             phaseMeasurements.recordAnswer(type, answer, startNanos - dueNanos, endNanos - dueNanos);

@@ -52,6 +52,10 @@ public final class BenchRun {
     private final List<ServerProcess> monitors;
     private final boolean hasHistory;
     private final ServerSampler sampler;
+
+    /** Monitors have no TLS, even if the cluster has. */
+    private final ServerSampler monitorSampler = new ServerSampler(null);
+
     private final long startNanos = System.nanoTime();
     private @Nullable PhaseRecorder currentPhase;
     private volatile String activity = "creating players";
@@ -159,7 +163,7 @@ public final class BenchRun {
     }
 
     ServerSample sampleMonitors() {
-        return sampler.takeSample(monitors);
+        return monitorSampler.takeSample(monitors);
     }
 
     /** Ends the current phase, if any, and begins a measured one. */

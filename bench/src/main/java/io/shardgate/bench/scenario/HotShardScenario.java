@@ -35,14 +35,25 @@ final class HotShardScenario implements Scenario {
 
     private static final Duration MAX_AFTER_SWITCH = Duration.ofSeconds(10);
 
-    /** A phase begins by sampling the servers, which delays requests. No window may include that. */
-    private static final Duration SAMPLING_RECOVERY_TIME = Duration.ofMillis(500);
+    /** Sampling the servers for a new phase delays requests, as does a change of shard. No window may include that. */
+    private static final Duration TRANSITION_TIME = Duration.ofMillis(500);
 
     /** Keeps 200 moves of a small shard within a few minutes. */
     private static final Duration SHORT_AFTER_SWITCH = Duration.ofMillis(300);
 
+    /**
+     * Request records grow a hot shard by about 30 MB a minute. Each move would thus lengthen the next one, and the run
+     * time would be exponential in the number of moves. So the load continues on another shard after this many.
+     */
+    private static final int MOVES_PER_SMALL_SHARD = 25;
+
     private final MoveWindows windows = new MoveWindows();
-    private int shardId;
+    private int firstShardId;
+
+    /** The shards from {@link #firstShardId} on that are hot, one after the other. */
+    private int hotShardCount = 1;
+
+    private int hotPlayerCount;
 
     /** Returns the lowest {@code playerCount} player IDs whose shard {@code isShardIncluded} accepts. */
     static int[] selectPlayers(LoadContext context, long playerCount, IntPredicate isShardIncluded) {
@@ -64,8 +75,12 @@ final class HotShardScenario implements Scenario {
         }
         LoadContext context = run.getContext();
         WorkloadOptions options = run.workloadOptions;
-        shardId = run.scenarioOptions.getShardId(context.driver.getShardCount());
+        firstShardId = run.scenarioOptions.getShardId(context.driver.getShardCount());
         boolean hasRealPlayers = context.dataset.hasRealPlayers();
+        if (!hasRealPlayers && !run.scenarioOptions.hasShardOptions() && options.getGeneratorCount() == 1) {
+            int neededCount = Math.ceilDiv(run.scenarioOptions.getMoveCount(), MOVES_PER_SMALL_SHARD);
+            hotShardCount = Math.clamp(context.driver.getShardCount() / 2, 1, neededCount);
+        }
         Dataset.Parameters parameters = context.dataset.getParameters();
         long hotCount = hasRealPlayers
                 ? run.scenarioOptions.getShardBytes(2_000_000_000) / parameters.playerBytes()
@@ -78,13 +93,14 @@ final class HotShardScenario implements Scenario {
             mix = mix.withLoginShare(loginRate / readRate);
         }
         List<LoadStream> streams = new ArrayList<>();
-        int[] hotIds = selectPlayers(context, Math.max(1, hotCount), id -> id == shardId);
+        int[] hotIds = selectPlayers(context, Math.max(1, hotCount), id -> id == firstShardId);
+ hotPlayerCount = hotIds.length;
         streams.add(options.createStream(run.getContext(), HOT_STREAM, hotIds, writeRate + readRate, 0, mix));
         context.enableLatencyLogs(HOT_STREAM);
         double backgroundRate = run.scenarioOptions.getBackgroundRate();
         if (backgroundRate > 0 && context.driver.getShardCount() > 1) {
             int otherCount = hasRealPlayers ? options.getPlayerCount(500) : options.getPlayerCount();
-            int[] otherIds = selectPlayers(context, otherCount, id -> id != shardId);
+            int[] otherIds = selectPlayers(context, otherCount, id -> id < firstShardId || id >= firstShardId + hotShardCount);
             streams.add(options.createStream(
                     run.getContext(), BACKGROUND_STREAM, otherIds, backgroundRate, 0, options.createMix(0)));
         }
@@ -93,15 +109,22 @@ final class HotShardScenario implements Scenario {
 
     @Override
     public void runPhases(BenchRun run) throws IOException, InterruptedException {
+        List<int[]> laterPlayerIds = createLaterPlayers(run);
         try (LagInjector injector = new LagInjector(run)) {
             injector.injectRequestedLag();
             run.runPhase("without moves", false);
             PhaseRecorder phase = run.beginPhase("with moves");
-            phase.runControlInterval(SAMPLING_RECOVERY_TIME.toNanos());
+            phase.runControlInterval(TRANSITION_TIME.toNanos());
             long baselineStartNanos = System.nanoTime();
             phase.runControlInterval(run.workloadOptions.getDuration().toNanos() / 2);
-            for (int index = 0; index < run.scenarioOptions.getMoveCount(); index++) {
-                Window window = runMove(run, index, baselineStartNanos);
+            int moveCount = run.scenarioOptions.getMoveCount();
+            int movesPerShard = Math.ceilDiv(moveCount, hotShardCount);
+            for (int index = 0; index < moveCount; index++) {
+                if (index > 0 && index % movesPerShard == 0) {
+                    run.getContext().replacePlayers(HOT_STREAM, laterPlayerIds.removeFirst());
+                    phase.runControlInterval(TRANSITION_TIME.toNanos());
+                }
+                Window window = runMove(run, firstShardId + index / movesPerShard, index, baselineStartNanos);
                 windows.addWindow(window);
                 phase.runControlInterval(window.endNanos() - window.startNanos());
                 baselineStartNanos = window.endNanos();
@@ -109,18 +132,30 @@ final class HotShardScenario implements Scenario {
         }
     }
 
+    /** Creates the players of each hot shard but the first. */
+    private List<int[]> createLaterPlayers(BenchRun run) throws IOException, InterruptedException {
+        List<int[]> playerIdsByShard = new ArrayList<>();
+        for (int offset = 1; offset < hotShardCount; offset++) {
+            int shardId = firstShardId + offset;
+            int[] playerIds = selectPlayers(run.getContext(), hotPlayerCount, id -> id == shardId);
+            run.requests.runTasks("create the players", playerIds.length, index -> run.requests.createPlayer(playerIds[index]));
+            IntStream.of(playerIds).forEach(run.extraPlayerIds::set);
+            playerIdsByShard.add(playerIds);
+        }
+        return playerIdsByShard;
+    }
+
     /** Moves the shard, and waits until the move's window ends. */
-    private Window runMove(BenchRun run, int index, long baselineStartNanos) throws InterruptedException {
+    private Window runMove(BenchRun run, int shardId, int index, long baselineStartNanos) throws InterruptedException {
         // With three groups the order is A, B, C, B, C, A: it reaches every group and returns to former owners.
         Move move = run.mover.runMove(shardId, index % 4 == 2 ? -1 : 1);
         long moveNanos = move.window().getDurationNanos();
         long startNanos = move.window().getStartNanos();
         long switchNanos = startNanos + (move.switchNanos() == 0 ? moveNanos : move.switchNanos());
-        boolean isShortened = index >= MoveChecks.FIRST_MOVE_COUNT
-                && !run.getContext().dataset.hasRealPlayers();
-        Duration minimum = isShortened ? SHORT_AFTER_SWITCH : MoveWindows.READ_INTERVAL;
+        long minNanos = MoveWindows.READ_INTERVAL.toNanos();
+        boolean isShortened = index >= MoveChecks.FIRST_MOVE_COUNT && moveNanos < minNanos;
         Duration afterSwitch = run.scenarioOptions.getAfterSwitch(
-                Duration.ofNanos(Math.clamp(moveNanos, minimum.toNanos(), MAX_AFTER_SWITCH.toNanos())));
+                isShortened ? SHORT_AFTER_SWITCH : Duration.ofNanos(Math.clamp(moveNanos, minNanos, MAX_AFTER_SWITCH.toNanos())));
         Thread.sleep(afterSwitch);
         long copyEndNanos = move.copyNanos() == 0 ? switchNanos : startNanos + move.copyNanos();
         return new Window(baselineStartNanos, startNanos, copyEndNanos, switchNanos, System.nanoTime());
