@@ -2,11 +2,11 @@ package io.shardgate.bench.driver;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.shardgate.bench.driver.Request.Answer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,9 @@ public final class InventoryCheck {
 
     /** Returns an answer with a pending check of all added fields. {@code profile} is from the same read. */
     public Answer createAnswer(Answer profile, byte @Nullable [] savedGame) {
-        return profile.outcome() == Outcome.OK ? profile.withPendingCheck(() -> checkPlayer(profile, savedGame)) : profile;
+        return profile.outcome() == Outcome.OK
+                ? profile.withPendingCheck(() -> checkPlayer(profile, savedGame))
+                : profile;
     }
 
     private void checkField(byte[] name, byte[] value) {

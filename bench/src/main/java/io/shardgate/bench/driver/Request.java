@@ -1,7 +1,7 @@
 package io.shardgate.bench.driver;
 
-import java.util.function.Supplier;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One operation for a {@link Driver}, which calls {@link #completeRequest} exactly once, from any thread. */
@@ -64,7 +64,7 @@ public abstract class Request {
             String errorText,
             @Nullable ContentSummary content,
             long @Nullable [] itemIds,
-@Nullable Supplier<Answer> pendingCheck) {
+            @Nullable Supplier<Answer> pendingCheck) {
         public static Answer createState(long purchaseCount, long gold, long itemTotal) {
             return new Answer(Outcome.OK, purchaseCount, gold, itemTotal, "", null, null, null);
         }

@@ -1,7 +1,5 @@
 package io.shardgate.bench.load;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReference;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
 import io.shardgate.bench.driver.Driver.DriverSession;
@@ -14,10 +12,12 @@ import io.shardgate.bench.history.Operation.Kind;
 import io.shardgate.bench.load.LatencyLog.StreamLogs;
 import io.shardgate.protocol.RequestIds;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -99,7 +99,10 @@ public final class LoadContext {
 
     /** Directs a stream of small players to {@code playerIds} from now on. They must exist. */
     public void replacePlayers(String streamName, int[] playerIds) {
-        getPlayers(streamName).set(new PlayerSet(playerIds, Arrays.stream(playerIds).map(this::computeShardId).toArray()));
+        getPlayers(streamName)
+                .set(new PlayerSet(
+                        playerIds,
+                        Arrays.stream(playerIds).map(this::computeShardId).toArray()));
     }
 
     AtomicReference<PlayerSet> getPlayers(String streamName) {

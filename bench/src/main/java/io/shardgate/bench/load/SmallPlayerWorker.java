@@ -1,13 +1,12 @@
 package io.shardgate.bench.load;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
-import io.shardgate.bench.load.LoadContext.PlayerSet;
 import io.shardgate.bench.driver.Request.RequestType;
 import io.shardgate.bench.history.Operation.Kind;
 import io.shardgate.bench.load.LoadContext.GameSession;
+import io.shardgate.bench.load.LoadContext.PlayerSet;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +19,17 @@ final class SmallPlayerWorker extends Worker {
     private final RecentWriters recentWriters;
 
     /** What the workers of a stream share. */
-    record Population(AtomicReference<PlayerSet> players, int sessionsPerWorker, ZipfSampler sessionRanks, ZipfSampler playerRanks) {
+    record Population(
+            AtomicReference<PlayerSet> players,
+            int sessionsPerWorker,
+            ZipfSampler sessionRanks,
+            ZipfSampler playerRanks) {
         static Population createPopulation(LoadContext context, LoadStream stream) {
             int sessionCount = Math.ceilDiv(stream.sessionCount(), stream.threadCount());
             double exponent = stream.mix().zipfExponent();
             context.replacePlayers(stream.name(), stream.playerIds());
             return new Population(
-context.getPlayers(stream.name()),
+                    context.getPlayers(stream.name()),
                     sessionCount,
                     new ZipfSampler(sessionCount, exponent),
                     new ZipfSampler(stream.playerIds().length, exponent));
@@ -57,15 +60,12 @@ context.getPlayers(stream.name()),
     void sendWrite() {
         int sessionIndex = population.sessionRanks.drawRank(random);
         Target target = createTarget(sessionIndex, sessionIndex);
-        submitPurchase(target,
-                createPurchase(),
-                () -> createResendTarget(sessionIndex, target),
-                answer -> {
-                    if (mix.recentReadShare() > 0 && !answer.outcome().isError()) {
-                        recentWriters.addWriter(sessionIndex, System.nanoTime());
-                    }
-                    return answer;
-                });
+        submitPurchase(target, createPurchase(), () -> createResendTarget(sessionIndex, target), answer -> {
+            if (mix.recentReadShare() > 0 && !answer.outcome().isError()) {
+                recentWriters.addWriter(sessionIndex, System.nanoTime());
+            }
+            return answer;
+        });
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.shardgate.bench.load;
 
-import java.util.concurrent.ForkJoinPool;
 import io.shardgate.bench.driver.Items;
 import io.shardgate.bench.driver.Outcome;
 import io.shardgate.bench.driver.Request;
@@ -17,6 +16,7 @@ import java.util.BitSet;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;

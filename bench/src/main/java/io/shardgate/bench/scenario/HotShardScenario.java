@@ -94,13 +94,14 @@ final class HotShardScenario implements Scenario {
         }
         List<LoadStream> streams = new ArrayList<>();
         int[] hotIds = selectPlayers(context, Math.max(1, hotCount), id -> id == firstShardId);
- hotPlayerCount = hotIds.length;
+        hotPlayerCount = hotIds.length;
         streams.add(options.createStream(run.getContext(), HOT_STREAM, hotIds, writeRate + readRate, 0, mix));
         context.enableLatencyLogs(HOT_STREAM);
         double backgroundRate = run.scenarioOptions.getBackgroundRate();
         if (backgroundRate > 0 && context.driver.getShardCount() > 1) {
             int otherCount = hasRealPlayers ? options.getPlayerCount(500) : options.getPlayerCount();
-            int[] otherIds = selectPlayers(context, otherCount, id -> id < firstShardId || id >= firstShardId + hotShardCount);
+            int[] otherIds =
+                    selectPlayers(context, otherCount, id -> id < firstShardId || id >= firstShardId + hotShardCount);
             streams.add(options.createStream(
                     run.getContext(), BACKGROUND_STREAM, otherIds, backgroundRate, 0, options.createMix(0)));
         }
@@ -138,7 +139,8 @@ final class HotShardScenario implements Scenario {
         for (int offset = 1; offset < hotShardCount; offset++) {
             int shardId = firstShardId + offset;
             int[] playerIds = selectPlayers(run.getContext(), hotPlayerCount, id -> id == shardId);
-            run.requests.runTasks("create the players", playerIds.length, index -> run.requests.createPlayer(playerIds[index]));
+            run.requests.runTasks(
+                    "create the players", playerIds.length, index -> run.requests.createPlayer(playerIds[index]));
             IntStream.of(playerIds).forEach(run.extraPlayerIds::set);
             playerIdsByShard.add(playerIds);
         }
@@ -155,7 +157,9 @@ final class HotShardScenario implements Scenario {
         long minNanos = MoveWindows.READ_INTERVAL.toNanos();
         boolean isShortened = index >= MoveChecks.FIRST_MOVE_COUNT && moveNanos < minNanos;
         Duration afterSwitch = run.scenarioOptions.getAfterSwitch(
-                isShortened ? SHORT_AFTER_SWITCH : Duration.ofNanos(Math.clamp(moveNanos, minNanos, MAX_AFTER_SWITCH.toNanos())));
+                isShortened
+                        ? SHORT_AFTER_SWITCH
+                        : Duration.ofNanos(Math.clamp(moveNanos, minNanos, MAX_AFTER_SWITCH.toNanos())));
         Thread.sleep(afterSwitch);
         long copyEndNanos = move.copyNanos() == 0 ? switchNanos : startNanos + move.copyNanos();
         return new Window(baselineStartNanos, startNanos, copyEndNanos, switchNanos, System.nanoTime());

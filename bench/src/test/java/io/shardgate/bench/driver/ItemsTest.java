@@ -76,6 +76,7 @@ class ItemsTest {
                 .forEach(itemId ->
                         check.addField(Items.createName(itemId), items.createInitialValue(PLAYER_ID, itemId)));
         return check.createAnswer(records.createInitialAnswer(), items.createInitialValue(PLAYER_ID, Items.SAVE_ID))
-.finishCheck().outcome();
+                .finishCheck()
+                .outcome();
     }
 }

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.shardgate.bench.ClusterControl.Role;
 import io.shardgate.bench.ClusterControl.ServerProcess;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -24,16 +25,19 @@ class ServerSamplerTest {
     @Test
     void readsMetricsThroughTls(@TempDir Path directory) throws Exception {
         SSLContext context = createSslContext(directory.resolve("store.p12"));
-        HttpsServer server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/metrics", exchange -> {
-            try (exchange) {
-                exchange.sendResponseHeaders(200, 0);
-                exchange.getResponseBody().write("reads{role=\"a\"} 3\nreads{role=\"b\"} 4\n".getBytes(US_ASCII));
-            }
-        });
+        HttpsServer server = HttpsServer.create(
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/metrics", exchange -> {
+                    try (exchange) {
+                        exchange.sendResponseHeaders(200, 0);
+                        exchange.getResponseBody()
+                                .write("reads{role=\"a\"} 3\nreads{role=\"b\"} 4\n".getBytes(US_ASCII));
+                    }
+                });
         server.setHttpsConfigurator(new HttpsConfigurator(context));
         server.start();
         try {
-            ServerProcess process = new ServerProcess("node", Role.STORAGE, -1, "127.0.0.1:" + server.getAddress().getPort(), null);
+            ServerProcess process = new ServerProcess(
+                    "node", Role.STORAGE, -1, "127.0.0.1:" + server.getAddress().getPort(), null);
             ServerSampler sampler = new ServerSampler(context);
             double readCount = 0;
             // On a loaded machine, a JVM's first handshake can exceed the sampler's timeout.
@@ -47,8 +51,10 @@ class ServerSamplerTest {
     }
 
     private static SSLContext createSslContext(Path storeFile) throws Exception {
-        ProcessBuilder keytool = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-        keytool.command().addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=node", "-ext", "SAN=ip:127.0.0.1"));
+        ProcessBuilder keytool = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+        keytool.command()
+                .addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=node", "-ext", "SAN=ip:127.0.0.1"));
         keytool.command().addAll(List.of("-keystore", storeFile.toString(), "-storepass", PASSWORD));
         assertThat(keytool.start().waitFor()).isZero();
         KeyStore store = KeyStore.getInstance(storeFile.toFile(), PASSWORD.toCharArray());
