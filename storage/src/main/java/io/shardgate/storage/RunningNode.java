@@ -1,5 +1,7 @@
 package io.shardgate.storage;
 
+import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.AbortMove;
@@ -77,6 +79,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final CoordinatorLink coordinator;
     private final RepairService repairs;
     private final Scrubber scrubber;
+private final TimingReporter timings;
     private final UnusedStores unusedStores;
     private final RecoveryService recovery;
     private final StatusReporter reporter;
@@ -104,7 +107,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.repairs = new RepairService(context, data, () -> coordinator.requestHeartbeat(false));
         this.scrubber = new Scrubber(context, data, repairs.getPeerReports());
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
-        this.recovery = new RecoveryService(context, data, roles);
+        this.timings = new TimingReporter(context, data, coordinator);
+this.recovery = new RecoveryService(context, data, roles);
         this.reporter = new StatusReporter(context, data, roles);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
         this.self = new Peer() {
@@ -157,7 +161,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         switch (message) {
             case DataRequest request -> {
                 ticks.recordActivity();
-                requests.handleRequest(sender, request);
+                timings.recordActivity();
+requests.handleRequest(sender, request);
             }
             case ReplicationMessage replication -> {
                 roles.handleMessage(sender, replication);
@@ -170,7 +175,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                     follower.handleStoreReply(reply);
                 }
             }
-            case RepairMessage repair -> repairs.handleMessage(sender, repair);
+            case Ping ping -> sender.sendMessage(new PingReply(ping.pingId()));
+case PingReply reply -> timings.handlePingReply(sender, reply);
+case RepairMessage repair -> repairs.handleMessage(sender, repair);
             case RecoveryMessage request -> recovery.handleMessage(sender, request);
             case MoveMessage move when !isForThisGroup(move) -> {}
             case ExportRequest request -> exports.handleRequest(sender, request);
@@ -315,6 +322,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                         role instanceof Primary primary ? primary.getRetainedIndex() : Long.MAX_VALUE,
                         repairs.getRetainedIndex());
         unusedStores.handleTick();
+timings.handleTick();
         coordinator.requestHeartbeat(false);
         if (role == null || !role.isSettled() || !isReady() || isShuttingDown || hasRunningMoves()) {
             ticks.recordActivity();
@@ -401,5 +409,6 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             coordinator.requestHeartbeat(true);
         }
         requests.handleCommit();
+timings.recordActivity();
     }
 }

@@ -58,6 +58,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     private final Consumer<Throwable> failureHandler;
     private final BatchingEventLoop eventLoop;
     private final WorkerPools workerPools;
+private final LostCpuMeter lostCpuMeter = new LostCpuMeter();
     private final Metrics metrics;
     private final RandomGenerator random = createRandom();
     private final Map<OutboundPeer.Target, OutboundPeer> peers = new HashMap<>();
@@ -336,7 +337,10 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     }
 
     @Override
-    public Metrics getMetrics() {
+    public double measureLostCpuFraction() { return lostCpuMeter.measureLostFraction(getUtilization()); }
+
+@Override
+public Metrics getMetrics() {
         return metrics;
     }
 

@@ -11,5 +11,5 @@ public sealed interface Message
                 RecoveryMessage,
                 RepairMessage,
                 ReplicationMessage,
-                SurveyMessage,
+                SurveyMessage, TimingMessage,
                 TransferMessage {}

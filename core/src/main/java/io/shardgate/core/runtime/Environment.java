@@ -49,6 +49,11 @@ public interface Environment {
     /** Returns the fraction of recent time, from 0 to 1, in which the state machine's thread was busy. */
     double getUtilization();
 
+    /** Returns the fraction of the time since the last call in which the state machine's thread had work but no core. */
+    default double measureLostCpuFraction() {
+        return 0;
+    }
+
     Metrics getMetrics();
 
     /** Returns the newest format level that this process supports. The simulator varies it to model other releases. */

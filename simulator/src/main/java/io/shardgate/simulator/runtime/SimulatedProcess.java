@@ -52,6 +52,7 @@ public final class SimulatedProcess implements Environment {
     private boolean isStopped;
     private boolean isPaused;
     private double utilization;
+private double lostCpuFraction;
 
     SimulatedProcess(Host host) {
         this.host = host;
@@ -161,7 +162,9 @@ public final class SimulatedProcess implements Environment {
         return lanes.isOnWorkerThread();
     }
 
-    public void setUtilization(double utilization) {
+    public void setLostCpuFraction(double lostCpuFraction) { this.lostCpuFraction = lostCpuFraction; }
+
+public void setUtilization(double utilization) {
         this.utilization = utilization;
     }
 
@@ -226,7 +229,10 @@ public final class SimulatedProcess implements Environment {
     }
 
     @Override
-    public double getUtilization() {
+    public double measureLostCpuFraction() { return lostCpuFraction; }
+
+@Override
+public double getUtilization() {
         return utilization;
     }
 

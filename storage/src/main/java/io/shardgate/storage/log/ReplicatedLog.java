@@ -1,5 +1,6 @@
 package io.shardgate.storage.log;
 
+import io.shardgate.storage.runtime.PeakDuration;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.LogStore;
@@ -35,6 +36,7 @@ public final class ReplicatedLog {
     private final LogPositions positions;
     private final ArrayDeque<Batch> submittedBatches = new ArrayDeque<>();
     private final LongConsumer syncTimer;
+private final PeakDuration syncDuration = new PeakDuration();
     private final DelayInjector<Runnable> syncDelay;
     private TermHistory terms = new TermHistory(List.of());
     private Runnable durabilityListener = () -> {};
@@ -206,6 +208,8 @@ public final class ReplicatedLog {
         runSync(() -> {}, callback);
     }
 
+    public PeakDuration getSyncDuration() { return syncDuration; }
+
     /** Fault injection: each sync ends {@code delayNanos} later. */
     public void setSyncDelayNanos(long delayNanos) {
         syncDelay.setDelayNanos(delayNanos);
@@ -287,7 +291,11 @@ public final class ReplicatedLog {
     }
 
     private void runSync(Runnable task, Runnable callback) {
-        context.runBlocking(WorkerLane.LOG, task, () -> syncDelay.submitEvent(callback));
+        syncDuration.recordStart(context.getNanoTime());
+context.runBlocking(WorkerLane.LOG, task, () -> syncDelay.submitEvent(() -> {
+syncDuration.recordEnd(context.getNanoTime());
+callback.run();
+}));
     }
 
     private void startAfter(long index, List<TermStart> termStarts) {
