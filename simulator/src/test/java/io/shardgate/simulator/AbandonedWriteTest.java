@@ -1,5 +1,7 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.simulator.runtime.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.simulator.cluster.Reply;
@@ -66,11 +68,13 @@ class AbandonedWriteTest {
 
     @Test
     void dropsAHeldWriteWhoseClientClosedWhileTheRouterWasPaused() {
+Fault appointmentHold = scenario.network.holdMessages(Scenario.hasType(Appoint.class));
         scenario.getPrimary(0).killProcess();
         scenario.runForMillis(2);
         sendWrite();
         scenario.runForMillis(2);
         firstRouter.setPaused(true);
+        appointmentHold.endFault();
         scenario.runForMillis(600);
         connection.closeConnection();
         scenario.runForMillis(100);

@@ -37,7 +37,7 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void onlyIntactCopyIsKeptWithTheWritesInItsHoldersLog(boolean isPrimaryRestarted) {
-        String token = incrementCounter();
+        String token = incrementAfterStateIsSaved();
         scenario.runForMillis(100);
         asyncFollower.cutPower();
         discardLogNeededBy(asyncFollower);
@@ -139,7 +139,7 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
 
     @Test
     void liveGroupRecoversAShardFromAMemberThatItsLogDoesNotContinue() {
-        String token = incrementCounter();
+        String token = incrementAfterStateIsSaved();
         scenario.runForMillis(100);
         asyncFollower.killProcess();
         discardLogNeededBy(asyncFollower);
@@ -175,6 +175,12 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
     }
 
     /** Writes to the group's other shard until the primary's log no longer continues that of {@code stoppedHost}. */
+    /** A member that restarts then has the write in its log, and does not know that it has committed. */
+    private String incrementAfterStateIsSaved() {
+        scenario.runForMillis(1_000);
+        return incrementCounter();
+    }
+
     private void discardLogNeededBy(StorageHost stoppedHost) {
         for (int index = 0; index < 100; index++) {
             scenario.completeWrite(
