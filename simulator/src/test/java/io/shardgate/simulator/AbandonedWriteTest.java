@@ -1,12 +1,12 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.message.ControlMessage.Appoint;
-import io.shardgate.simulator.runtime.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ class AbandonedWriteTest {
 
     @Test
     void dropsAHeldWriteWhoseClientClosedWhileTheRouterWasPaused() {
-Fault appointmentHold = scenario.network.holdMessages(Scenario.hasType(Appoint.class));
+        Fault appointmentHold = scenario.network.holdMessages(Scenario.hasType(Appoint.class));
         scenario.getPrimary(0).killProcess();
         scenario.runForMillis(2);
         sendWrite();

@@ -48,7 +48,8 @@ class FormatLevelTest {
         servers.forEach(Host::startProcess);
         cluster.waitUntilHealthy();
         // The status may still describe the former process, and a verified one may not have applied its log yet.
-        scenario.runUntil(() -> rebuilt.isVerified() && rebuilt.getStatus().commitIndex() == rebuilt.getStatus().lastIndex());
+        scenario.runUntil(() -> rebuilt.isVerified()
+                && rebuilt.getStatus().commitIndex() == rebuilt.getStatus().lastIndex());
 
         assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(3);
         assertThat(cluster.listStorageHosts()).allMatch(host -> host.getStatus().formatLevel() == 3);

@@ -174,13 +174,13 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         assertThat(readValue(token)).isEqualTo("2");
     }
 
-    /** Writes to the group's other shard until the primary's log no longer continues that of {@code stoppedHost}. */
     /** A member that restarts then has the write in its log, and does not know that it has committed. */
     private String incrementAfterStateIsSaved() {
         scenario.runForMillis(1_000);
         return incrementCounter();
     }
 
+    /** Writes to the group's other shard until the primary's log no longer continues that of {@code stoppedHost}. */
     private void discardLogNeededBy(StorageHost stoppedHost) {
         for (int index = 0; index < 100; index++) {
             scenario.completeWrite(

@@ -1,7 +1,5 @@
 package io.shardgate.storage;
 
-import io.shardgate.core.message.TimingMessage.PingReply;
-import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.AbortMove;
@@ -36,6 +34,8 @@ import io.shardgate.core.message.RecoveryMessage;
 import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.ReplicationMessage;
+import io.shardgate.core.message.TimingMessage.Ping;
+import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.log.ControlEntry;
@@ -79,7 +79,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final CoordinatorLink coordinator;
     private final RepairService repairs;
     private final Scrubber scrubber;
-private final TimingReporter timings;
+    private final TimingReporter timings;
     private final UnusedStores unusedStores;
     private final RecoveryService recovery;
     private final StatusReporter reporter;
@@ -108,7 +108,7 @@ private final TimingReporter timings;
         this.scrubber = new Scrubber(context, data, repairs.getPeerReports());
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
         this.timings = new TimingReporter(context, data, coordinator);
-this.recovery = new RecoveryService(context, data, roles);
+        this.recovery = new RecoveryService(context, data, roles);
         this.reporter = new StatusReporter(context, data, roles);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
         this.self = new Peer() {
@@ -162,7 +162,7 @@ this.recovery = new RecoveryService(context, data, roles);
             case DataRequest request -> {
                 ticks.recordActivity();
                 timings.recordActivity();
-requests.handleRequest(sender, request);
+                requests.handleRequest(sender, request);
             }
             case ReplicationMessage replication -> {
                 roles.handleMessage(sender, replication);
@@ -176,8 +176,8 @@ requests.handleRequest(sender, request);
                 }
             }
             case Ping ping -> sender.sendMessage(new PingReply(ping.pingId()));
-case PingReply reply -> timings.handlePingReply(sender, reply);
-case RepairMessage repair -> repairs.handleMessage(sender, repair);
+            case PingReply reply -> timings.handlePingReply(sender, reply);
+            case RepairMessage repair -> repairs.handleMessage(sender, repair);
             case RecoveryMessage request -> recovery.handleMessage(sender, request);
             case MoveMessage move when !isForThisGroup(move) -> {}
             case ExportRequest request -> exports.handleRequest(sender, request);
@@ -322,7 +322,7 @@ case RepairMessage repair -> repairs.handleMessage(sender, repair);
                         role instanceof Primary primary ? primary.getRetainedIndex() : Long.MAX_VALUE,
                         repairs.getRetainedIndex());
         unusedStores.handleTick();
-timings.handleTick();
+        timings.handleTick();
         coordinator.requestHeartbeat(false);
         if (role == null || !role.isSettled() || !isReady() || isShuttingDown || hasRunningMoves()) {
             ticks.recordActivity();
@@ -409,6 +409,6 @@ timings.handleTick();
             coordinator.requestHeartbeat(true);
         }
         requests.handleCommit();
-timings.recordActivity();
+        timings.recordActivity();
     }
 }

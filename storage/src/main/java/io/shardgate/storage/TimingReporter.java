@@ -127,7 +127,8 @@ final class TimingReporter {
         for (Member member : members) {
             if (!member.nodeId().equals(data.member().getNodeId())) {
                 PeerPinger pinger = pingersByMember.computeIfAbsent(member, PeerPinger::new);
-                latencies.add(new MemberLatency(member.nodeId(), pinger.roundTrip.takePeakMicros(context.getNanoTime())));
+                latencies.add(
+                        new MemberLatency(member.nodeId(), pinger.roundTrip.takePeakMicros(context.getNanoTime())));
                 pinger.sendPing();
             }
         }

@@ -1,7 +1,6 @@
 package io.shardgate.transport;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -15,12 +14,12 @@ final class LostCpuMeter {
 
     /** Returns that fraction of the time since the last call, for the calling thread, or 0 if the statistics cannot be read. */
     double measureLostFraction(double utilization) {
-        
+
         String[] fields;
         try {
             fields = Files.readString(STATISTICS_PATH).split(" ", -1);
         } catch (IOException unavailable) {
-return 0;
+            return 0;
         }
         long elapsedNanos = Math.max(1, System.nanoTime() - sampledNanos);
         long newRunNanos = Long.parseLong(fields[0]) - runNanos;
@@ -28,8 +27,9 @@ return 0;
         sampledNanos += elapsedNanos;
         runNanos += newRunNanos;
         queuedNanos += newQueuedNanos;
-        // The run queue does not show time that a hypervisor or a quota takes. The thread is busy then, but does not run.
-        double lostNanos = Math.max(newQueuedNanos, utilization * elapsedNanos - newRunNanos);
+        // The run queue does not show time that a hypervisor or a quota takes. The thread is busy then, but does not
+        // run.
+        double lostNanos = Math.max((double) newQueuedNanos, utilization * elapsedNanos - newRunNanos);
         return Math.min(1, lostNanos / elapsedNanos);
     }
 }

@@ -58,7 +58,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     private final Consumer<Throwable> failureHandler;
     private final BatchingEventLoop eventLoop;
     private final WorkerPools workerPools;
-private final LostCpuMeter lostCpuMeter = new LostCpuMeter();
+    private final LostCpuMeter lostCpuMeter = new LostCpuMeter();
     private final Metrics metrics;
     private final RandomGenerator random = createRandom();
     private final Map<OutboundPeer.Target, OutboundPeer> peers = new HashMap<>();
@@ -337,10 +337,12 @@ private final LostCpuMeter lostCpuMeter = new LostCpuMeter();
     }
 
     @Override
-    public double measureLostCpuFraction() { return lostCpuMeter.measureLostFraction(getUtilization()); }
+    public double measureLostCpuFraction() {
+        return lostCpuMeter.measureLostFraction(getUtilization());
+    }
 
-@Override
-public Metrics getMetrics() {
+    @Override
+    public Metrics getMetrics() {
         return metrics;
     }
 

@@ -11,5 +11,6 @@ public sealed interface Message
                 RecoveryMessage,
                 RepairMessage,
                 ReplicationMessage,
-                SurveyMessage, TimingMessage,
+                SurveyMessage,
+                TimingMessage,
                 TransferMessage {}

@@ -52,7 +52,7 @@ public final class SimulatedProcess implements Environment {
     private boolean isStopped;
     private boolean isPaused;
     private double utilization;
-private double lostCpuFraction;
+    private double lostCpuFraction;
 
     SimulatedProcess(Host host) {
         this.host = host;
@@ -162,9 +162,11 @@ private double lostCpuFraction;
         return lanes.isOnWorkerThread();
     }
 
-    public void setLostCpuFraction(double lostCpuFraction) { this.lostCpuFraction = lostCpuFraction; }
+    public void setLostCpuFraction(double lostCpuFraction) {
+        this.lostCpuFraction = lostCpuFraction;
+    }
 
-public void setUtilization(double utilization) {
+    public void setUtilization(double utilization) {
         this.utilization = utilization;
     }
 
@@ -229,10 +231,12 @@ public void setUtilization(double utilization) {
     }
 
     @Override
-    public double measureLostCpuFraction() { return lostCpuFraction; }
+    public double measureLostCpuFraction() {
+        return lostCpuFraction;
+    }
 
-@Override
-public double getUtilization() {
+    @Override
+    public double getUtilization() {
         return utilization;
     }
 

@@ -1,6 +1,5 @@
 package io.shardgate.storage.log;
 
-import io.shardgate.storage.runtime.PeakDuration;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.LogStore;
@@ -8,6 +7,7 @@ import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.TermStart;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.runtime.PeakDuration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +36,7 @@ public final class ReplicatedLog {
     private final LogPositions positions;
     private final ArrayDeque<Batch> submittedBatches = new ArrayDeque<>();
     private final LongConsumer syncTimer;
-private final PeakDuration syncDuration = new PeakDuration();
+    private final PeakDuration syncDuration = new PeakDuration();
     private final DelayInjector<Runnable> syncDelay;
     private TermHistory terms = new TermHistory(List.of());
     private Runnable durabilityListener = () -> {};
@@ -208,7 +208,9 @@ private final PeakDuration syncDuration = new PeakDuration();
         runSync(() -> {}, callback);
     }
 
-    public PeakDuration getSyncDuration() { return syncDuration; }
+    public PeakDuration getSyncDuration() {
+        return syncDuration;
+    }
 
     /** Fault injection: each sync ends {@code delayNanos} later. */
     public void setSyncDelayNanos(long delayNanos) {
@@ -292,10 +294,13 @@ private final PeakDuration syncDuration = new PeakDuration();
 
     private void runSync(Runnable task, Runnable callback) {
         syncDuration.recordStart(context.getNanoTime());
-context.runBlocking(WorkerLane.LOG, task, () -> syncDelay.submitEvent(() -> {
-syncDuration.recordEnd(context.getNanoTime());
-callback.run();
-}));
+        context.runBlocking(
+                WorkerLane.LOG,
+                task,
+                () -> syncDelay.submitEvent(() -> {
+                    syncDuration.recordEnd(context.getNanoTime());
+                    callback.run();
+                }));
     }
 
     private void startAfter(long index, List<TermStart> termStarts) {
