@@ -23,7 +23,25 @@ public final class SpaceGuard {
     /** Longer than the interval at which a refused copy is repeated. */
     private static final long BLOCKED_COPY_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private record RunningCopy(CheckpointCopy copy, long byteCount) {}
+    /** A copy counts until the measurements show all of it, which may be after its end. */
+    private static final class RunningCopy {
+        final CheckpointCopy copy;
+        final long byteCount;
+        long measuredBytes;
+        long bytesAtLastMeasurement;
+
+        RunningCopy(CheckpointCopy copy, long byteCount) {
+            this.copy = copy;
+            this.byteCount = byteCount;
+        }
+
+        /** Returns whether the copy needs no further accounting. */
+        boolean recordMeasurement() {
+            measuredBytes = Math.min(bytesAtLastMeasurement, copy.getCopiedBytes());
+            bytesAtLastMeasurement = copy.getCopiedBytes();
+            return measuredBytes == bytesAtLastMeasurement && copy.getState() != CheckpointCopy.State.RUNNING;
+        }
+    }
 
     private record RefusedCopy(Disk disk) implements CheckpointCopy {
         @Override
@@ -110,6 +128,7 @@ public final class SpaceGuard {
             lastMeasurement = space;
             previousAppendedBytes = appendedBytes;
             appendedBytes = 0;
+            runningCopies.removeIf(RunningCopy::recordMeasurement);
         }
         long availableBytes = space.getAvailableBytes() - unappliedBytes - 2 * (previousAppendedBytes + appendedBytes);
         long minAvailableBytes = space.getMinAvailableBytes();
@@ -147,14 +166,14 @@ public final class SpaceGuard {
      */
     public CheckpointCopy startCopy(
             CheckpointLocation checkpoint, long bytesPerSecond, @Nullable CheckpointCopy previous) {
-        runningCopies.removeIf(running ->
-                running.copy().equals(previous) || running.copy().getState() != CheckpointCopy.State.RUNNING);
+        runningCopies.removeIf(
+                running -> running.copy.equals(previous) || running.copy.getState() == CheckpointCopy.State.FAILED);
         VolumeSpace space = disk.getVolumeSpace();
         long requiredBytes = checkpoint.byteCount()
                 - (previous == null ? 0 : previous.getCopiedBytes())
                 + space.getMinFreeBytes() / 4;
         for (RunningCopy running : runningCopies) {
-            requiredBytes += running.byteCount() - running.copy().getCopiedBytes();
+            requiredBytes += Math.max(0, running.byteCount - running.measuredBytes);
         }
         if (requiredBytes > space.freeBytes()) {
             if (getBlockedCopyBytes() == 0) {
