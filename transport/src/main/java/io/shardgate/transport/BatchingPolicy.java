@@ -14,6 +14,9 @@ final class BatchingPolicy {
     /** A larger batch saves almost nothing more, and a loop that is this busy collects batches without waiting. */
     static final int FULL_BATCH_COUNT = 64;
 
+    /** More writes, as on a hot shard, already form batches while they wait for the previous commit, so a delay saves nothing. */
+    private static final double MAX_WRITE_SHARE = 1.0 / 3;
+
     /** With this many requests in a window, random arrivals rarely look like a slowdown. */
     private static final int MIN_WINDOW_REQUEST_COUNT = 512;
 
@@ -26,6 +29,7 @@ final class BatchingPolicy {
     private boolean isBatching;
     private long windowStartNanos;
     private long windowRequestCount;
+private long windowWriteCount;
 
     /** The size and duration of the last window without batching. */
     private long baselineRequestCount;
@@ -52,7 +56,12 @@ final class BatchingPolicy {
         return isBatching;
     }
 
-    /** Counts new requests, and returns whether they ended a measurement window. */
+    /** Marks one request of the next {@link #recordRequests} as a write. */
+void countWrite() {
+windowWriteCount++;
+}
+
+/** Counts new requests, and returns whether they ended a measurement window. */
     boolean recordRequests(int requestCount, long nowNanos) {
         windowRequestCount += requestCount;
         long windowNanos = nowNanos - windowStartNanos;
@@ -70,6 +79,7 @@ final class BatchingPolicy {
         }
         windowStartNanos = nowNanos;
         windowRequestCount = 0;
+windowWriteCount = 0;
         return true;
     }
 
@@ -79,7 +89,7 @@ final class BatchingPolicy {
         remainingWindowCount = Math.max(remainingWindowCount - 1, 0);
         double requestsPerNano = (double) windowRequestCount / windowNanos;
         if (remainingWindowCount == 0
-                && intervalNanos > 0
+                && intervalNanos > 0 && windowWriteCount <= MAX_WRITE_SHARE * windowRequestCount
                 && requestsPerNano * 1e9 >= MIN_REQUESTS_PER_SECOND
                 && requestsPerNano * intervalNanos < FULL_BATCH_COUNT) {
             isBatching = true;

@@ -148,8 +148,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
             closeConnection(new CorruptedFrameException(message.getClass().getSimpleName() + " of payloadBytes="
                     + payloadBytes + " exceeds " + MessageFrames.MAXIMUM_PAYLOAD_BYTES));
         } else if (role != null) {
-            if (message instanceof DataRequest) {
-                holdRequest();
+            if (message instanceof DataRequest request) {
+holdRequest(request);
             }
             if (!(message instanceof DataRequest) || payloadBytes > MAX_HELD_REQUEST_BYTES) {
                 scheduleFlush();
@@ -158,8 +158,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         }
     }
 
-    private void holdRequest() {
-        eventLoop.getRequestBatcher().countRequest();
+    private void holdRequest(DataRequest request) {
+        eventLoop.getRequestBatcher().countRequest(request.requestId() != null);
         if (!hasHeldRequests) {
             hasHeldRequests = true;
             eventLoop.getRequestBatcher().addConnection(this);

@@ -42,7 +42,10 @@ final class RequestBatcher {
         heldConnections.add(connection);
     }
 
-    void countRequest() {
+    void countRequest(boolean isWrite) {
+if (isWrite) {
+policy.countWrite();
+}
         newCount++;
     }
 

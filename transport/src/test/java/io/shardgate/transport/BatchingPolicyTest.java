@@ -13,6 +13,7 @@ class BatchingPolicyTest {
     private final BatchingPolicy policy = new BatchingPolicy(0);
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowNanos;
+private double writeShare = 0.15;
 
     @BeforeEach
     void setInterval() {
@@ -29,6 +30,12 @@ class BatchingPolicyTest {
     @ValueSource(ints = {300, 100_000})
     void holdsNothingAtALowOrAHighRate(int rate) {
         assertThat(measureBatchingShare(20, rate, rate)).isZero();
+    }
+
+    @Test
+    void holdsNothingWhileHalfOfTheRequestsAreWrites() {
+        writeShare = 0.5;
+        assertThat(measureBatchingShare(20, 6_400, 6_400)).isZero();
     }
 
     @Test
@@ -53,7 +60,10 @@ class BatchingPolicyTest {
                     (long) (random.nextExponential() * 1e9 / (policy.isBatching() ? batchedRate : unbatchedRate));
             batchingNanos += policy.isBatching() ? gapNanos : 0;
             nowNanos += gapNanos;
-            policy.recordRequests(1, nowNanos);
+            if (random.nextDouble() < writeShare) {
+policy.countWrite();
+}
+policy.recordRequests(1, nowNanos);
         }
         return (double) batchingNanos / durationNanos;
     }
