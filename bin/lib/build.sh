@@ -2,6 +2,9 @@
 # Builds a checkout into dist/builds/<source checksum>. A build directory is never modified after it is complete, so
 # a rebuild does not affect running processes. Sourced after jdk.sh.
 
+# shellcheck source=bin/lib/archives.sh
+source "${BASH_SOURCE[0]%/*}/archives.sh"
+
 # Prints a checksum of the JDK release and of every input of the build in the checkout $1.
 compute_source_checksum() (
   cd "$1" || exit
@@ -20,18 +23,6 @@ delete_unused_builds() {
   done < <(find "$1" -mindepth 1 -maxdepth 1 -type d -mmin +10)
 }
 
-# Creates the class data sharing archives in $1. ZGC needs its own, because it does not compress object pointers.
-create_class_archives() {
-  local collector
-  for collector in SerialGC ZGC; do
-    "$JAVA_HOME/bin/java" "-XX:+Use$collector" -Xmx512m -XX:+UseCompactObjectHeaders \
-      "-XX:ArchiveClassesAtExit=$1/$collector.jsa" -cp "$1/shardgate.jar" io.shardgate.cli.ClassArchiveTrainer \
-      >"$1/$collector.log" 2>&1 &
-  done
-  # A failure only makes startup slower.
-  wait
-}
-
 # Builds the checkout $1 into the directory $2, unless a concurrent invocation has done so.
 run_build() (
   local output_directory=$1/cli/target/launcher
@@ -48,7 +39,7 @@ run_build() (
     exit_with_error "the Maven build of $1 failed; its output is above"
   mv "$output_directory/lib" "$2"
   cp "$output_directory/shardgate.jar" "$2"
-  create_class_archives "$2"
+  create_class_archives "$2" "$2"
   touch "$2/complete"
   delete_unused_builds "${2%/*}"
 )

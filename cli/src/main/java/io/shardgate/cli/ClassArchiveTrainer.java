@@ -4,6 +4,8 @@ import io.shardgate.cli.local.ClusterLayout;
 import io.shardgate.cli.process.JvmOptions;
 import io.shardgate.server.ServerProcess;
 import io.shardgate.transport.AdminClient;
+import io.shardgate.transport.metrics.MetricRegistry;
+import io.shardgate.transport.metrics.PrometheusExporter;
 import io.shardgate.transport.security.SecuritySettings;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,6 +43,9 @@ public final class ClassArchiveTrainer {
         Logging.configureServerLog(null, Level.ERROR);
         ServerProcess.warmUpCodecs();
         new AdminClient(SecuritySettings.NONE).close();
+        try (PrometheusExporter exporter = new PrometheusExporter(new MetricRegistry())) {
+            exporter.scrapeMetrics(Runnable::run).join();
+        }
         try (DirectoryStream<Path> jars =
                 Files.newDirectoryStream(JvmOptions.getApplicationJar().resolveSibling(""), ARCHIVED_JARS)) {
             for (Path jar : jars) {

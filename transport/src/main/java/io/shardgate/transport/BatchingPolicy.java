@@ -29,7 +29,7 @@ final class BatchingPolicy {
     private boolean isBatching;
     private long windowStartNanos;
     private long windowRequestCount;
-private long windowWriteCount;
+    private long windowWriteCount;
 
     /** The size and duration of the last window without batching. */
     private long baselineRequestCount;
@@ -57,11 +57,11 @@ private long windowWriteCount;
     }
 
     /** Marks one request of the next {@link #recordRequests} as a write. */
-void countWrite() {
-windowWriteCount++;
-}
+    void countWrite() {
+        windowWriteCount++;
+    }
 
-/** Counts new requests, and returns whether they ended a measurement window. */
+    /** Counts new requests, and returns whether they ended a measurement window. */
     boolean recordRequests(int requestCount, long nowNanos) {
         windowRequestCount += requestCount;
         long windowNanos = nowNanos - windowStartNanos;
@@ -79,7 +79,7 @@ windowWriteCount++;
         }
         windowStartNanos = nowNanos;
         windowRequestCount = 0;
-windowWriteCount = 0;
+        windowWriteCount = 0;
         return true;
     }
 
@@ -89,7 +89,8 @@ windowWriteCount = 0;
         remainingWindowCount = Math.max(remainingWindowCount - 1, 0);
         double requestsPerNano = (double) windowRequestCount / windowNanos;
         if (remainingWindowCount == 0
-                && intervalNanos > 0 && windowWriteCount <= MAX_WRITE_SHARE * windowRequestCount
+                && intervalNanos > 0
+                && windowWriteCount <= MAX_WRITE_SHARE * windowRequestCount
                 && requestsPerNano * 1e9 >= MIN_REQUESTS_PER_SECOND
                 && requestsPerNano * intervalNanos < FULL_BATCH_COUNT) {
             isBatching = true;

@@ -149,7 +149,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
                     + payloadBytes + " exceeds " + MessageFrames.MAXIMUM_PAYLOAD_BYTES));
         } else if (role != null) {
             if (message instanceof DataRequest request) {
-holdRequest(request);
+                holdRequest(request);
             }
             if (!(message instanceof DataRequest) || payloadBytes > MAX_HELD_REQUEST_BYTES) {
                 scheduleFlush();

@@ -43,9 +43,9 @@ final class RequestBatcher {
     }
 
     void countRequest(boolean isWrite) {
-if (isWrite) {
-policy.countWrite();
-}
+        if (isWrite) {
+            policy.countWrite();
+        }
         newCount++;
     }
 

@@ -13,7 +13,7 @@ class BatchingPolicyTest {
     private final BatchingPolicy policy = new BatchingPolicy(0);
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowNanos;
-private double writeShare = 0.15;
+    private double writeShare = 0.15;
 
     @BeforeEach
     void setInterval() {
@@ -61,9 +61,9 @@ private double writeShare = 0.15;
             batchingNanos += policy.isBatching() ? gapNanos : 0;
             nowNanos += gapNanos;
             if (random.nextDouble() < writeShare) {
-policy.countWrite();
-}
-policy.recordRequests(1, nowNanos);
+                policy.countWrite();
+            }
+            policy.recordRequests(1, nowNanos);
         }
         return (double) batchingNanos / durationNanos;
     }

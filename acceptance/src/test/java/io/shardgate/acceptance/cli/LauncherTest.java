@@ -14,6 +14,7 @@ import io.shardgate.acceptance.fixture.RunningCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -78,20 +79,43 @@ class LauncherTest {
 
     @Test
     void runsDemoFromArchive() throws IOException {
-        String archive = runProgram(CHECKOUT_DIRECTORY.resolve("bin/package"))
-                .assertSuccess()
-                .stdout()
-                .strip();
-        Path installation = Files.createDirectory(directory.resolve("path with spaces"));
-        runProgram("tar", "-xzf", archive, "--strip-components=1", "-C", installation)
-                .assertSuccess();
-
+        Path installation = unpackArchive();
         String output = runProgram(installation.resolve("bin/shardgate"), "demo", "--duration", "5s")
                 .assertSuccess()
                 .stdout();
 
         assertThat(output).containsIgnoringCase("freeze").containsIgnoringCase("no violation");
         assertThat(getDemoDirectory(output)).doesNotExist();
+    }
+
+    /** Another modification time invalidates a class archive as another JDK does. */
+    @Test
+    void createsValidClassArchivesOutsideTheInstallation() throws IOException {
+        Path installation = unpackArchive();
+        Path launcher = installation.resolve("bin/shardgate");
+        Path cacheDirectory = directory.resolve("cache");
+        String archivedClassLine = "io.shardgate.transport.HostNames source: shared objects file (top)";
+        Map<String, String> variables =
+                Map.of("XDG_CACHE_HOME", cacheDirectory.toString(), "SHARDGATE_JVM_OPTIONS", "-Xlog:class+load");
+        assertThat(runProgramWithEnvironment(variables, launcher, "storage", "--help")
+                        .assertSuccess()
+                        .stdout())
+                .contains(archivedClassLine);
+        assertThat(cacheDirectory).doesNotExist();
+
+        Files.setLastModifiedTime(installation.resolve("lib/shardgate.jar"), FileTime.fromMillis(1_000_000));
+        Files.createFile(cacheDirectory);
+        assertThat(runProgramWithEnvironment(variables, launcher, "storage", "--help")
+                        .assertSuccess()
+                        .stderr())
+                .contains("cannot write class archives");
+
+        Files.delete(cacheDirectory);
+        assertThat(runProgramWithEnvironment(variables, launcher, "storage", "--help")
+                        .assertSuccess()
+                        .stdout())
+                .contains(archivedClassLine);
+        assertThat(cacheDirectory).isDirectoryRecursivelyContaining("glob:**/ZGC.jsa");
     }
 
     @Test
@@ -109,6 +133,17 @@ class LauncherTest {
             assertThat(demo.readOutput()).doesNotContain("Exception");
             assertThat(servers).hasSize(11).noneMatch(ProcessHandle::isAlive);
         }
+    }
+
+    private Path unpackArchive() throws IOException {
+        String archive = runProgram(CHECKOUT_DIRECTORY.resolve("bin/package"))
+                .assertSuccess()
+                .stdout()
+                .strip();
+        Path installation = Files.createDirectory(directory.resolve("path with spaces"));
+        runProgram("tar", "-xzf", archive, "--strip-components=1", "-C", installation)
+                .assertSuccess();
+        return installation;
     }
 
     private static Path getDemoDirectory(String output) {

@@ -79,12 +79,12 @@ public final class JvmOptions {
         // The JVM refuses to start with two collectors.
         if (extras.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.add("-XX:+Use" + collector);
-            options.add("-XX:SharedArchiveFile=" + getApplicationJar().resolveSibling(collector + ".jsa"));
+            options.add("-XX:SharedArchiveFile=" + getArchiveDirectory().resolve(collector + ".jsa"));
         }
         Collections.addAll(
                 options,
                 "-XX:+UseCompactObjectHeaders",
-                // A class archive from another JDK is ignored without a warning.
+                // The launcher reports a missing class archive.
                 "-Xlog:cds*=off,aot*=off",
                 // Writeback of the memory-mapped counter file can stall a safepoint while the disk is busy.
                 "-XX:+PerfDisableSharedMem",
@@ -92,6 +92,14 @@ public final class JvmOptions {
                 "-Dio.netty.leakDetection.level=disabled");
         options.addAll(extras);
         return options;
+    }
+
+    /** Returns the directory in which the launcher has found valid class archives. */
+    private static Path getArchiveDirectory() {
+        String directory = System.getenv("SHARDGATE_ARCHIVE_DIRECTORY");
+        return directory == null
+                ? getApplicationJar().resolveSibling("")
+                : Path.of(directory).toAbsolutePath();
     }
 
     private static List<String> readOptions(String variable) {
