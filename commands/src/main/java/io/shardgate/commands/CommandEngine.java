@@ -1,8 +1,24 @@
 package io.shardgate.commands;
 
-import io.shardgate.commands.RequestAdmission.Lookup;
+import io.shardgate.commands.execution.CommandExecution;
+import io.shardgate.commands.idempotency.RequestAdmission;
+import io.shardgate.commands.idempotency.RequestAdmission.Lookup;
+import io.shardgate.commands.idempotency.RequestBatch;
+import io.shardgate.commands.idempotency.RequestDigests;
+import io.shardgate.commands.idempotency.RequestRecord;
+import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.commands.keyspace.FormerLayout;
+import io.shardgate.commands.keyspace.KeyEntry;
+import io.shardgate.commands.keyspace.Keyspace;
+import io.shardgate.commands.keyspace.LayoutLimits;
+import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.keyspace.StoredHash;
+import io.shardgate.commands.keyspace.UnreferencedChunkList;
+import io.shardgate.commands.migration.Format1Conversion;
+import io.shardgate.commands.migration.Format1Layout;
+import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowChange;
-import io.shardgate.core.row.RowReader;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.CommandException;
@@ -11,144 +27,143 @@ import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Executes commands on the rows of one shard. It is stateless and thread-safe, and its results depend only on its
- * arguments, so a command that a {@link RowReader} cancels can simply be executed again. Bad input becomes an error
+ * Executes commands on the records of one shard. It is stateless and thread-safe, and its results depend only on its
+ * arguments, so a command that a {@link RecordReader} cancels can simply be executed again. Bad input becomes an error
  * reply, never an exception. Returned changes may share arrays with {@code arguments}.
  *
- * <p>Only {@code SCAN}, and {@code HGETALL}, {@code HKEYS}, {@code HVALS} and {@code HSCAN} of a large hash, call {@link
- * RowReader#scanRows}.
+ * <p>Only {@code SCAN}, and reading a whole large hash of format 1, call {@link RecordReader#scanRows}.
  */
 public final class CommandEngine {
+    private static final FormerLayout FORMER_LAYOUT = new Format1Layout();
+
     private final RequestAdmission admission;
+    private final LayoutLimits limits;
 
     public CommandEngine(long requestIdRetentionMillis) {
+        this(requestIdRetentionMillis, LayoutLimits.DEFAULT);
+    }
+
+    public CommandEngine(long requestIdRetentionMillis, LayoutLimits limits) {
         if (requestIdRetentionMillis <= 0) {
             throw new IllegalArgumentException(
                     "requestIdRetentionMillis=" + requestIdRetentionMillis + " must be positive");
         }
-        admission = new RequestAdmission(requestIdRetentionMillis);
+        this.admission = new RequestAdmission(requestIdRetentionMillis);
+        this.limits = limits;
     }
 
-    public ReadResult executeRead(RowReader reader, byte[][] arguments) {
+    public ReadResult executeRead(RecordReader reader, byte[][] arguments) {
         DataCommand command;
         try {
             command = parseCommand(arguments, false);
         } catch (CommandException error) {
             return new ReadResult(RespWriter.encodeError(error.getMessage()), reader.getSequence(), 0);
         }
-        CommandExecution execution = new CommandExecution(new RowBuffer(reader, false), List.of());
+        CommandExecution execution = new CommandExecution(createKeyspace(new RowBuffer(reader, false)));
         byte[] reply = execution.executeCommand(command);
         return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount());
     }
 
     /** Executes a write at most once for each request ID, and stores its reply, a failure included. */
-    public WriteResult executeWrite(RowReader reader, byte[] requestId, byte[][] arguments, long timeMillis) {
+    public WriteResult executeWrite(RecordReader reader, byte[] requestId, byte[][] arguments, long timeMillis) {
         return executeWrite(reader, new WriteRequest(requestId, arguments), TimeBounds.createExact(timeMillis));
     }
 
-    /** {@code reader} has every chunk of the staged values of {@code request}. */
-    public WriteResult executeWrite(RowReader reader, WriteRequest request, TimeBounds time) {
-        RowBuffer rows = new RowBuffer(reader, true);
-        try {
-            DataCommand command = request.getCommand();
-            Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
-            if (lookup.storedRow() != null) {
-                return answerDuplicate(RequestRecord.decodeRow(lookup.storedRow()), request);
-            }
-            Speculation speculation = request.speculation;
-            if (speculation != null && !speculation.validateOutcome(rows, reader)) {
-                speculation = null;
-            }
-            byte[] reply = speculation != null
-                    ? speculation.getReply()
-                    : RequestBatch.isBatch(command)
-                            ? executeBatch(rows, command, time)
-                            : new CommandExecution(rows, request.stagedValues).executeCommand(command);
-            long sequence = rows.getSequence() + 1;
-            lookup.saveRecord(rows, new RequestRecord(request.getDigest(), sequence, reply));
-            return speculation == null
-                    ? createResult(rows, reply)
-                    : new WriteResult(
-                            reply, speculation.rebaseChanges(sequence, rows.collectChanges()), sequence, false);
-        } catch (CommandException refusal) {
-            return createResult(rows, RespWriter.encodeError(refusal.getMessage()));
-        }
+    /** {@code reader} has every chunk of the chunked values of {@code request}. */
+    public WriteResult executeWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
+        return executeInKeyspace(createKeyspace(new RowBuffer(reader, true)), request, time);
     }
 
     /**
-     * Runs a large write on rows that may be outdated by the time of {@link #executeWrite}, and stores in {@code request}
-     * what shortens that call: the values to stage in chunks of {@code chunkBytes}, or else the outcome.
+     * Executes a write on records that may be outdated by the time that it is logged; see {@link WriteResult#rebaseResult}.
+     * Returns null if {@link WriteRequest#findIncompleteValue} then names a long value that must be logged first.
      */
-    public void prepareWrite(RowReader reader, WriteRequest request, int chunkBytes, TimeBounds time) {
-        RowBuffer rows = new RowBuffer(reader, true);
-        DataCommand command;
-        try {
-            command = request.getCommand();
-            if (RequestBatch.isBatch(command)
-                    || admission
-                                    .admitRequestId(rows, request.requestId, command, time)
-                                    .storedRow()
-                            != null) {
-                return;
+    public @Nullable WriteResult speculateWrite(RecordReader reader, WriteRequest request, TimeBounds time) {
+        if (request.findIncompleteValue() == null) {
+            Keyspace keyspace = createKeyspace(new RowBuffer(reader, true));
+            WriteResult result = executeInKeyspace(keyspace, request, time);
+            if (request.chunkedValues.isEmpty()) {
+                request.chunkedValues = keyspace.listChunkableValues(result.changes());
             }
-        } catch (CommandException reportedByExecuteWrite) {
-            return;
+            if (request.findIncompleteValue() == null) {
+                return result;
+            }
         }
-        Speculation speculation = new Speculation(reader, command);
-        if (request.stagedValues.isEmpty()) {
-            request.stagedValues = StagedValue.selectValues(command.arguments(), speculation.getChanges(), chunkBytes);
+        // The entry of a first chunk needs this row.
+        UnreferencedChunkList.loadList(reader);
+        return null;
+    }
+
+    /** Returns the next step of the conversion from format 1, of about {@code maxBytes}. */
+    public Format1Conversion.Step convertNextRows(RecordReader reader, Format1Conversion.Cursor cursor, int maxBytes) {
+        return Format1Conversion.convertNextRows(reader, limits, cursor, maxBytes);
+    }
+
+    /** Makes {@code reader} prefetch the pages of the key whose head has {@code headKey}, if it has any. */
+    public static void prefetchValue(RecordReader reader, byte[] headKey) {
+        Keyspace keyspace = new Keyspace(new RowBuffer(reader, false), LayoutLimits.DEFAULT, FORMER_LAYOUT);
+        KeyEntry entry = keyspace.loadKey(RowKeys.copyKeyName(headKey));
+        if (entry.isHash()) {
+            new StoredHash(keyspace, entry).prefetchPages();
         }
-        request.speculation = request.stagedValues.isEmpty() ? speculation : null;
-    }
-
-    /** Returns whether {@code rowKey} is in the contiguous range of the rows that hold one hash field or string chunk. */
-    public static boolean isFieldKey(byte[] rowKey) {
-        return rowKey[0] == RowKeys.FIELD_TABLE;
-    }
-
-    /** Returns the start of the rows of all keys and values, which include no request record. */
-    public static byte[] createDataStartKey() {
-        return RowKeys.createBodyRangeStart();
-    }
-
-    /** Returns the exclusive end of the rows of all keys and values. */
-    public static byte[] createDataEndKey() {
-        return RowKeys.createHeadRangeEnd(-1);
-    }
-
-    /** Returns whether {@code rowKey} is that of a request record which never expires. */
-    public static boolean isPermanentRequestKey(byte[] rowKey) {
-        return rowKey[0] == RowKeys.PERMANENT_REQUEST_TABLE;
     }
 
     /**
      * Returns the entry that frees expired request records, or nothing if none is due. It needs one lookup. The entry
      * raises the watermark irreversibly, so real time must have passed {@code confirmedTimeMillis}.
      */
-    public List<RowChange> expireRequestIds(RowReader reader, long confirmedTimeMillis) {
+    public List<RowChange> expireRequestIds(RecordReader reader, long confirmedTimeMillis) {
         RowBuffer rows = new RowBuffer(reader, true);
         admission.discardExpiredRecords(rows, confirmedTimeMillis);
         return rows.collectChanges();
     }
 
     /**
-     * Returns the entry that frees the staged values to which no key refers, or nothing if there are none. {@code
-     * usedSequences} has the {@link StagedValue#getSequence} of those whose write may still execute. It needs one lookup.
+     * Returns the entry that frees the chunked values to which no key refers, or nothing if there are none. {@code
+     * usedSequences} has the sequences of those whose write may still execute. It needs one lookup.
      */
-    public List<RowChange> discardStagedValues(RowReader reader, Collection<Long> usedSequences) {
+    public List<RowChange> discardUnreferencedChunks(RecordReader reader, Collection<Long> usedSequences) {
         RowBuffer rows = new RowBuffer(reader, true);
-        StagedObjects.discardUnusedObjects(rows, usedSequences);
+        UnreferencedChunkList.discardUnusedValues(rows, usedSequences);
         return rows.collectChanges();
     }
 
-    private byte[] executeBatch(RowBuffer rows, DataCommand command, TimeBounds time) {
+    private Keyspace createKeyspace(RowBuffer rows) {
+        return new Keyspace(rows, limits, FORMER_LAYOUT);
+    }
+
+    private WriteResult executeInKeyspace(Keyspace keyspace, WriteRequest request, TimeBounds time) {
+        RowBuffer rows = keyspace.getRows();
+        keyspace.setLoggedValues(request.chunkedValues);
+        byte[] reply;
+        try {
+            DataCommand command = request.getCommand();
+            Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
+            if (lookup.storedRecord() != null) {
+                return answerDuplicate(lookup.storedRecord(), request);
+            }
+            reply = RequestBatch.isBatch(command)
+                    ? executeBatch(keyspace, command, time)
+                    : new CommandExecution(keyspace).executeCommand(command);
+            lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
+        } catch (CommandException refusal) {
+            reply = RespWriter.encodeError(refusal.getMessage());
+        }
+        List<RowChange> changes = rows.collectChanges();
+        long sequence = rows.getSequence() + (changes.isEmpty() ? 0 : 1);
+        return new WriteResult(reply, changes, sequence, false, keyspace.hasExposedWriteSequence());
+    }
+
+    private byte[] executeBatch(Keyspace keyspace, DataCommand command, TimeBounds time) {
+        RowBuffer rows = keyspace.getRows();
         RequestBatch batch = RequestBatch.admitBatch(
                 command, (requestId, write) -> admission.admitRequestId(rows, requestId, write, time));
         if (batch != null) {
             int savepoint = rows.getSavepoint();
-            byte[] reply = new CommandExecution(rows, List.of()).executeCommand(command);
+            byte[] reply = new CommandExecution(keyspace).executeCommand(command);
             if (reply[0] == '*' && reply.length <= RequestBatch.MAX_REPLY_BYTES) {
                 batch.saveRecords(rows, reply);
                 return reply;
@@ -160,17 +175,12 @@ public final class CommandEngine {
 
     private static WriteResult answerDuplicate(RequestRecord original, WriteRequest request) {
         // A stored refusal may have replaced the record of this command, which REQIDREUSED would report as not applied.
-        if (original.digest() != request.getDigest()
+        if (!original.hasDigest(request.getDigest())
                 && RequestIds.findTimeRefusal(original.reply()) == null
                 && !RequestDigests.matchesFormat1Digest(request.getCommand(), original.digest())) {
             throw new CommandException("REQIDREUSED the request ID was already used for a different command");
         }
-        return new WriteResult(original.reply(), List.of(), original.sequence(), true);
-    }
-
-    private static WriteResult createResult(RowBuffer rows, byte[] reply) {
-        List<RowChange> changes = rows.collectChanges();
-        return new WriteResult(reply, changes, rows.getSequence() + (changes.isEmpty() ? 0 : 1), false);
+        return new WriteResult(original.reply(), List.of(), original.sequence(), true, false);
     }
 
     static DataCommand parseCommand(byte[][] arguments, boolean isWriteExpected) {

@@ -2,6 +2,8 @@ package io.shardgate.commands;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowVisitor;
@@ -10,6 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,11 @@ public final class EngineWarmUp implements RowReader {
             "HSET {p}a name " + LONG_VALUE + " gold 1000",
             "TXN 5 REQUIRE {p}a gold GE 1 4 HINCRBY {p}a gold -1 4 HINCRBY {p}b item 1",
             "HINCRBY {p}a level 1",
+            "HSET {p}b"
+                    + IntStream.range(0, 70)
+                            .mapToObj(index -> " f" + index + " 1")
+                            .collect(Collectors.joining()),
+            "TXN 4 HSET {p}b sword " + LONG_VALUE + " 3 HDEL {p}b f1",
             "SET {p}c " + LONG_VALUE,
             "INCR {p}d",
             "HDEL {p}a level",
@@ -51,13 +60,18 @@ public final class EngineWarmUp implements RowReader {
         for (int round = 0; round < ROUND_COUNT; round++) {
             for (byte[][] arguments : commands) {
                 WriteResult result = engine.executeWrite(
-                        shard, RequestIds.generateUuidV7(TIME_MILLIS, idSource), arguments, TIME_MILLIS);
+                        RecordReader.wrapRows(shard),
+                        RequestIds.generateUuidV7(TIME_MILLIS, idSource),
+                        arguments,
+                        TIME_MILLIS);
                 if (result.reply()[0] == '-') {
                     throw new IllegalStateException("a sample write got reply=" + new String(result.reply(), US_ASCII));
                 }
                 for (RowChange change : result.changes()) {
-                    shard.rows.compute(
-                            change.key(), (_, _) -> change.kind() == RowChange.Kind.DELETE ? null : change.value());
+                    shard.rows.compute(change.key(), (key, row) -> {
+                        byte[] changedRow = Records.applyChangeToRow(row, change);
+                        return changedRow == null ? null : Records.normalizeRow(key, changedRow);
+                    });
                 }
                 shard.sequence++;
             }

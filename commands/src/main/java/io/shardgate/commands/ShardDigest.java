@@ -1,5 +1,6 @@
 package io.shardgate.commands;
 
+import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowReader;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -8,7 +9,7 @@ import java.util.Arrays;
 
 /**
  * A hash of a shard's logical content, computed in steps. Replicas apply the same after-images, so that content is exactly
- * the rows outside the discarded ranges. One thread at a time may use it.
+ * the folded rows outside the discarded ranges. One thread at a time may use it.
  */
 public final class ShardDigest {
     /** Visiting a row takes about as long as reading this many further bytes. */
@@ -41,7 +42,8 @@ public final class ShardDigest {
         return ByteBuffer.wrap(hash.digest()).getLong() | 1;
     }
 
-    private boolean addRow(byte[] key, byte[] value) {
+    private boolean addRow(byte[] key, byte[] storedRow) {
+        byte[] value = Records.normalizeRow(key, storedRow);
         hash.update(lengths.putInt(0, key.length)
                 .putInt(Integer.BYTES, value.length)
                 .array());

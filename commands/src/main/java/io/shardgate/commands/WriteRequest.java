@@ -1,5 +1,10 @@
 package io.shardgate.commands;
 
+import io.shardgate.commands.idempotency.RequestDigests;
+import io.shardgate.commands.keyspace.ChunkedValue;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.DataCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,10 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A write that may be executed several times, by one thread at a time, and what its earlier executions have computed. */
 public final class WriteRequest {
     final byte[] requestId;
-    List<StagedValue> stagedValues = List.of();
-
-    @Nullable
-    Speculation speculation;
+    List<ChunkedValue> chunkedValues = List.of();
 
     private final byte[][] arguments;
     private @Nullable DataCommand command;
@@ -21,14 +23,26 @@ public final class WriteRequest {
         this.arguments = arguments;
     }
 
-    /** Returns the values that {@link CommandEngine#prepareWrite} selected. They must be complete before the execution. */
-    public List<StagedValue> getStagedValues() {
-        return stagedValues;
+    /** Returns the values that {@link CommandEngine#speculateWrite} selected to be logged ahead of the write. */
+    public List<ChunkedValue> getChunkedValues() {
+        return chunkedValues;
     }
 
-    /** Frees the memory of the outcome that {@link CommandEngine#prepareWrite} stored. */
-    public void discardSpeculation() {
-        speculation = null;
+    /** Returns a value whose further chunks must be logged before the write executes, if there is one. */
+    public @Nullable ChunkedValue findIncompleteValue() {
+        for (int i = 0; i < chunkedValues.size(); i++) {
+            if (!chunkedValues.get(i).isComplete()) {
+                return chunkedValues.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Returns a hash of the first key's hash tag, without parsing the command. It is arbitrary for an invalid one. */
+    public long estimateTagHash() {
+        boolean hasSteps = arguments.length > 3
+                && (Arguments.isKeyword(arguments[0], "TXN") || Arguments.isKeyword(arguments[0], "SHARDEXEC"));
+        return arguments.length < 2 ? 0 : RowKey.computeHash(Slots.getHashTag(arguments[hasSteps ? 3 : 1]));
     }
 
     /** Returns whether the write is more than a deletion. An execution must have found the arguments valid. */

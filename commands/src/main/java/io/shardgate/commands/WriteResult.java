@@ -1,13 +1,43 @@
 package io.shardgate.commands;
 
+import io.shardgate.commands.idempotency.RequestRecord;
+import io.shardgate.commands.keyspace.KeyHead;
+import io.shardgate.commands.keyspace.LastDeletions;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowTables;
 import java.util.List;
 
 /**
  * The result of a write. The node sends {@code reply}, one RESP3 value, once everything that it has logged is committed.
  *
- * @param changes the entry to log at the reader's sequence + 1; empty for a duplicate, and for a refusal that does not
- *     have to advance the retention watermark
- * @param sequence the sequence of the write; for a duplicate, of the original; otherwise, without changes, the reader's
+ * @param changes the entry to log at {@code sequence}; empty for a duplicate, and for a refusal that is not stored
+ * @param sequence the reader's sequence + 1; for a duplicate, that of the original; otherwise, without changes, the reader's
+ * @param dependsOnSequence whether the reply or a guard has used {@code sequence}, so that {@link #rebaseResult} is invalid
  */
-public record WriteResult(byte[] reply, List<RowChange> changes, long sequence, boolean isDuplicate) {}
+public record WriteResult(
+        byte[] reply, List<RowChange> changes, long sequence, boolean isDuplicate, boolean dependsOnSequence) {
+    /**
+     * Returns the result that the write has at {@code newSequence}, provided that no row that it read has changed. It rewrites
+     * the sequences in the values of {@code changes} in place, which keeps their sizes.
+     */
+    public WriteResult rebaseResult(long newSequence) {
+        if (isDuplicate || newSequence == sequence) {
+            return this;
+        } else if (changes.isEmpty()) {
+            return new WriteResult(reply, changes, newSequence - 1, false, false);
+        } else if (dependsOnSequence) {
+            throw new IllegalStateException("the result of sequence=" + sequence + " is invalid at " + newSequence);
+        }
+        for (RowChange change : changes) {
+            byte[] key = change.key();
+            if (key[0] == RowTables.HEADS) {
+                KeyHead.replaceVersion(change.value(), newSequence);
+            } else if (key[0] == RowTables.DELETIONS) {
+                LastDeletions.replaceSequence(change.value(), sequence, newSequence);
+            } else if (RowTables.isRequestRecord(key)) {
+                RequestRecord.replaceSequence(key, change.value(), newSequence);
+            }
+        }
+        return new WriteResult(reply, changes, newSequence, isDuplicate, false);
+    }
+}

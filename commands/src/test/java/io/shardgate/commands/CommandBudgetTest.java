@@ -2,6 +2,7 @@ package io.shardgate.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.Limits;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,9 +38,9 @@ class CommandBudgetTest {
     void refusesToListTooManyFieldsWithoutReadingThem() {
         for (int index = 0; index <= Limits.MAX_LISTED_FIELDS; index += 150_000) {
             shard.runCommand(createHset(index, 150_000));
-            // Only the field count in the key's head is needed.
-            shard.rows.keySet().removeIf(CommandEngine::isFieldKey);
         }
+        // Only the field count in the key's head is needed.
+        shard.rows.keySet().removeIf(key -> key[0] == RowTables.PAGES);
         assertThat(Stream.of("HGETALL hash", "HKEYS hash", "HVALS hash").map(shard::runLine))
                 .allMatch(reply -> reply.startsWith("-TOOLARGE hash of 1050000 fields"));
         assertThat(shard.scanCount).isZero();

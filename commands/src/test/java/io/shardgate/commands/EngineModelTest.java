@@ -25,8 +25,9 @@ class EngineModelTest {
 
     @Property(tries = 300, seed = "1")
     void matchesModel(@ForAll("generateTransactions") List<List<String>> transactions, @ForAll long seed) {
-        InMemoryShard shard = new InMemoryShard();
-        InMemoryShard unreliableShard = new InMemoryShard(true, new Random(seed));
+        // Tiny pages make a hash of 70 fields as deep as one of megabytes.
+        InMemoryShard shard = seed % 2 == 0 ? new InMemoryShard() : new InMemoryShard().useLimits(40, 256);
+        InMemoryShard unreliableShard = new InMemoryShard(true, new Random(seed)).useLimits(400, 4096);
         Model model = new Model();
         for (List<String> steps : transactions) {
             String reply = shard.runTxn(steps.toArray(String[]::new));
@@ -39,7 +40,7 @@ class EngineModelTest {
             }
         }
         shard.runLine("DEL " + String.join(" ", KEYS));
-        assertThat(shard.countRows("KBF"))
+        assertThat(shard.countRows("HIJ"))
                 .as("rows left after deleting every key")
                 .isZero();
     }

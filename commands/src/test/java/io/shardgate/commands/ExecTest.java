@@ -4,6 +4,7 @@ import static io.shardgate.commands.InMemoryShard.encodeArguments;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.protocol.command.InternalCommands.Watch;
@@ -80,7 +81,9 @@ class ExecTest {
     }
 
     private static byte[] createDeletionKey(String key) {
-        return RowKeys.createDeletionKey(RowKeys.computeKeyPosition(key.getBytes(ISO_8859_1)));
+        InMemoryShard otherShard = new InMemoryShard();
+        otherShard.runTxn("SET " + key + " 1", "DEL " + key);
+        return otherShard.rows.ceilingKey(RowTables.createStartKey(RowTables.DELETIONS));
     }
 
     private void createAndDeleteKey(String key) {

@@ -3,11 +3,15 @@ package io.shardgate.commands;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.commands.idempotency.RequestKeys;
+import io.shardgate.commands.keyspace.LayoutLimits;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
-import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,11 +22,11 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** A shard in a sorted map. It fails a test that reads or writes a discarded range. */
-final class InMemoryShard implements RowReader {
+final class InMemoryShard implements RecordReader {
     static final long RETENTION_MILLIS = 60_000;
     static final long START_MILLIS = 1_800_000_000_000L;
 
-    final CommandEngine engine = new CommandEngine(RETENTION_MILLIS);
+    CommandEngine engine = new CommandEngine(RETENTION_MILLIS);
     final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     final List<RowChange> discardedRanges = new ArrayList<>();
     long timeMillis = START_MILLIS;
@@ -31,6 +35,8 @@ final class InMemoryShard implements RowReader {
     int scanCount;
     /** The bytes of keys and values in the last entry. */
     int lastEntryBytes;
+
+    List<RowChange> lastEntry;
 
     private final boolean isDiscardDelayed;
     private final Random cancellations;
@@ -47,6 +53,11 @@ final class InMemoryShard implements RowReader {
     InMemoryShard(boolean isDiscardDelayed, Random cancellations) {
         this.isDiscardDelayed = isDiscardDelayed;
         this.cancellations = cancellations;
+    }
+
+    InMemoryShard useLimits(int pageBytes, int chunkBytes) {
+        engine = new CommandEngine(RETENTION_MILLIS, new LayoutLimits(pageBytes, chunkBytes));
+        return this;
     }
 
     static byte[][] encodeArguments(String... arguments) {
@@ -109,10 +120,14 @@ final class InMemoryShard implements RowReader {
 
     /** Stores a record under exactly {@code requestId}, as format 1 did for every ID but a UUIDv7. */
     void storePermanentRecord(String hashTag, String requestId, long digest, String reply) {
+        byte[] replyBytes = (reply + "\r\n").getBytes(ISO_8859_1);
         rows.put(
-                RowKeys.createPermanentRequestKey(
-                        SipHash.computeHash(hashTag.getBytes(ISO_8859_1)), requestId.getBytes(ISO_8859_1)),
-                new RequestRecord(digest, 1, (reply + "\r\n").getBytes(ISO_8859_1)).encodeRow());
+                RequestKeys.createPermanentKey(hashTag.getBytes(ISO_8859_1), requestId.getBytes(ISO_8859_1)),
+                ByteBuffer.allocate(Long.BYTES + 1 + replyBytes.length)
+                        .putLong(digest)
+                        .put((byte) 1)
+                        .put(replyBytes)
+                        .array());
     }
 
     /** Counts the rows of the tables named in {@code tables}. */
@@ -126,11 +141,11 @@ final class InMemoryShard implements RowReader {
     }
 
     @Override
-    public byte[] getRow(byte[] key) {
+    public ByteBuffer findRecord(byte[] key) {
         lookupCount++;
         cancelAtRandom();
         checkNotDiscarded(key);
-        return rows.get(key);
+        return Records.decodeRow(key, rows.get(key));
     }
 
     @Override
@@ -151,19 +166,25 @@ final class InMemoryShard implements RowReader {
         }
         sequence++;
         lastEntryBytes = 0;
-        changes.stream()
-                .filter(change -> change.kind() == RowChange.Kind.DISCARD_RANGE)
-                .forEach(discardedRanges::add);
+        lastEntry = changes;
         for (RowChange change : changes) {
             lastEntryBytes += change.key().length + change.value().length;
             if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
+                discardedRanges.add(change);
                 if (!isDiscardDelayed) {
                     rows.subMap(change.key(), change.value()).clear();
                 }
                 continue;
             }
             checkNotDiscarded(change.key());
-            rows.compute(change.key(), (_, _) -> change.kind() == RowChange.Kind.DELETE ? null : change.value());
+            rows.compute(change.key(), (key, row) -> {
+                assertThat(row != null || change.kind() != RowChange.Kind.APPEND)
+                        .as("the appended row exists")
+                        .isTrue();
+                byte[] changedRow = Records.applyChangeToRow(row, change);
+                // As in a replica, a row is folded now and then.
+                return changedRow != null && sequence % 5 == 0 ? Records.normalizeRow(key, changedRow) : changedRow;
+            });
         }
     }
 

@@ -5,6 +5,7 @@ import static io.shardgate.commands.InMemoryShard.formatReply;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.commands.idempotency.RequestBatch;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;

@@ -7,6 +7,11 @@ import static io.shardgate.commands.InMemoryShard.formatReply;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.commands.idempotency.RequestAdmission;
+import io.shardgate.commands.idempotency.RequestKeys;
+import io.shardgate.commands.idempotency.RetentionState;
+import io.shardgate.commands.idempotency.Uuid;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.RequestIds;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -136,8 +141,8 @@ class RequestIdTest {
         for (int second = 0; second < 600; second++) {
             shard.timeMillis += 1_000;
             shard.runLine("INCR k");
-            assertThat(shard.rows.lowerKey(RowKeys.createBodyRangeStart()))
-                    .startsWith(Arrays.copyOf(RowKeys.createExpiringRequestBound(shard.timeMillis), 7));
+            assertThat(shard.rows.lowerKey(RowTables.createEndKey(RowTables.EXPIRING_REQUESTS)))
+                    .startsWith(Arrays.copyOf(RequestKeys.createExpiringBound(shard.timeMillis), 7));
             shard.expireRequestIds();
             assertThat(shard.countRows("A")).isBetween(Math.min(second, 60L), 67L);
         }
@@ -278,7 +283,7 @@ class RequestIdTest {
 
     private void storeFormat1Retention(long watermarkMillis, long discardedMillis) {
         shard.rows.put(
-                RowKeys.RETENTION_KEY,
+                RowTables.createStartKey(RowTables.RETENTION),
                 ByteBuffer.allocate(2 * Long.BYTES)
                         .putLong(watermarkMillis)
                         .putLong(discardedMillis)

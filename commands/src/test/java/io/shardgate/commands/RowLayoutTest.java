@@ -1,9 +1,21 @@
 package io.shardgate.commands;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.commands.keyspace.LayoutLimits;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.core.row.Field;
+import io.shardgate.core.row.FieldRecord;
+import io.shardgate.core.row.FieldRows;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowNumbers;
+import io.shardgate.core.row.RowTables;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,16 +51,16 @@ class RowLayoutTest {
                     .startsWith("*2 :1");
             loggedBytes += shard.lastEntryBytes;
         }
-        assertThat(loggedBytes / 1_000).isLessThan(220);
+        assertThat(loggedBytes / 1_000).isLessThan(240);
         assertThat(shard.scanCount).isZero();
     }
 
     @Test
-    void profileReadIsTwoLookupsAndKeepsInsertionOrder() {
+    void profileReadIsOneLookupAndKeepsInsertionOrder() {
         shard.runLine("HINCRBY " + PROFILE + " gold -1");
         shard.lookupCount = 0;
         assertThat(shard.runLine("HGETALL " + PROFILE)).startsWith("%16 $4 gold $6 999999 $6 field0 ");
-        assertThat(shard.lookupCount).isEqualTo(2);
+        assertThat(shard.lookupCount).isEqualTo(1);
         assertThat(shard.scanCount).isZero();
     }
 
@@ -73,12 +85,12 @@ class RowLayoutTest {
     }
 
     @Test
-    void largeProfileGetsFieldRowsInsteadOfRepeatedRewrites() {
+    void largeProfileLogsOnlyItsChangedField() {
         writeLargeProfile("a");
         shard.runCommand("HSET", PROFILE, "field3", "b".repeat(800));
         shard.runCommand("HSET", PROFILE, "field4", "c".repeat(800));
+
         assertThat(shard.lastEntryBytes).isLessThan(1_000);
-        assertThat(shard.countRows("B")).isZero();
         assertThat(shard.runLine("HGETALL " + PROFILE))
                 .startsWith("%16 ")
                 .contains("field2 $800 " + "a".repeat(800), "field3 $800 b", "field4 $800 c", "gold $7 1000000");
@@ -87,7 +99,7 @@ class RowLayoutTest {
     @Test
     void transactionThatChangesTheLayoutReadsTheNewFieldOrder() {
         writeLargeProfile("a");
-        String reply = shard.runTxn("HSET " + PROFILE + " field3 " + "b".repeat(800), "HKEYS " + PROFILE);
+        String reply = shard.runTxn("HSET " + PROFILE + " field3 " + "b".repeat(8000), "HKEYS " + PROFILE);
         assertThat(reply).endsWith(shard.runLine("HKEYS " + PROFILE));
     }
 
@@ -102,10 +114,69 @@ class RowLayoutTest {
     @Test
     void deletingLargeHashIsOneRangeDeletion() {
         assertThat(shard.runLine("DEL " + INVENTORY)).isEqualTo(":1");
-        assertThat(shard.lastEntryBytes).isLessThan(130);
+        assertThat(shard.lastEntryBytes).isLessThan(140);
         assertThat(shard.discardedRanges).hasSize(1);
-        assertThat(shard.countRows("F")).isZero();
+        assertThat(shard.countRows("I")).isZero();
         assertThat(shard.scanCount).isZero();
+    }
+
+    @Test
+    void churnLeavesNothingToSkip() {
+        for (int i = 0; i < 20_000; i++) {
+            shard.runTxn(
+                    "HSET " + INVENTORY + " item" + (3_000 + i) + " " + "x".repeat(100),
+                    "HDEL " + INVENTORY + " item" + i);
+        }
+        for (int i = 20_000; i < 22_900; i++) {
+            shard.runLine("HDEL " + INVENTORY + " item" + i);
+        }
+        shard.lookupCount = 0;
+
+        assertThat(shard.runLine("HGETALL " + INVENTORY)).startsWith("%100 ");
+        assertThat(shard.countRows("I")).isLessThanOrEqualTo(8);
+        assertThat(shard.lookupCount).isEqualTo(1 + shard.countRows("I"));
+        assertThat(shard.scanCount).isZero();
+    }
+
+    /** Copying a hash with {@code HSCAN} inserts in this order, which concentrates the fields in few positions. */
+    @Test
+    void pagesStayBoundedWhenFieldsArriveInScanOrder() {
+        IntStream.range(0, 200_000)
+                .mapToObj(index -> "f" + index)
+                .filter(name -> RowKeys.computeFieldPosition(name.getBytes(ISO_8859_1)) >>> 24 == 0)
+                .forEach(name -> shard.runCommand("HSET", "copy", name, "x".repeat(500)));
+
+        assertThat(shard.runLine("HGETALL copy").length()).isGreaterThan(300_000);
+        assertThat(shard.rows
+                        .subMap(new byte[] {RowTables.PAGES}, new byte[] {RowTables.CHUNKS})
+                        .values())
+                .allMatch(row -> FieldRecord.foldRow(row).getBodyBytes() <= LayoutLimits.DEFAULT.pageBytes());
+    }
+
+    @Test
+    void entryTellsExactlyTheChangedFieldsEvenIfItSplitsOrMergesPages() {
+        for (int i = 0; i < 4_000; i++) {
+            String name = "item" + i % 2_000;
+            shard.runLine(i < 2_000 ? "HSET bag " + name + " " + "x".repeat(100) : "HDEL bag " + name);
+            if (i < 3_999) {
+                assertThat(listLoggedFields()).containsExactly(name + (i < 2_000 ? " VALUE" : " DELETION"));
+            }
+        }
+    }
+
+    private List<String> listLoggedFields() {
+        List<String> fields = new ArrayList<>();
+        for (RowChange change : shard.lastEntry) {
+            if (RowTables.hasFields(change.key())) {
+                FieldRows.listFragments(change.value()).stream()
+                        .skip(change.kind() == RowChange.Kind.PUT ? 1 : 0)
+                        .flatMap(fragment -> Field.decodeEntries(
+                                ByteBuffer.wrap(change.value()), fragment.bodyStart(), fragment.bodyEnd())
+                                .stream())
+                        .forEach(field -> fields.add(new String(field.name(), ISO_8859_1) + " " + field.kind()));
+            }
+        }
+        return fields;
     }
 
     @Property(seed = "1")

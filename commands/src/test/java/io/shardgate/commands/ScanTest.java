@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardgate.commands.execution.ScanPage;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.commands.keyspace.SipHash;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
@@ -61,8 +64,24 @@ class ScanTest {
         assertThat(scanAllPages(cursor -> shard.runLine("SCAN " + cursor + " MATCH {p1}:* COUNT 1")))
                 .containsExactlyInAnyOrder("{p1}:name", "{p1}:profile");
         assertThat(shard.runLine("SCAN " + ((1L << 47) - 1) + " MATCH {p1}:*")).isEqualTo("*2 $1 0 *0");
-        assertThatThrownBy(() -> shard.runLine("SCAN " + (1L << 47) + " MATCH {p1}:*"))
+        assertThatThrownBy(() -> shard.runLine("SCAN " + (1L << 53) + " MATCH {p1}:*"))
                 .hasMessage("ERR invalid cursor");
+    }
+
+    @Test
+    void oneCallListsAPlayersKeysHoweverManyShareTheSlot() {
+        byte[] hashTag = "p1".getBytes(ISO_8859_1);
+        IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "q" + index)
+                .filter(tag -> Slots.computeSlot(tag.getBytes(ISO_8859_1)) == Slots.computeSlot(hashTag))
+                .limit(100)
+                .forEach(tag -> shard.runLine("SET {" + tag + "}:name 1"));
+        List<String> keys = createNames("{p1}:key", 10);
+        keys.forEach(key -> shard.runLine("SET " + key + " 1"));
+
+        assertThat(shard.runLine("SCAN 0 MATCH {p1}:*"))
+                .startsWith("*2 $1 0 *10 ")
+                .contains(keys);
     }
 
     @Test

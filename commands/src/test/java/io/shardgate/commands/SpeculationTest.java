@@ -5,8 +5,18 @@ import static io.shardgate.commands.InMemoryShard.encodeArguments;
 import static io.shardgate.commands.InMemoryShard.formatReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.commands.keyspace.LastDeletions;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.core.row.RowVisitor;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,7 +32,8 @@ class SpeculationTest {
     private final InMemoryShard shard = new InMemoryShard();
     private int requestCount;
 
-    private record PreparedWrite(byte[] requestId, byte[][] arguments, WriteRequest request) {}
+    private record PreparedWrite(
+            byte[] requestId, byte[][] arguments, WriteResult result, Map<RowKey, byte[]> examinedRows) {}
 
     @Test
     void writeIsNotExecutedAgainAfterWritesToOtherKeys() {
@@ -35,13 +46,14 @@ class SpeculationTest {
 
         executeWrite(write);
 
-        assertThat(shard.lookupCount).isEqualTo(2);
+        assertThat(shard.lookupCount).isZero();
         assertThat(shard.runLine("KEYVERSION {p}h")).isEqualTo(":3");
         assertThat(shard.runLine("HGET {p}h f99")).isEqualTo("$1 2");
     }
 
     @Test
     void speculationsAtOneSequenceGetDistinctObjects() {
+        shard.runLine("SET other 1");
         PreparedWrite first = prepareWrite(("HSET a x 1 " + MANY_FIELDS).split(" "));
         PreparedWrite second = prepareWrite(("HSET b x 2 " + MANY_FIELDS).split(" "));
         shard.runLine("HSET c x 3 " + MANY_FIELDS);
@@ -92,12 +104,12 @@ class SpeculationTest {
     }
 
     private static List<String> listState(InMemoryShard source) {
-        List<String> state = new ArrayList<>(List.of("objectRowCount=" + source.countRows("BF")));
+        List<String> state = new ArrayList<>(List.of("objectRowCount=" + source.countRows("IJ")));
         for (int index = 0; index < KEY_COUNT; index++) {
             String key = "{p}" + index;
             List.of("KEYVERSION ", "HGETALL ", "GET ").forEach(name -> state.add(source.runLine(name + key)));
-            long position = RowKeys.computeKeyPosition(encodeArguments(key)[0]);
-            state.add("deletionBound=" + LastDeletions.getDeletionBound(source, position));
+
+            state.add("deletionBound=" + LastDeletions.getDeletionBound(source, encodeArguments(key)[0]));
         }
         return state;
     }
@@ -105,15 +117,54 @@ class SpeculationTest {
     private PreparedWrite prepareWrite(String... command) {
         byte[] requestId = encodeArguments("id-" + requestCount++)[0];
         byte[][] arguments = encodeArguments(command);
-        WriteRequest request = new WriteRequest(requestId, arguments);
-        shard.engine.prepareWrite(shard, request, 1 << 20, TimeBounds.createExact(shard.timeMillis));
-        return new PreparedWrite(requestId, arguments, request);
+        int readerNumber = requestCount;
+        Map<RowKey, byte[]> examinedRows = new HashMap<>();
+        RecordReader reader = new RecordReader() {
+            @Override
+            public long getSequence() {
+                return shard.sequence;
+            }
+
+            @Override
+            public int getReaderNumber() {
+                return readerNumber;
+            }
+
+            @Override
+            public ByteBuffer findRecord(byte[] key) {
+                if (key[0] != RowTables.PAGES && key[0] != RowTables.CHUNKS) {
+                    examinedRows.put(new RowKey(key), shard.rows.get(key));
+                }
+                return shard.findRecord(key);
+            }
+
+            @Override
+            public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+                shard.scanRows(fromKey, toKey, visitor);
+            }
+        };
+        int scanCount = shard.scanCount;
+        WriteResult result = shard.engine.speculateWrite(
+                reader, new WriteRequest(requestId, arguments), TimeBounds.createExact(shard.timeMillis));
+        boolean isReusable = !result.dependsOnSequence() && shard.scanCount == scanCount;
+        return new PreparedWrite(requestId, arguments, isReusable ? result : null, examinedRows);
     }
 
+    /** Reuses the result under the conditions that a primary checks, and then sends the write again. */
     private String executeWrite(PreparedWrite write) {
-        WriteResult result =
-                shard.engine.executeWrite(shard, write.request(), TimeBounds.createExact(shard.timeMillis));
-        shard.applyEntry(result.changes());
-        return formatReply(result.reply());
+        if (write.result() != null
+                && write.examinedRows().entrySet().stream()
+                        .allMatch(
+                                row -> Arrays.equals(shard.rows.get(row.getKey().bytes()), row.getValue()))) {
+            shard.applyEntry(write.result().rebaseResult(shard.sequence + 1).changes());
+        } else {
+            shard.runWrite(write.requestId(), write.arguments());
+        }
+        int lookupCount = shard.lookupCount;
+        WriteResult retry = shard.runWrite(write.requestId(), write.arguments());
+        shard.lookupCount = lookupCount;
+        assertThat(retry.isDuplicate()).isTrue();
+        assertThat(retry.sequence()).isEqualTo(shard.sequence);
+        return formatReply(retry.reply());
     }
 }

@@ -35,10 +35,17 @@ public record StorageProcessSettings(
         this(process, dataDirectory, requestIdRetention, isFaultInjectionEnabled, ScrubSettings.DEFAULT);
     }
 
+    /** Returns the heap that a storage node with {@code memoryBytes} plans for. Its records are cached off the heap. */
+    public static long computeHeapBytes(long memoryBytes) {
+        return Math.min(memoryBytes / 2, 320 * MEBIBYTE + memoryBytes / 8);
+    }
+
     StorageSettings createStorageSettings() {
         long memoryBytes = process.memoryBytes();
-        long tailBytes = Math.min(memoryBytes / 12, GIBIBYTE);
-        long rowCacheBytes = memoryBytes / 12;
+        long tailBytes = Math.min(memoryBytes / 12, Math.min(48 * MEBIBYTE + memoryBytes / 64, GIBIBYTE));
+        // The record cache gets what the heap, RocksDB, and the JVM's code, threads and network buffers leave.
+        long otherBytes = computeHeapBytes(memoryBytes) + getDiskMemoryBytes() + 64 * MEBIBYTE + memoryBytes / 32;
+        long rowCacheBytes = Math.max(memoryBytes / 8, memoryBytes - otherBytes);
         long logCacheBytes = Math.min(memoryBytes / 32, 256 * MEBIBYTE);
         long retainedLogBytes = Math.clamp(memoryBytes / 2, 64 * MEBIBYTE, 2 * GIBIBYTE);
         long pinnedLogBytes = Math.clamp(8 * memoryBytes, GIBIBYTE, 32 * GIBIBYTE);
@@ -58,6 +65,6 @@ public record StorageProcessSettings(
 
     /** Returns the native memory of RocksDB's block cache and memtables. */
     long getDiskMemoryBytes() {
-        return process.memoryBytes() * 3 / 10;
+        return Math.min(process.memoryBytes() / 4, 48 * MEBIBYTE + process.memoryBytes() / 14);
     }
 }

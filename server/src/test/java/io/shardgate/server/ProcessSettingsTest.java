@@ -85,18 +85,17 @@ class ProcessSettingsTest {
 
     @ParameterizedTest
     @ValueSource(longs = {ProcessSettings.MINIMUM_MEMORY_BYTES, 1L << 30, 256L << 30})
-    void keepsCachesWithinHalfOfMemory(long memoryBytes) {
+    void keepsHeapAndCachesWithinMemory(long memoryBytes) {
         StorageProcessSettings settings = new StorageProcessSettings(
                 createSettings("127.0.0.1:7100", "127.0.0.1:7100", SecuritySettings.NONE, memoryBytes),
                 DIRECTORY,
                 DURATION,
                 false);
         StorageSettings storage = settings.createStorageSettings();
-        assertThat(storage.tailBytes()
-                        + storage.rowCacheBytes()
-                        + storage.logCacheBytes()
-                        + settings.getDiskMemoryBytes())
-                .isBetween(memoryBytes / 4, memoryBytes / 2);
+        long heapBytes = StorageProcessSettings.computeHeapBytes(memoryBytes);
+        assertThat(storage.tailBytes() + storage.logCacheBytes()).isLessThan(heapBytes / 4);
+        assertThat(heapBytes + storage.rowCacheBytes() + settings.getDiskMemoryBytes())
+                .isBetween(memoryBytes * 3 / 4, memoryBytes);
         assertThat(storage.pinnedLogBytes()).isGreaterThan(storage.retainedLogBytes());
     }
 }

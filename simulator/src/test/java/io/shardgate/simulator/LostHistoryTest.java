@@ -68,7 +68,10 @@ class LostHistoryTest extends RecoveryFixture {
         String keptToken = incrementCounter();
         StorageHost survivor = scenario.getPrimary(0);
         RouterHost isolatedRouter = scenario.cluster.getRouters().getLast();
-        Fault partition = scenario.network.isolateHosts(Set.of(survivor, isolatedRouter));
+        Set<Host> isolatedHosts = Set.of(survivor, isolatedRouter);
+        // Unlike a cut link, this always delivers the fence of the next term when it ends.
+        Fault partition = scenario.network.holdMessages(
+                envelope -> isolatedHosts.contains(envelope.sender()) != isolatedHosts.contains(envelope.receiver()));
         RouterConnection.sendSingleCommand(isolatedRouter, List.of("INCRBY", key, "100"), _ -> {});
         scenario.awaitFailover(survivor);
         scenario.runForMillis(3_000);

@@ -22,7 +22,7 @@ public final class JvmOptions {
     }
 
     public static List<String> listServerOptions(Role role, ProcessResources resources) {
-        long heapLimitBytes = resources.getHeapLimitBytes();
+        long heapLimitBytes = resources.getHeapLimitBytes(role);
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + formatMebibytes(heapLimitBytes),
                 "-XX:ActiveProcessorCount=" + Math.max(2, resources.coreCount()),
@@ -32,6 +32,10 @@ public final class JvmOptions {
         if (role == Role.COORDINATOR) {
             // A coordinator has no hot code that would repay the optimizing compiler's CPU time.
             options.add("-XX:TieredStopAtLevel=1");
+        }
+        if (role == Role.STORAGE) {
+            // The record cache is in direct buffers, whose default limit is that of the heap.
+            options.add("-XX:MaxDirectMemorySize=" + formatMebibytes(heapLimitBytes + resources.memoryBytes()));
         }
         List<String> extraOptions = Stream.of(EXTRA_OPTIONS_VARIABLE, "SHARDGATE_" + role + "_JVM_OPTIONS")
                 .flatMap(variable -> readOptions(variable).stream())

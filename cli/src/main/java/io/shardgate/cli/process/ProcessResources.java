@@ -3,6 +3,8 @@ package io.shardgate.cli.process;
 import static io.shardgate.cli.text.Units.GIBIBYTE;
 import static io.shardgate.cli.text.Units.MEBIBYTE;
 
+import io.shardgate.server.StorageProcessSettings;
+
 /**
  * The memory and cores of one server process, from which its JVM options, caches and threads derive.
  *
@@ -24,7 +26,9 @@ public record ProcessResources(long memoryBytes, int coreCount, boolean isMemory
         return memoryBytes >= LOW_PAUSE_MEMORY_BYTES;
     }
 
-    public long getHeapLimitBytes() {
-        return Math.max(MIN_HEAP_LIMIT_BYTES, memoryBytes / 2);
+    public long getHeapLimitBytes(Role role) {
+        return Math.max(
+                MIN_HEAP_LIMIT_BYTES,
+                role == Role.STORAGE ? StorageProcessSettings.computeHeapBytes(memoryBytes) : memoryBytes / 2);
     }
 }

@@ -1,48 +1,56 @@
 package io.shardgate.core.row;
 
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Interleaves changes with the scanned rows that they replace or delete. */
+/** Interleaves changes with the scanned rows that they replace, extend or delete. */
 public final class MergingVisitor implements RowVisitor {
-    private final Iterator<RowChange> changes;
+    private final List<RowChange> changes;
     private final RowVisitor target;
-    private @Nullable RowChange nextChange;
+    private int nextIndex;
     private boolean isRunning = true;
 
-    private MergingVisitor(Iterator<RowChange> changes, RowVisitor target) {
+    private MergingVisitor(List<RowChange> changes, RowVisitor target) {
         this.changes = changes;
         this.target = target;
-        nextChange = changes.hasNext() ? changes.next() : null;
     }
 
     /**
-     * Visits the rows of {@code baseScan} as {@code changes} leave them. Returns false if {@code target} has stopped.
+     * Visits the rows of {@code baseScan} as {@code changes} leave them.
      *
-     * @param changes at most one for each row, in key order, and within the range of {@code baseScan}
+     * @param changes of single rows within the range of {@code baseScan}, oldest first; this method sorts them
      */
-    public static boolean mergeRows(Iterable<RowChange> changes, Consumer<RowVisitor> baseScan, RowVisitor target) {
-        MergingVisitor merger = new MergingVisitor(changes.iterator(), target);
+    public static void mergeRows(List<RowChange> changes, Consumer<RowVisitor> baseScan, RowVisitor target) {
+        changes.sort(Comparator.comparing(RowChange::key, Arrays::compareUnsigned));
+        MergingVisitor merger = new MergingVisitor(changes, target);
         baseScan.accept(merger);
         merger.visitChangesBefore(null);
-        return merger.isRunning;
     }
 
     @Override
     public boolean visitRow(byte[] key, byte[] value) {
         visitChangesBefore(key);
-        boolean isReplaced = nextChange != null && Arrays.equals(nextChange.key(), key);
-        isRunning = isRunning && (isReplaced || target.visitRow(key, value));
+        visitChangedRow(key, value);
         return isRunning;
     }
 
     private void visitChangesBefore(byte @Nullable [] key) {
-        while (isRunning && nextChange != null && (key == null || Arrays.compareUnsigned(nextChange.key(), key) < 0)) {
-            isRunning =
-                    nextChange.kind() == RowChange.Kind.DELETE || target.visitRow(nextChange.key(), nextChange.value());
-            nextChange = changes.hasNext() ? changes.next() : null;
+        while (isRunning
+                && nextIndex < changes.size()
+                && (key == null || Arrays.compareUnsigned(changes.get(nextIndex).key(), key) < 0)) {
+            visitChangedRow(changes.get(nextIndex).key(), null);
         }
+    }
+
+    private void visitChangedRow(byte[] key, byte @Nullable [] baseRow) {
+        byte[] row = baseRow;
+        while (nextIndex < changes.size()
+                && Arrays.equals(changes.get(nextIndex).key(), key)) {
+            row = Records.applyChangeToRow(row, changes.get(nextIndex++));
+        }
+        isRunning = isRunning && (row == null || target.visitRow(key, row));
     }
 }

@@ -1,14 +1,22 @@
 package io.shardgate.core.row;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** An after-image. Replicas apply it without reading. */
+/** An after-image of a row, or of some of its fields. Replicas apply it without reading. */
 public record RowChange(Kind kind, byte[] key, byte[] value) {
     private static final byte[] NO_VALUE = {};
 
     /** Returns a {@code PUT}, or a {@code DELETE} if {@code value} is null. */
     public static RowChange createChange(byte[] key, byte @Nullable [] value) {
         return value == null ? new RowChange(Kind.DELETE, key, NO_VALUE) : new RowChange(Kind.PUT, key, value);
+    }
+
+    /** Returns whether this changes one row from {@code fromKey}, inclusive, to {@code toKey}, exclusive. */
+    public boolean isWithin(byte[] fromKey, byte[] toKey) {
+        return kind != Kind.DISCARD_RANGE
+                && Arrays.compareUnsigned(key, fromKey) >= 0
+                && Arrays.compareUnsigned(key, toKey) < 0;
     }
 
     public enum Kind {
@@ -22,7 +30,7 @@ public record RowChange(Kind kind, byte[] key, byte[] value) {
          * time, so no command at this or a later sequence may depend on that range or write to it.
          */
         DISCARD_RANGE(3),
-        /** Appends {@code value} to a row that exists. */
+        /** Appends {@code value}, which is fragments of {@link FieldRows}, to a row that exists. */
         APPEND(4);
 
         private final byte code;

@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A row key with its hash, which the tail index and the row cache share. */
+/** A row key with its hash, for use in hash tables. */
 public record RowKey(byte[] bytes, long hash) implements Comparable<RowKey> {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -21,16 +21,20 @@ public record RowKey(byte[] bytes, long hash) implements Comparable<RowKey> {
     }
 
     public static long computeHash(byte[] bytes) {
-        long hash = MULTIPLIER + bytes.length;
-        int offset = 0;
-        for (; offset + Long.BYTES <= bytes.length; offset += Long.BYTES) {
+        return computeHash(bytes, 0, bytes.length);
+    }
+
+    static long computeHash(byte[] bytes, int startOffset, int endOffset) {
+        long hash = MULTIPLIER + endOffset - startOffset;
+        int offset = startOffset;
+        for (; offset + Long.BYTES <= endOffset; offset += Long.BYTES) {
             hash = mixHash(hash, (long) LONGS.get(bytes, offset));
         }
-        if (offset > 0) {
-            return mixHash(hash, (long) LONGS.get(bytes, bytes.length - Long.BYTES));
+        if (offset > startOffset) {
+            return mixHash(hash, (long) LONGS.get(bytes, endOffset - Long.BYTES));
         }
         long lastBytes = 0;
-        for (; offset < bytes.length; offset++) {
+        for (; offset < endOffset; offset++) {
             lastBytes = (lastBytes << Byte.SIZE) | (bytes[offset] & 0xFF);
         }
         return mixHash(hash, lastBytes);

@@ -3,10 +3,7 @@ package io.shardgate.core.row;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The rows of one shard at one sequence, in unsigned byte order. A method may throw an unchecked exception to cancel
- * the command, which is then executed again; callers let it propagate. Returned arrays must not be modified.
- */
+/** The stored rows of one shard at one sequence, in unsigned byte order. Returned arrays must not be modified. */
 public interface RowReader {
     /** The bounds of a scan of one hash share this many bytes, so a store can skip files by a filter of prefixes. */
     int SCAN_PREFIX_BYTES = 1 + Long.BYTES;
@@ -18,11 +15,6 @@ public interface RowReader {
 
     /** Returns the shard sequence that the rows reflect. */
     long getSequence();
-
-    /** A reader that wraps another one must pass this call on. */
-    default LostHistory getLostHistory() {
-        return LostHistory.NONE;
-    }
 
     byte @Nullable [] getRow(byte[] key);
 

@@ -5,6 +5,7 @@ import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.row.MergingVisitor;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowVisitor;
+import java.util.ArrayList;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +104,7 @@ final class StoreReader {
     void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
         // Copied first, because the staged rows are replaced only after RocksDB has them.
         MergingVisitor.mergeRows(
-                writer.getStagedRows().listChanges(fromKey, toKey),
+                new ArrayList<>(writer.getStagedRows().listChanges(fromKey, toKey)),
                 merger -> scanDatabase(fromKey, toKey, merger),
                 visitor);
     }

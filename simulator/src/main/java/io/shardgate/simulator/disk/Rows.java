@@ -1,16 +1,17 @@
 package io.shardgate.simulator.disk;
 
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.ValueFormatter;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ final class Rows implements RowReader {
         return sequence;
     }
 
-    /** Returns a hash of the rows that are not discarded. */
+    /** Returns a hash of the folded rows that are not discarded. */
     long getDigest() {
         return digest;
     }
@@ -90,15 +91,10 @@ final class Rows implements RowReader {
         for (RowChange change : changes) {
             switch (change.kind()) {
                 case PUT, PUT_UNCACHED -> putRow(change.key(), change.value());
-                case APPEND -> {
-                    byte[] row = Objects.requireNonNull(getRow(change.key()));
+                case APPEND ->
                     putRow(
                             change.key(),
-                            ByteBuffer.allocate(row.length + change.value().length)
-                                    .put(row)
-                                    .put(change.value())
-                                    .array());
-                }
+                            requireNonNull(Records.applyChangeToRow(requireNonNull(getRow(change.key())), change)));
                 case DELETE -> subtractRow(change.key(), rowsByKey.remove(change.key()));
                 case DISCARD_RANGE -> discardRange(change.key(), change.value());
             }
@@ -126,7 +122,8 @@ final class Rows implements RowReader {
         if (range != null && Arrays.compareUnsigned(key, range.getValue()) < 0) {
             throw new InvariantViolation("NoWriteToDiscardedRange", "key=" + ValueFormatter.formatValue(key));
         }
-        long hash = (Arrays.hashCode(key) * 0x9E3779B97F4A7C15L + Arrays.hashCode(value)) * 0xBF58476D1CE4E5B9L;
+        long hash = (Arrays.hashCode(key) * 0x9E3779B97F4A7C15L + Arrays.hashCode(Records.normalizeRow(key, value)))
+                * 0xBF58476D1CE4E5B9L;
         Row row = new Row(value, (hash ^ (hash >>> 29)) | 1);
         subtractRow(key, rowsByKey.put(key, row));
         digest += row.hash();

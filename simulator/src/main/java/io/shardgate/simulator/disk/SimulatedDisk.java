@@ -11,6 +11,7 @@ import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.VolumeSpace;
+import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.InvariantViolation;
@@ -193,8 +194,8 @@ public final class SimulatedDisk implements Disk {
     public boolean hasStagedValues() {
         CommandEngine engine = new CommandEngine(1);
         return openStores.values().stream()
-                .anyMatch(store ->
-                        !engine.discardStagedValues(store.getRows(), List.of()).isEmpty());
+                .anyMatch(store -> !engine.discardUnreferencedChunks(RecordReader.wrapRows(store.getRows()), List.of())
+                        .isEmpty());
     }
 
     public int getCheckpointCount() {

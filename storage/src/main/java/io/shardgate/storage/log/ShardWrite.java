@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.Varints;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowTables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,21 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
                     RowChange.Kind.fromCode(input.readByte()), Varints.readBytes(input), Varints.readBytes(input)));
         }
         return new ShardWrite(readShardId(payload), readSequence(payload), changes);
+    }
+
+    /**
+     * Updates {@code payload}, the encoding of this write before its sequences were changed in place. Pages and chunks hold no
+     * sequence, so this copies little even for a large write.
+     */
+    public void updatePayload(byte[] payload) {
+        ByteBuffer output = ByteBuffer.wrap(payload).putLong(SEQUENCE_OFFSET, sequence);
+        int offset = HEADER_BYTES;
+        for (RowChange change : changes) {
+            offset += 1 + Varints.getEncodedLength(change.key()) + Varints.getEncodedLength(change.value());
+            if (change.key()[0] != RowTables.PAGES && change.key()[0] != RowTables.CHUNKS) {
+                output.put(offset - change.value().length, change.value());
+            }
+        }
     }
 
     public byte[] encodePayload() {

@@ -13,7 +13,6 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.core.topology.MoveIdentity;
 import io.shardgate.storage.runtime.NodeContext;
-import io.shardgate.storage.shard.CacheWarmer;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
@@ -114,7 +113,7 @@ public final class CheckpointImports {
             data.replicas().installCopy(storeId, running.copy, () -> {
                 ShardReplica replica = data.replicas().findReplica(storeId);
                 if (replica != null) {
-                    CacheWarmer.startWarming(data.replicas(), replica, () -> isOwned(storeId));
+                    data.replicas().preloadShard(replica);
                 }
                 // The move may have been aborted meanwhile.
                 data.compactor().requestSave();
@@ -133,11 +132,6 @@ public final class CheckpointImports {
         return shard == null
                 || storeId.moveId() > shard.getHighestMoveId()
                 || shard.isInMove(storeId.moveId(), ShardPhase.PREPARING);
-    }
-
-    private boolean isOwned(StoreId storeId) {
-        ShardState shard = data.state().findShard(storeId.shardId());
-        return shard != null && shard.getPhase().isOwner();
     }
 
     private boolean isPresent(StoreId storeId) {

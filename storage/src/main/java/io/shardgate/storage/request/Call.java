@@ -35,14 +35,11 @@ public final class Call {
     /** The approximate heap size of the arguments. */
     long requestBytes;
 
-    /** Set while a large write repeats its checks after its execution. */
-    LargeWrites.@Nullable PreparedWrite preparedWrite;
+    /** Set once a write has had to wait for a lock, a worker thread or its chunks. */
+    @Nullable
+    WriteOperation operation;
 
     private @Nullable WriteRequest writeRequest;
-
-    /** Runs when the request is answered or refused. */
-    @Nullable
-    Runnable answerListener;
 
     /** The heap size of a large request, until it is answered. */
     long reservedBytes;

@@ -4,16 +4,28 @@ import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.ReadResult;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Metrics;
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.protocol.command.Arguments;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
-import io.shardgate.storage.shard.RowsNotCached;
+import io.shardgate.storage.shard.CacheMissException;
 import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.shard.StoreView;
 import io.shardgate.storage.state.ShardState;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Answers reads that have passed their checks, on the event loop if their rows are in memory. */
+/** Answers reads that have passed their checks, on the event loop if their records are cached. */
 final class ReadExecutor {
+    /** A read with more arguments looks up too many keys or fields for the event loop. */
+    private static final int MAX_EVENT_LOOP_REQUEST_BYTES = 64 << 10;
+    /** Decoding each field of a page takes several times as long as copying the page. */
+    private static final int MAX_DECODED_READ_BYTES = StoreView.MAX_PLAYER_BYTES / 8;
+    /** A larger reply waits until the router has received the earlier ones. */
+    private static final int MAX_UNWRITABLE_READ_BYTES = 96 << 10;
+
     private final CommandEngine engine;
     private final Responder responder;
     private final RoleManager roles;
@@ -37,47 +49,89 @@ final class ReadExecutor {
     /** Reads the shard as it is committed now. */
     void executeRead(Call call, ShardState shard) {
         ShardReplica replica = shard.getReplica();
-        long sequence = replica.getCommittedSequence();
         byte[][] arguments = call.request.arguments();
+        if (isCommand(arguments, "SHARDSCAN")) {
+            submitToWorker(call, shard, replica, SizeClass.SCAN, null);
+        } else if (call.requestBytes > MAX_EVENT_LOOP_REQUEST_BYTES) {
+            submitToWorker(call, shard, replica, SizeClass.findClass(call.requestBytes), null);
+        } else {
+            CacheMissException miss = readFromCache(call, shard, replica);
+            if (miss != null) {
+                submitToWorker(call, shard, replica, SizeClass.ORDINARY, miss);
+            }
+        }
+    }
+
+    /** Returns null if the read is answered. */
+    private @Nullable CacheMissException readFromCache(Call call, ShardState shard, ShardReplica replica) {
+        byte[][] arguments = call.request.arguments();
+        long maxBytes = !call.router.isWritable()
+                ? MAX_UNWRITABLE_READ_BYTES
+                : isCommand(arguments, "HSCAN") || isCommand(arguments, "HKEYS") || isCommand(arguments, "HVALS")
+                        ? MAX_DECODED_READ_BYTES
+                        : StoreView.MAX_PLAYER_BYTES;
         try {
-            sendResult(call, shard, sequence, engine.executeRead(replica.createCommittedReader(), arguments));
-        } catch (RowsNotCached miss) {
-            workerReadCounter.accept(1);
-            submitToWorker(call, shard, replica, miss.getExpectedBytes());
+            ReadResult result = engine.executeRead(replica.createCommittedReader(maxBytes), arguments);
+            sendResult(call, shard, replica.getCommittedSequence(), result);
+            return null;
+        } catch (CacheMissException miss) {
+            return miss;
         }
     }
 
     /** A read that has to wait sees a later committed state of the same replica, which passes the same checks. */
-    private void submitToWorker(Call call, ShardState shard, ShardReplica replica, long expectedBytes) {
-        SizeClass sizeClass = SizeClass.findClass(expectedBytes);
+    private void submitToWorker(
+            Call call, ShardState shard, ShardReplica replica, SizeClass sizeClass, @Nullable CacheMissException miss) {
+        // Another command may cache the records while this one waits.
+        boolean retriesCache = miss != null && (workers.isBusy(sizeClass) || !call.router.isWritable());
         replica.retainStore();
-        workers.submitTask(call, sizeClass, () -> readOnWorker(call, shard, replica, sizeClass), reason -> {
+        Consumer<WorkerQueues.Permit> start = permit -> {
+            if (retriesCache && !replica.isDamaged() && readFromCache(call, shard, replica) == null) {
+                permit.releasePermit(0);
+            } else {
+                readOnWorker(call, shard, replica, permit, miss);
+            }
+            replica.releaseStore();
+        };
+        workers.submitTask(call, sizeClass, start, reason -> {
             responder.sendRefusal(call, reason);
             replica.releaseStore();
         });
     }
 
-    private void readOnWorker(Call call, ShardState shard, ShardReplica replica, SizeClass sizeClass) {
-        long sequence = replica.getCommittedSequence();
-        Runnable finish = () -> {
-            workers.finishTask(sizeClass);
-            replica.releaseStore();
-        };
-        replica.readOnWorker(
-                sizeClass.maxBytes,
-                reader -> engine.executeRead(reader, call.request.arguments()),
-                result -> {
-                    sendResult(call, shard, sequence, result);
-                    finish.run();
-                },
-                readBytes -> {
-                    if (replica.isDamaged()) {
-                        responder.sendRefusal(call, RefusalReason.DAMAGED);
-                    } else {
-                        submitToWorker(call, shard, replica, readBytes);
-                    }
-                    finish.run();
-                });
+    private void readOnWorker(
+            Call call,
+            ShardState shard,
+            ShardReplica replica,
+            WorkerQueues.Permit permit,
+            @Nullable CacheMissException miss) {
+        workerReadCounter.accept(1);
+        byte[][] arguments = call.request.arguments();
+        // A job that pages through hashes reads each page once, so caching them would only evict other records.
+        boolean isCaching = !isCommand(arguments, "HSCAN");
+        StoreView view = replica.openCommittedView(permit.sizeClass.maxBytes);
+        if (isCaching && miss != null) {
+            view.enablePrefetching(miss);
+        }
+        view.runTask(WorkerLane.READ, () -> engine.executeRead(view, arguments), result -> {
+            if (result.isPresent()) {
+                sendResult(call, shard, view.getSequence(), result.get());
+            } else if (replica.isDamaged()) {
+                responder.sendRefusal(call, RefusalReason.DAMAGED);
+            } else {
+                submitToWorker(call, shard, replica, permit.sizeClass.getNextClass(), miss);
+            }
+            if (result.isPresent() && isCaching && view.getReadBytes() <= StoreView.MAX_ORDINARY_BYTES) {
+                view.cacheRecordsAndClose(() -> permit.releasePermit(view.getReadBytes()));
+            } else {
+                view.closeView();
+                permit.releasePermit(view.getReadBytes());
+            }
+        });
+    }
+
+    private static boolean isCommand(byte[][] arguments, String name) {
+        return arguments.length > 0 && Arguments.isKeyword(arguments[0], name);
     }
 
     private void sendResult(Call call, ShardState shard, long sequence, ReadResult result) {

@@ -3,24 +3,24 @@ package io.shardgate.storage.request;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
+import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
-import io.shardgate.storage.shard.CachePrefetcher;
-import io.shardgate.storage.shard.PrefetchedRows;
+import io.shardgate.storage.runtime.StorageSettings;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for each router request whether this node executes it, makes it wait or refuses it. */
@@ -39,19 +39,15 @@ public final class RequestHandler {
     private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
-    private final CommandEngine engine;
     private final Responder responder;
     private final AdmissionQueue readQueue;
     private final AdmissionQueue writeQueue;
     private final HeldCalls heldCalls;
     private final ReadConfirmations confirmations;
-    private final WorkerQueues workers;
-    private final LargeWrites largeWrites;
+    private final WriteContext writeContext;
     private final PendingReplies pendingReplies;
     private final ReadExecutor reads;
-    private final CachePrefetcher prefetcher;
-    private final WriteMetrics writeMetrics;
-    private final BiConsumer<Call, PrefetchedRows> writeRetry = this::dispatchWrite;
+
     private final StallDetector stallDetector = new StallDetector();
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
@@ -62,7 +58,10 @@ public final class RequestHandler {
         this.context = context;
         this.data = data;
         this.roles = roles;
-        this.engine = new CommandEngine(context.settings().requestIdRetentionMillis());
+        StorageSettings settings = context.settings();
+        CommandEngine engine = new CommandEngine(
+                settings.requestIdRetentionMillis(),
+                new LayoutLimits(settings.getPageBytes(), settings.getChunkBytes()));
         this.responder = new Responder(context, data, roles);
         this.readQueue = new AdmissionQueue(
                 context.environment(),
@@ -78,12 +77,17 @@ public final class RequestHandler {
                 responder::sendRefusal);
         this.heldCalls = new HeldCalls(context, responder, this::dispatchCall);
         this.confirmations = new ReadConfirmations(context, data.state(), roles, responder, this::queueConfirmed);
-        this.workers = new WorkerQueues(context.environment());
-        this.largeWrites = new LargeWrites(responder, context.settings().getLargeWriteBytes());
+        WorkerQueues workers = new WorkerQueues(context.environment());
+        this.writeContext = new WriteContext(
+                context,
+                engine,
+                responder,
+                new WriteMetrics(context.getMetrics()),
+                workers,
+                new WriteLocks(responder),
+                this::dispatchWrite);
         this.pendingReplies = new PendingReplies(responder, context.settings().tailBytes());
-        this.prefetcher = new CachePrefetcher(data.replicas());
         this.reads = new ReadExecutor(context, engine, responder, roles, workers);
-        this.writeMetrics = new WriteMetrics(context.getMetrics());
     }
 
     public void handleRequest(Peer router, DataRequest request) {
@@ -102,20 +106,7 @@ public final class RequestHandler {
     }
 
     public void startServing(Primary primary, ShardAccess access) {
-        serving = new Serving(
-                primary,
-                new WriteExecutor(
-                        data,
-                        primary,
-                        engine,
-                        responder,
-                        writeMetrics,
-                        workers,
-                        largeWrites,
-                        pendingReplies,
-                        new ValueStaging(context),
-                        context.space()),
-                access);
+        serving = new Serving(primary, new WriteExecutor(writeContext, data, primary, pendingReplies), access);
         heldCalls.requestRetry();
     }
 
@@ -133,7 +124,7 @@ public final class RequestHandler {
         if (serving != null && !areRowFetchesWarm && !shard.isDamaged()) {
             areRowFetchesWarm = true;
             for (Call call : WarmUpCalls.createWrites(shard.getShardId())) {
-                serving.writes().fetchWithoutExecuting(call, shard.getReplica());
+                serving.writes().executeWithoutLogging(call, shard.getReplica());
             }
         }
     }
@@ -186,7 +177,7 @@ public final class RequestHandler {
         if (current != null) {
             // A shard that is moving waits for its new owner, so the entry never has to pass a gate.
             current.writes()
-                    .freeUnusedRows(
+                    .maintainShard(
                             shard,
                             () -> serving == current
                                     && shard.getPhase() == ShardPhase.OWNED
@@ -198,14 +189,6 @@ public final class RequestHandler {
     }
 
     private void dispatchCalls(List<Call> calls) {
-        for (int i = 0; i < calls.size() && calls.size() > 1; i++) {
-            DataRequest request = calls.get(i).request;
-            ShardState shard = data.state().findShard(request.shardId());
-            if (shard != null && shard.getPhase().hasStore()) {
-                prefetcher.addCommand(shard.getReplica(), request.arguments());
-            }
-        }
-        prefetcher.prefetchRows();
         for (int i = 0; i < calls.size(); i++) {
             dispatchCall(calls.get(i));
         }
@@ -213,7 +196,7 @@ public final class RequestHandler {
 
     private void dispatchCall(Call call) {
         if (call.isWrite()) {
-            dispatchWrite(call, null);
+            dispatchWrite(call);
         } else if (call.isConfirmed) {
             call.isConfirmed = false;
             continueConfirmed(call);
@@ -223,7 +206,7 @@ public final class RequestHandler {
     }
 
     /** Checks the epoch and the shard's state, and logs the write, without an intervening wait. */
-    private void dispatchWrite(Call call, @Nullable PrefetchedRows rows) {
+    private void dispatchWrite(Call call) {
         DataRequest request = call.request;
         ShardState shard = data.state().findShard(request.shardId());
         if (isMovedAway(shard, request)) {
@@ -263,9 +246,8 @@ public final class RequestHandler {
             heldCalls.holdCall(call, RefusalReason.OVERLOADED);
         } else if (gate == null
                 || gate.admitCall(
-                        call, largeWrites.isLarge(call, rows), serving.primary().getUncommittedBytes())) {
-            PrefetchedRows usableRows = rows != null && rows.belongsTo(shard.getReplica()) ? rows : null;
-            serving.writes().executeWrite(call, shard, usableRows, writeRetry);
+                        call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
+            serving.writes().executeWrite(call, shard);
             if (isActivating) {
                 // The write has waited for the handoff already.
                 serving.primary().expediteFlush();
@@ -331,14 +313,16 @@ public final class RequestHandler {
         } else if (!hasReachedToken(shard, request)) {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
         } else if (call.isWrite()) {
-            dispatchWrite(call, null);
+            dispatchWrite(call);
         } else {
             executeRead(call, shard);
         }
     }
 
     private void executeRead(Call call, ShardState shard) {
-        if (shard.isSequenceLost(call.request.tokenSequence())) {
+        if (InternalCommands.isPoolRead(call.request.arguments())) {
+            responder.sendReply(call, data.state().getPools().encodeReply(), shard.getSequence(), false);
+        } else if (shard.isSequenceLost(call.request.tokenSequence())) {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
         } else if (shard.isDamaged()) {
             responder.sendRefusal(call, RefusalReason.DAMAGED);

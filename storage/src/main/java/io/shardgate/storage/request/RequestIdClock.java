@@ -1,6 +1,6 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.commands.TimeBounds;
+import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.clock.GroupTime;
 

@@ -94,8 +94,8 @@ final class Responder {
 
     private void releaseCall(Call call) {
         reservedBytes -= call.reservedBytes;
-        if (call.answerListener != null) {
-            call.answerListener.run();
+        if (call.operation != null) {
+            call.operation.markAnswered();
         }
     }
 

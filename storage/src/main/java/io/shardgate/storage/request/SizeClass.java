@@ -1,15 +1,20 @@
 package io.shardgate.storage.request;
 
+import io.shardgate.protocol.Limits;
+import io.shardgate.storage.shard.StoreView;
+
 /**
  * How much a command may read on a worker thread, and how many such commands run at once. A command that reads more
- * starts again in a larger class. This bounds the memory of results, and keeps threads free for small reads.
+ * starts again in the next class. This bounds the memory of results, and keeps threads free for ordinary commands.
  */
 enum SizeClass {
-    /** The count keeps the threads busy for an iteration of the event loop. */
-    SMALL(128 << 10, 256),
+    /** Covers the login of a large player. The count keeps the threads busy for an iteration of the event loop. */
+    ORDINARY(StoreView.MAX_ORDINARY_BYTES, 64),
     /** Covers a value of the maximum size. */
-    LARGE(9 << 20, 3),
-    UNLIMITED(Long.MAX_VALUE, 1);
+    LARGE(Limits.MAX_VALUE_BYTES + Limits.MAX_VALUE_BYTES / 8, 3),
+    UNLIMITED(Long.MAX_VALUE, 1),
+    /** A page of a scan of all keys, which limits itself. */
+    SCAN(Long.MAX_VALUE, 1);
 
     final long maxBytes;
     final int maxRunningCount;
@@ -19,8 +24,14 @@ enum SizeClass {
         this.maxRunningCount = maxRunningCount;
     }
 
-    /** Returns the smallest class that allows {@code byteCount}. */
-    static SizeClass findClass(long byteCount) {
-        return byteCount <= SMALL.maxBytes ? SMALL : byteCount <= LARGE.maxBytes ? LARGE : UNLIMITED;
+    /** Returns the class in which a command with {@code requestBytes} of arguments starts. */
+    static SizeClass findClass(long requestBytes) {
+        return requestBytes <= StoreView.MAX_PLAYER_BYTES
+                ? ORDINARY
+                : requestBytes <= LARGE.maxBytes ? LARGE : UNLIMITED;
+    }
+
+    SizeClass getNextClass() {
+        return this == ORDINARY ? LARGE : UNLIMITED;
     }
 }

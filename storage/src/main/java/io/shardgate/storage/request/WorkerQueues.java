@@ -5,90 +5,133 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.FairQueue;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * Admits commands to the worker threads by {@link SizeClass}. A large command also waits while its router has not
- * received earlier replies. A waiting command pins no sequence, so it does not delay the apply step.
+ * Admits commands to the worker threads by {@link SizeClass}, fairly between flows by the bytes that they read. A read also waits
+ * while its router has not received earlier replies. A waiting command holds no snapshot.
  *
- * <p>Small commands that exceed the disk's capacity are refused on arrival. A longer queue would fill the routers' limits,
- * which requests for cached rows share; see journal/cold-data.md.
+ * <p>Commands that exceed the disk's capacity are refused. A longer queue would fill the routers' limits, which requests for
+ * cached records share.
  */
 final class WorkerQueues {
     // A client's whole pipeline of 1,024 commands should only wait: on the primary, or on the two followers together.
-    static final int MIN_WRITE_SHEDDING_COUNT = 1024 - SizeClass.SMALL.maxRunningCount;
-    static final int MIN_READ_SHEDDING_COUNT = 512 - SizeClass.SMALL.maxRunningCount;
-
+    static final int MIN_WRITE_SHEDDING_COUNT = 1024 - SizeClass.ORDINARY.maxRunningCount;
+    static final int MIN_READ_SHEDDING_COUNT = 512 - SizeClass.ORDINARY.maxRunningCount;
     static final long MAX_BURST_NANOS = 100 * MILLISECOND;
     /** With the running commands, this is below a router's limit on its reads of one node. */
-    static final int MAX_WAITING_SMALL_COUNT = 3072;
+    static final int MAX_WAITING_COUNT = 3072;
 
-    private static final int MAX_WAITING_LARGE_COUNT = 1024;
     private static final long MAX_WAIT_NANOS = 500 * MILLISECOND;
+    /** What a command costs its flow besides the bytes that it reads. */
+    private static final long TASK_COST_BYTES = 32 << 10;
 
-    private record Task(Call call, long addedNanos, Runnable start, Consumer<RefusalReason> refusal) {}
+    /** Lets one command use a worker thread. */
+    final class Permit {
+        final SizeClass sizeClass;
+        private final int flowId;
+
+        private Permit(SizeClass sizeClass, int flowId) {
+            this.sizeClass = sizeClass;
+            this.flowId = flowId;
+        }
+
+        void releasePermit(long readBytes) {
+            ClassQueue queue = queues.get(sizeClass.ordinal());
+            queue.runningCount--;
+            queue.tasks.chargeFlow(flowId, readBytes);
+            startWaitingTasks(queue);
+        }
+    }
+
+    private record Task(Call call, long addedNanos, Consumer<Permit> start, Consumer<RefusalReason> refusal) {}
+
+    private static final class ClassQueue {
+        final SizeClass sizeClass;
+        final FairQueue<Task> tasks = new FairQueue<>();
+        /** The reads whose router was not writable at their turn. */
+        final ArrayDeque<Task> blockedTasks = new ArrayDeque<>();
+
+        int runningCount;
+        boolean isStarting;
+
+        ClassQueue(SizeClass sizeClass) {
+            this.sizeClass = sizeClass;
+        }
+
+        void addTask(Task task) {
+            tasks.addRequest(task, task.call.request.flowId(), task.call.deadlineNanos);
+        }
+    }
 
     private final Environment environment;
     private final CoalescedTask retryTask;
-    private final int[] runningCounts = new int[SizeClass.values().length];
-    private final List<ArrayDeque<Task>> queues = new ArrayList<>();
+    private final List<ClassQueue> queues =
+            Stream.of(SizeClass.values()).map(ClassQueue::new).toList();
 
     WorkerQueues(Environment environment) {
         this.environment = environment;
-        retryTask = new CoalescedTask(environment, () -> {
-            for (SizeClass sizeClass : SizeClass.values()) {
-                startWaitingTasks(sizeClass);
-            }
-        });
-        while (queues.size() < runningCounts.length) {
-            queues.add(new ArrayDeque<>());
+        retryTask = new CoalescedTask(environment, () -> queues.forEach(this::retryBlockedTasks));
+    }
+
+    /** Runs one of the two actions, possibly later. After {@code start}, the caller must release its permit. */
+    void submitTask(Call call, SizeClass sizeClass, Consumer<Permit> start, Consumer<RefusalReason> refusal) {
+        ClassQueue queue = queues.get(sizeClass.ordinal());
+        boolean isFull = isDiskBusy(queue, call);
+        queue.addTask(new Task(call, environment.getNanoTime(), start, refusal));
+        if (isFull) {
+            queue.tasks.removeExcess().refusal.accept(RefusalReason.DISK_BUSY);
         }
+        startWaitingTasks(queue);
     }
 
-    /** Runs one of the two actions, possibly later. After {@code start}, the caller must call {@link #finishTask}. */
-    void submitTask(Call call, SizeClass sizeClass, Runnable start, Consumer<RefusalReason> refusal) {
-        ArrayDeque<Task> queue = queues.get(sizeClass.ordinal());
-        if (sizeClass == SizeClass.SMALL && isDiskBusy(queue, call)) {
-            refusal.accept(RefusalReason.DISK_BUSY);
-            startWaitingTasks(sizeClass);
-        } else if (sizeClass != SizeClass.SMALL && queue.size() >= MAX_WAITING_LARGE_COUNT) {
-            refusal.accept(RefusalReason.OVERLOADED);
-        } else {
-            queue.add(new Task(call, environment.getNanoTime(), start, refusal));
-            startWaitingTasks(sizeClass);
+    /** Returns whether a task of {@code sizeClass} would have to wait for another. */
+    boolean isBusy(SizeClass sizeClass) {
+        return queues.get(sizeClass.ordinal()).runningCount >= sizeClass.maxRunningCount;
+    }
+
+    private boolean isDiskBusy(ClassQueue queue, Call call) {
+        return queue.tasks.getSize() + queue.blockedTasks.size() >= MAX_WAITING_COUNT
+                || (queue.tasks.getSize() >= (call.isWrite() ? MIN_WRITE_SHEDDING_COUNT : MIN_READ_SHEDDING_COUNT)
+                        && environment.getNanoTime() - queue.tasks.getNext().addedNanos > MAX_BURST_NANOS);
+    }
+
+    private void retryBlockedTasks(ClassQueue queue) {
+        queue.blockedTasks.forEach(queue::addTask);
+        queue.blockedTasks.clear();
+        startWaitingTasks(queue);
+    }
+
+    /** A task may finish, or submit another, while it starts. */
+    private void startWaitingTasks(ClassQueue queue) {
+        if (queue.isStarting) {
+            return;
         }
-    }
-
-    void finishTask(SizeClass sizeClass) {
-        runningCounts[sizeClass.ordinal()]--;
-        startWaitingTasks(sizeClass);
-    }
-
-    private boolean isDiskBusy(ArrayDeque<Task> queue, Call call) {
-        return queue.size() >= MAX_WAITING_SMALL_COUNT
-                || (queue.size() >= (call.isWrite() ? MIN_WRITE_SHEDDING_COUNT : MIN_READ_SHEDDING_COUNT)
-                        && environment.getNanoTime() - queue.element().addedNanos > MAX_BURST_NANOS);
-    }
-
-    private void startWaitingTasks(SizeClass sizeClass) {
-        ArrayDeque<Task> queue = queues.get(sizeClass.ordinal());
-        long nowNanos = environment.getNanoTime();
-        for (int remainingCount = queue.size(); remainingCount > 0 && !queue.isEmpty(); remainingCount--) {
-            Task task = queue.element();
-            if (nowNanos - task.addedNanos > MAX_WAIT_NANOS) {
-                queue.remove().refusal.accept(RefusalReason.OVERLOADED);
-            } else if (runningCounts[sizeClass.ordinal()] >= sizeClass.maxRunningCount) {
-                return;
-            } else if (sizeClass != SizeClass.SMALL && !task.call.router.isWritable()) {
-                queue.add(queue.remove());
+        queue.isStarting = true;
+        while (!queue.tasks.isEmpty()) {
+            Task task = queue.tasks.getNext();
+            long nowNanos = environment.getNanoTime();
+            if (task.call.isExpired(nowNanos)) {
+                queue.tasks.removeNext(1).refusal.accept(RefusalReason.EXPIRED);
+            } else if (nowNanos - task.addedNanos > MAX_WAIT_NANOS) {
+                queue.tasks.removeNext(1).refusal.accept(RefusalReason.DISK_BUSY);
+            } else if (isBusy(queue.sizeClass)) {
+                break;
+            } else if (!task.call.isWrite() && !task.call.router.isWritable()) {
+                queue.blockedTasks.add(queue.tasks.removeNext(1));
                 retryTask.scheduleRun(MILLISECOND);
             } else {
-                runningCounts[sizeClass.ordinal()]++;
-                queue.remove().start.run();
+                queue.runningCount++;
+                queue.tasks
+                        .removeNext(TASK_COST_BYTES)
+                        .start
+                        .accept(new Permit(queue.sizeClass, task.call.request.flowId()));
             }
         }
+        queue.isStarting = false;
     }
 }

@@ -2,134 +2,145 @@ package io.shardgate.storage.request;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shardgate.commands.CommandEngine;
-import io.shardgate.commands.StagedValue;
-import io.shardgate.commands.TimeBounds;
 import io.shardgate.commands.WriteResult;
+import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.commands.keyspace.ChunkedValue;
 import io.shardgate.core.message.DataMessage.RefusalReason;
-import io.shardgate.core.row.RowChange;
-import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
-import io.shardgate.storage.request.LargeWrites.PreparedWrite;
-import io.shardgate.storage.runtime.SpaceGuard;
-import io.shardgate.storage.shard.PrefetchedRows;
-import io.shardgate.storage.shard.RowsNotCached;
+import io.shardgate.storage.shard.CacheMissException;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes and logs the writes of one primary's term, and replies when they have committed. */
 final class WriteExecutor {
-    private interface Cleanup {
-        List<RowChange> listChanges(RowReader reader);
-    }
-
+    private final WriteContext context;
     private final MemberData data;
-    private final Primary primary;
-    private final CommandEngine engine;
-    private final Responder responder;
-    private final WriteMetrics metrics;
-    private final WorkerQueues workers;
-    private final LargeWrites largeWrites;
     private final PendingReplies pendingReplies;
-    private final ValueStaging staging;
-    private final SpaceGuard space;
+    private final WriteAppender appender;
     private final RequestIdClock clock;
+    /** The unanswered writes that have logged a chunk. Each repeats its checks for each chunk, so it stays within this term. */
+    private final Set<WriteOperation> chunkOwners = new LinkedHashSet<>();
 
-    WriteExecutor(
-            MemberData data,
-            Primary primary,
-            CommandEngine engine,
-            Responder responder,
-            WriteMetrics metrics,
-            WorkerQueues workers,
-            LargeWrites largeWrites,
-            PendingReplies pendingReplies,
-            ValueStaging staging,
-            SpaceGuard space) {
-        this.space = space;
-        this.pendingReplies = pendingReplies;
-        this.staging = staging;
-        this.largeWrites = largeWrites;
-        this.workers = workers;
+    private final ShardMaintenance maintenance;
+
+    WriteExecutor(WriteContext context, MemberData data, Primary primary, PendingReplies pendingReplies) {
+        this.context = context;
         this.data = data;
-        this.primary = primary;
-        this.engine = engine;
-        this.responder = responder;
-        this.metrics = metrics;
-        this.clock = new RequestIdClock(primary.getGroupClock());
+        this.pendingReplies = pendingReplies;
+        appender = new WriteAppender(primary, context.metrics(), context.node().space());
+        clock = new RequestIdClock(primary.getGroupClock());
+        maintenance = new ShardMaintenance(context, data.replicas(), appender);
     }
 
-    /**
-     * Executes {@code call} and logs it in one step, or else fetches the rows that it needs, or executes it on a
-     * worker thread, and passes it to {@code retry}, which repeats every check.
-     */
-    void executeWrite(
-            Call call, ShardState shard, @Nullable PrefetchedRows rows, BiConsumer<Call, PrefetchedRows> retry) {
-        ShardReplica replica = shard.getReplica();
-        PreparedWrite prepared = call.preparedWrite;
-        if (prepared != null && prepared.reader().isCurrent(replica)) {
-            if (!prepared.result().changes().isEmpty()) {
-                if (refuseWithoutSpace(call)) {
-                    return;
-                }
-                logWrite(replica, prepared.write(), prepared.payload());
-            }
-            finishWrite(call, shard, prepared.result());
+    /** Logs {@code call}, which has just passed its checks, or else starts the next wait of its {@link WriteOperation}. */
+    void executeWrite(Call call, ShardState shard) {
+        WriteLocks.Lock lock = context.locks().findLock(call);
+        if (lock != null && !getOperation(call).holdsLock(lock)) {
+            getOperation(call).waitForLock(lock);
             return;
         }
-        boolean isLarge = largeWrites.isLarge(call, rows);
-        TimeBounds time = clock.computeBounds(call);
-        StagedValue unstagedValue = staging.findIncompleteValue(call);
-        if (isLarge && rows == null && unstagedValue == null) {
-            // Fetching first keeps the disk out of the time for which the shard's other writes wait.
-            fetchAndRetry(call, replica, null, null, time, retry);
-        } else if (largeWrites.queueIfShardIsBusy(call, rows)) {
+        ShardReplica replica = shard.getReplica();
+        SpeculativeResult speculative = call.operation == null ? null : call.operation.getResult();
+        if (speculative != null && speculative.isValidIn(replica)) {
+            finishWrite(call, shard, requireNonNull(speculative.result()), speculative.payload());
             return;
-        } else if (unstagedValue != null) {
+        }
+        TimeBounds time = clock.computeBounds(call);
+        ChunkedValue incompleteValue = call.getWriteRequest().findIncompleteValue();
+        RecordReader reader = replica.createAppendedReader(speculative == null ? null : speculative.view());
+        try {
+            if (incompleteValue != null) {
+                logNextChunk(call, shard, incompleteValue, reader);
+            } else if (context.isLarge(call)) {
+                context.metrics().workerWriteCounter().accept(1);
+                getOperation(call).executeOnWorker(replica, time, null);
+            } else {
+                finishWrite(call, shard, context.engine().executeWrite(reader, call.getWriteRequest(), time), null);
+            }
+        } catch (CacheMissException miss) {
+            context.metrics().prefetchCounter().accept(1);
+            getOperation(call).executeOnWorker(replica, time, miss);
+        }
+    }
+
+    /** Executes {@code call} on a worker thread and discards the result. */
+    void executeWithoutLogging(Call call, ShardReplica replica) {
+        WriteContext isolated = new WriteContext(
+                context.node(),
+                context.engine(),
+                context.responder(),
+                context.metrics(),
+                context.workers(),
+                new WriteLocks(context.responder()),
+                _ -> {});
+        TimeBounds time = clock.computeBounds(call);
+        try {
+            context.engine().executeWrite(replica.createAppendedReader(null), call.getWriteRequest(), time);
+        } catch (CacheMissException miss) {
+            new WriteOperation(isolated, call).executeOnWorker(replica, time, miss);
+        }
+    }
+
+    /** Frees the shard's expired request records and unused chunks, and converts its keys, while {@code isWritable} holds. */
+    void maintainShard(ShardState shard, BooleanSupplier isWritable) {
+        long discardMillis = clock.getDiscardTimeMillis();
+        maintenance.logCleanup(shard, isWritable, reader -> context.engine().expireRequestIds(reader, discardMillis));
+        List<Long> usedSequences = chunkOwners.stream()
+                .map(WriteOperation::getCall)
+                .filter(call -> call.getShardId() == shard.getShardId())
+                .flatMap(call -> call.getWriteRequest().getChunkedValues().stream())
+                .map(ChunkedValue::getSequence)
+                .toList();
+        maintenance.logCleanup(
+                shard, isWritable, reader -> context.engine().discardUnreferencedChunks(reader, usedSequences));
+        maintenance.startConversion(shard, isWritable);
+    }
+
+    private WriteOperation getOperation(Call call) {
+        if (call.operation == null) {
+            call.operation = new WriteOperation(context, call);
+        }
+        return call.operation;
+    }
+
+    private void logNextChunk(Call call, ShardState shard, ChunkedValue value, RecordReader reader) {
+        if (!refuseWithoutSpace(call)) {
+            appender.logChanges(shard, value.createNextEntry(reader));
+            context.metrics().chunkCounter().accept(1);
+            getOperation(call).waitAfterChunk(chunkOwners);
+        }
+    }
+
+    /** {@code workerPayload} is the entry of a result from a worker thread, which may be of an earlier sequence. */
+    private void finishWrite(Call call, ShardState shard, WriteResult executed, byte @Nullable [] workerPayload) {
+        WriteResult result = executed.rebaseResult(shard.getReplica().getAppendedSequence() + 1);
+        if (!result.changes().isEmpty()) {
             if (refuseWithoutSpace(call)) {
                 return;
             }
-            try {
-                logChanges(shard, unstagedValue.stageNextChunk(replica.createAppendedReader(rows)));
-            } catch (RowsNotCached miss) {
-                fetchAndRetry(call, replica, rows, miss, time, retry);
-                return;
+            ShardWrite write = new ShardWrite(shard.getShardId(), result.sequence(), result.changes());
+            if (workerPayload != null) {
+                write.updatePayload(workerPayload);
             }
-            metrics.chunkCounter().accept(1);
-            staging.scheduleNextStep(call, retry);
-        } else if (isLarge) {
-            metrics.workerWriteCounter().accept(1);
-            largeWrites.startWrite(call, requireNonNull(rows), reader -> runEngine(reader, call, time), retry);
-        } else {
-            WriteResult result;
-            try {
-                result = runEngine(replica.createAppendedReader(rows), call, time);
-            } catch (RowsNotCached miss) {
-                fetchAndRetry(call, replica, rows, miss, time, retry);
-                return;
-            }
-            if (!result.changes().isEmpty()) {
-                if (refuseWithoutSpace(call)) {
-                    return;
-                }
-                logChanges(shard, result.changes());
-            }
-            finishWrite(call, shard, result);
+            appender.logWrite(shard.getReplica(), write, workerPayload != null ? workerPayload : write.encodePayload());
+            shard.countWrite();
+            context.metrics().writeCounter().accept(1);
+        } else if (result.isDuplicate()) {
+            context.metrics().duplicateCounter().accept(1);
         }
-    }
-
-    /** Fetches the rows of {@code call} and discards them. Nothing is logged. */
-    void fetchWithoutExecuting(Call call, ShardReplica replica) {
-        fetchAndRetry(call, replica, null, null, clock.computeBounds(call), (_, _) -> {});
+        context.metrics().countTimeRefusal(result.reply());
+        // A reply without an entry of its own may depend on any uncommitted one.
+        pendingReplies.addReply(data.log().getLastIndex(), call, result);
+        pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
     }
 
     /**
@@ -137,152 +148,12 @@ final class WriteExecutor {
      * reply, and precedes the log entry, so a refused ID stays unused.
      */
     private boolean refuseWithoutSpace(Call call) {
-        SpaceLevel level = space.getGroupLevel();
+        SpaceLevel level = context.node().space().getGroupLevel();
         if (level == SpaceLevel.NORMAL
                 || (level == SpaceLevel.LOW && !call.getWriteRequest().mayAddData())) {
             return false;
         }
-        responder.sendRefusal(call, RefusalReason.NO_SPACE);
+        context.responder().sendRefusal(call, RefusalReason.NO_SPACE);
         return true;
-    }
-
-    private WriteResult runEngine(RowReader reader, Call call, TimeBounds time) {
-        return engine.executeWrite(reader, call.getWriteRequest(), time);
-    }
-
-    private void fetchAndRetry(
-            Call call,
-            ShardReplica replica,
-            @Nullable PrefetchedRows rows,
-            @Nullable RowsNotCached miss,
-            TimeBounds time,
-            BiConsumer<Call, PrefetchedRows> retry) {
-        Consumer<RowReader> trialRun = largeWrites.isLarge(call, null)
-                ? reader -> engine.prepareWrite(reader, call.getWriteRequest(), staging.getChunkBytes(), time)
-                : reader -> runEngine(reader, call, time);
-        Consumer<PrefetchedRows> callback = fetched -> retry.accept(call, fetched);
-        if (rows == null) {
-            submitPrefetch(
-                    call,
-                    replica,
-                    miss,
-                    miss == null ? call.requestBytes : miss.getExpectedBytes(),
-                    trialRun,
-                    callback);
-        } else {
-            prefetchRows(rows, requireNonNull(miss), trialRun, callback);
-        }
-    }
-
-    /** The changes of {@code result}, if any, have been logged. */
-    private void finishWrite(Call call, ShardState shard, WriteResult result) {
-        if (result.changes().isEmpty()) {
-            metrics.duplicateCounter().accept(result.isDuplicate() ? 1 : 0);
-        } else {
-            shard.countWrite();
-            metrics.writeCounter().accept(1);
-        }
-        metrics.countTimeRefusal(result.reply());
-        // A reply without an entry of its own may depend on any uncommitted one.
-        pendingReplies.addReply(data.log().getLastIndex(), call, result);
-        pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
-    }
-
-    /** Frees the shard's expired request records and unused staged values, as long as {@code isWritable} holds. */
-    void freeUnusedRows(ShardState shard, BooleanSupplier isWritable) {
-        logCleanup(shard, null, isWritable, () -> {
-            long discardMillis = clock.getDiscardTimeMillis();
-            return reader -> engine.expireRequestIds(reader, discardMillis);
-        });
-        logCleanup(shard, null, isWritable, () -> {
-            List<Long> usedSequences = staging.listUsedSequences(shard.getShardId());
-            return reader -> engine.discardStagedValues(reader, usedSequences);
-        });
-    }
-
-    /** {@code cleanupFactory} captures the present state for each attempt, because a trial run is on another thread. */
-    private void logCleanup(
-            ShardState shard,
-            @Nullable PrefetchedRows rows,
-            BooleanSupplier isWritable,
-            Supplier<Cleanup> cleanupFactory) {
-        if (!isWritable.getAsBoolean() || (rows != null && !rows.belongsTo(shard.getReplica()))) {
-            return;
-        }
-        Cleanup cleanup = cleanupFactory.get();
-        try {
-            List<RowChange> changes = cleanup.listChanges(shard.getReplica().createAppendedReader(rows));
-            if (!changes.isEmpty()) {
-                logChanges(shard, changes);
-            }
-        } catch (RowsNotCached miss) {
-            prefetchRows(
-                    rows != null ? rows : new PrefetchedRows(shard.getReplica()),
-                    miss,
-                    cleanup::listChanges,
-                    fetched -> logCleanup(shard, fetched, isWritable, cleanupFactory));
-        }
-    }
-
-    /** Fetches the rows of a write for the first time, in the {@link SizeClass} that they need. */
-    private void submitPrefetch(
-            Call call,
-            ShardReplica replica,
-            @Nullable RowsNotCached miss,
-            long expectedBytes,
-            Consumer<RowReader> trialRun,
-            Consumer<PrefetchedRows> callback) {
-        SizeClass sizeClass = SizeClass.findClass(expectedBytes);
-        Runnable start = () -> {
-            PrefetchedRows rows = new PrefetchedRows(replica);
-            metrics.prefetchCounter().accept(1);
-            rows.fetchRows(
-                    miss,
-                    sizeClass.maxBytes,
-                    trialRun,
-                    () -> {
-                        callback.accept(rows);
-                        rows.runWhenReleased(() -> {
-                            call.getWriteRequest().discardSpeculation();
-                            workers.finishTask(sizeClass);
-                        });
-                    },
-                    readBytes -> {
-                        submitPrefetch(call, replica, miss, readBytes, trialRun, callback);
-                        workers.finishTask(sizeClass);
-                    });
-            replica.releaseStore();
-        };
-        replica.retainStore();
-        workers.submitTask(call, sizeClass, start, reason -> {
-            responder.sendRefusal(call, reason);
-            replica.releaseStore();
-        });
-    }
-
-    /** Fetches without waiting, so that the pin of an earlier fetch of {@code rows} continues. */
-    private void prefetchRows(
-            PrefetchedRows rows, RowsNotCached miss, Consumer<RowReader> trialRun, Consumer<PrefetchedRows> callback) {
-        metrics.prefetchCounter().accept(1);
-        rows.fetchRows(miss, Long.MAX_VALUE, trialRun, () -> callback.accept(rows), readBytes -> {
-            throw new IllegalStateException("readBytes=" + readBytes + " exceeds an unlimited fetch");
-        });
-    }
-
-    private void logChanges(ShardState shard, List<RowChange> changes) {
-        ShardReplica replica = shard.getReplica();
-        ShardWrite write = new ShardWrite(shard.getShardId(), replica.getAppendedSequence() + 1, changes);
-        logWrite(replica, write, write.encodePayload());
-    }
-
-    private void logWrite(ShardReplica replica, ShardWrite write, byte[] payload) {
-        replica.appendWrite(write, primary.appendEntry(payload));
-        metrics.byteCounter().accept(payload.length);
-        space.recordAppend(payload.length);
-        for (RowChange change : write.changes()) {
-            if (change.kind() == RowChange.Kind.PUT_UNCACHED) {
-                metrics.countRequestRecord(change);
-            }
-        }
     }
 }

@@ -1,7 +1,7 @@
 package io.shardgate.storage.request;
 
-import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.protocol.RequestIds;
 import java.util.function.LongConsumer;
@@ -12,6 +12,8 @@ record WriteMetrics(
         LongConsumer duplicateCounter,
         LongConsumer prefetchCounter,
         LongConsumer workerWriteCounter,
+        LongConsumer exclusiveWriteCounter,
+        LongConsumer convertedKeyCounter,
         LongConsumer chunkCounter,
         LongConsumer byteCounter,
         LongConsumer expiringRecordByteCounter,
@@ -22,8 +24,10 @@ record WriteMetrics(
         this(
                 metrics.createCounter("shardgate_writes_total", "Client writes that this node logged as primary"),
                 metrics.createCounter("shardgate_duplicate_writes_total", "Retries answered with a stored reply"),
-                metrics.createCounter("shardgate_write_prefetches_total", "Row fetches that writes waited for"),
+                metrics.createCounter("shardgate_write_prefetches_total", "Small writes that missed the cache"),
                 metrics.createCounter("shardgate_worker_writes_total", "Large writes that ran on a worker thread"),
+                metrics.createCounter("shardgate_exclusive_writes_total", "Writes for which a whole shard waited"),
+                metrics.createCounter("shardgate_converted_keys_total", "Keys converted from format 1 as primary"),
                 metrics.createCounter("shardgate_staged_chunks_total", "Chunks of long values logged as primary"),
                 metrics.createCounter("shardgate_logged_bytes_total", "Bytes of the writes logged as primary"),
                 createRecordByteCounter(metrics, "expiring"),
@@ -33,7 +37,7 @@ record WriteMetrics(
     }
 
     void countRequestRecord(RowChange record) {
-        (CommandEngine.isPermanentRequestKey(record.key()) ? permanentRecordByteCounter : expiringRecordByteCounter)
+        (record.key()[0] == RowTables.PERMANENT_REQUESTS ? permanentRecordByteCounter : expiringRecordByteCounter)
                 .accept(record.key().length + record.value().length);
     }
 

@@ -6,8 +6,8 @@ import java.util.List;
  * The configuration of a storage node.
  *
  * @param address the advertised {@code host:port}
- * @param tailBytes limit of the tail index over all shards
- * @param rowCacheBytes limit of the row cache
+ * @param tailBytes limit of the writes that the stores lack, over all shards
+ * @param rowCacheBytes limit of the record cache, which is off the heap
  * @param logCacheBytes committed entries kept in memory, and the limit of unacknowledged entries for each follower
  * @param retainedLogBytes upper limit of the log that no member or move needs; LogBudget lowers it on a small volume
  * @param pinnedLogBytes upper limit of the log that a move or a lagging follower may retain
@@ -40,10 +40,5 @@ public record StorageSettings(
     /** Returns the size above which a page of a hash is split. Only a simulation has smaller pages. */
     public int getPageBytes() {
         return Math.clamp(logCacheBytes / 64, 128, 16 << 10);
-    }
-
-    /** Returns the number of changes from which the tail index does not index each row of a write. */
-    public int getLargeWriteRowCount() {
-        return (int) Math.max(2, getLargeWriteBytes() / 128);
     }
 }

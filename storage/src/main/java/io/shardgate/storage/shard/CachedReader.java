@@ -1,33 +1,37 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.row.LostHistory;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowKey;
-import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
-import java.util.Arrays;
-import java.util.function.Consumer;
+import io.shardgate.storage.cache.RecordCache;
+import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a replica on the event loop, from memory only. It throws {@link RowsNotCached} instead of blocking. */
-final class CachedReader implements RowReader {
-    private static final int LOOKUP_COST_BYTES = 512;
+/** Reads a replica on the event loop, from memory only. It throws {@link CacheMissException} instead of blocking. */
+final class CachedReader implements RecordReader {
+    private static final int LOOKUP_COST_BYTES = 2048;
 
-    private final ShardReplica replica;
+    private final ReplicaCache cache;
+    private final TailIndex tail;
+    private final LostHistory lostHistory;
+    private final long appliedSequence;
     private final long sequence;
-    private final @Nullable PrefetchedRows prefetchedRows;
+    private final @Nullable LoadedRows loadedRows;
     private long remainingBytes;
 
-    CachedReader(ShardReplica replica, long sequence, @Nullable PrefetchedRows prefetchedRows, long maxBytes) {
-        this.replica = replica;
+    /** {@code loadedRows} stand in for the records that the cache lacks. */
+    CachedReader(ShardReplica replica, long sequence, @Nullable LoadedRows loadedRows, long maxBytes) {
+        this.cache = replica.getRows().cache();
+        this.tail = replica.getRows().tail().getIndex();
+        this.lostHistory = replica.getLostHistory();
+        this.appliedSequence = replica.getRows().applier().getAppliedSequence();
         this.sequence = sequence;
-        this.prefetchedRows = prefetchedRows;
+        this.loadedRows = loadedRows;
         this.remainingBytes = maxBytes;
-    }
-
-    @Override
-    public LostHistory getLostHistory() {
-        return replica.getLostHistory();
     }
 
     @Override
@@ -36,35 +40,71 @@ final class CachedReader implements RowReader {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality")
-    public byte @Nullable [] getRow(byte[] key) {
-        RowKey rowKey = new RowKey(key);
-        byte[] value = replica.getTail().findRow(rowKey, sequence, prefetchedRows);
-        if (value == ShardStore.NOT_CACHED) {
-            value = replica.getCache().getRowIfCached(rowKey);
+    public LostHistory getLostHistory() {
+        return lostHistory;
+    }
+
+    @Override
+    public boolean mayHaveFormat1Rows() {
+        return cache.mayHaveFormat1Rows();
+    }
+
+    @Override
+    public @Nullable ByteBuffer findRecord(byte[] key) {
+        long keyHash = RowKey.computeHash(key);
+        if (key[0] == RowTables.EXPIRING_REQUESTS && !cache.getRequestIds().mayHaveRecord(key, keyHash)) {
+            return null;
         }
-        remainingBytes -= LOOKUP_COST_BYTES + (value == null ? 0 : value.length);
-        if (value == ShardStore.NOT_CACHED || remainingBytes < 0) {
-            throw new RowsNotCached(key, null, value == null ? 0 : value.length);
+        List<TailChange> changes = sequence == appliedSequence
+                ? List.of()
+                : tail.listChanges(
+                        key,
+                        keyHash,
+                        appliedSequence,
+                        sequence,
+                        next -> next.isApplied || next.record != null || !next.needsBase());
+        ByteBuffer record = changes.isEmpty() ? findAppliedRecord(key, keyHash) : foldChanges(changes);
+        remainingBytes -= LOOKUP_COST_BYTES + (record == null ? 0 : record.limit());
+        if (remainingBytes < 0) {
+            throw new CacheMissException(null);
         }
-        return value;
+        return record;
     }
 
     @Override
     public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
-        PrefetchedRows rows = prefetchedRows;
-        byte[] nextKey = fromKey;
-        while (Arrays.compareUnsigned(nextKey, toKey) < 0) {
-            byte[] startKey = nextKey;
-            byte[] endKey = rows == null ? startKey : rows.findFetchedEnd(startKey, toKey);
-            if (rows == null || Arrays.equals(endKey, startKey)) {
-                throw new RowsNotCached(startKey, toKey, 0);
-            }
-            Consumer<RowVisitor> baseScan = merger -> rows.scanRows(startKey, endKey, merger);
-            if (!replica.getTail().scanRows(startKey, endKey, sequence, baseScan, visitor)) {
-                return;
-            }
-            nextKey = endKey;
+        throw new CacheMissException(null);
+    }
+
+    /** Passes one copy of the record on from change to change, so a busy player's writes do not each copy it. */
+    private @Nullable ByteBuffer foldChanges(List<TailChange> changes) {
+        TailChange oldest = changes.getLast();
+        ByteBuffer record = oldest.record;
+        boolean isOwned = record != null;
+        int unfoldedCount = changes.size() - (isOwned || oldest.isApplied ? 1 : 0);
+        if (!isOwned && (oldest.isApplied || oldest.needsBase())) {
+            record = findAppliedRecord(oldest.key, oldest.keyHash);
         }
+        oldest.record = null;
+        for (int i = unfoldedCount - 1; i >= 0; i--) {
+            record = Records.applyChange(record, isOwned, changes.get(i).change);
+            isOwned = true;
+        }
+        changes.getFirst().record = isOwned ? record : null;
+        return record;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private @Nullable ByteBuffer findAppliedRecord(byte[] key, long keyHash) {
+        ByteBuffer record = cache.findRecord(key, keyHash);
+        if (record != RecordCache.NOT_CACHED) {
+            return record;
+        }
+        RowKey rowKey = new RowKey(key, keyHash);
+        if (loadedRows == null || !loadedRows.hasRow(rowKey)) {
+            throw new CacheMissException(key);
+        }
+        return TailChange.applyChanges(
+                loadedRows.getRecord(rowKey), tail.listAppliedChanges(rowKey, loadedRows.getSequence()));
     }
 }

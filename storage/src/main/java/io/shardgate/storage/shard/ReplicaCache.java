@@ -1,71 +1,167 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.core.disk.ShardStore;
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.row.FieldRecord;
+import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowKey;
-import io.shardgate.storage.shard.CacheAdmission.Source;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.storage.cache.HeadFilter;
+import io.shardgate.storage.cache.RecordCache;
+import io.shardgate.storage.cache.RequestIdFilter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One replica's applied rows in the node's {@link RowCache}. */
+/** What the event loop knows of one replica's rows as of its applied changes: its records in the node's cache, and its filters. */
 final class ReplicaCache {
-    private final RowCache rowCache;
+    private static final int MAX_DUE_REWRITES = 16;
+
+    private final RecordCache cache;
     private final int replicaId;
-    private final StoreHandle handle;
-    private @Nullable HotRowLoader hotRowLoader;
+    private final RequestIdFilter requestIds;
+    /** Learns the key of each row that a write has changed without the cache having it. */
+    private final Consumer<byte[]> missListener;
+    /** The loaded rows that had too many fragments in the store. */
+    private final List<byte[]> dueRewriteKeys = new ArrayList<>();
 
-    ReplicaCache(RowCache rowCache, int replicaId, StoreHandle handle) {
-        this.rowCache = rowCache;
+    private long lastPageDiscardSequence;
+    private boolean mayHaveFormat1Rows;
+
+    ReplicaCache(RecordCache cache, int replicaId, OpenedStore store, Consumer<byte[]> missListener) {
+        this.cache = cache;
         this.replicaId = replicaId;
-        this.handle = handle;
+        this.requestIds = store.requestIds();
+        this.mayHaveFormat1Rows = store.hasFormat1Rows();
+        this.missListener = missListener;
     }
 
-    int getReplicaId() {
-        return replicaId;
+    RequestIdFilter getRequestIds() {
+        return requestIds;
     }
 
-    void setHotRowLoader(@Nullable HotRowLoader loader) {
-        hotRowLoader = loader;
+    boolean mayHaveFormat1Rows() {
+        return mayHaveFormat1Rows;
     }
 
-    /** Returns the applied row, null if it is absent, or {@link ShardStore#NOT_CACHED}. */
+    /** Returns the applied record, null if the row is absent, or {@link RecordCache#NOT_CACHED}. */
     @SuppressWarnings("ReferenceEquality")
-    byte @Nullable [] getRowIfCached(RowKey key) {
-        byte[] value = rowCache.getRow(replicaId, key);
-        if (value == null) {
-            int largeBytes = rowCache.getLargeRowBytes(replicaId, key);
-            if (largeBytes > 0) {
-                throw new RowsNotCached(key.bytes(), null, largeBytes);
-            }
-            value = handle.getRowIfCached(key.bytes());
-            if (value != null && value != ShardStore.NOT_CACHED) {
-                rowCache.putRow(replicaId, key, value, Source.READ);
-            }
+    @Nullable
+    ByteBuffer findRecord(byte[] key, long keyHash) {
+        ByteBuffer record = cache.findRecord(replicaId, key, keyHash, true);
+        if (record != RecordCache.NOT_CACHED || key[0] != RowTables.HEADS) {
+            return record;
         }
-        return value;
+        ByteBuffer filter = findPresentRecord(HeadFilter.createKey(RowTables.getTagPrefix(key)), true);
+        return filter == null || HeadFilter.mayHaveHead(filter, key) ? RecordCache.NOT_CACHED : null;
     }
 
-    void cacheWrittenRows(List<RowChange> changes) {
-        rowCache.applyChanges(replicaId, changes, selectSource(Source.WRITE));
+    @SuppressWarnings("ReferenceEquality")
+    boolean isCached(byte[] key) {
+        return cache.findRecord(replicaId, key, RowKey.computeHash(key), false) != RecordCache.NOT_CACHED;
     }
 
-    /** Moves up to {@code maxRowCount} rows of an open reader into the row cache, and returns whether more remain. */
-    boolean cacheReadRows(BlockingReader reader, int maxRowCount, Source source) {
-        List<RowChange> rows = reader.listStoreRows();
-        List<RowChange> movedRows = rows.subList(Math.max(0, rows.size() - maxRowCount), rows.size());
-        rowCache.applyChanges(replicaId, movedRows, selectSource(source));
-        movedRows.clear();
-        return !rows.isEmpty();
-    }
-
-    /** Passes the changes of an applied batch to the {@link HotRowLoader} of a running move. */
-    void loadHotRows(List<RowChange> changes) {
-        if (hotRowLoader != null && !hotRowLoader.loadBodies(changes)) {
-            hotRowLoader = null;
+    /** Updates the filters that also cover uncommitted writes. A discarded write only makes them less exact. */
+    void addWrite(TailWrite write) {
+        for (int i = 0; i < write.changes.size(); i++) {
+            TailChange next = write.changes.get(i);
+            byte table = next.key[0];
+            if (table == RowTables.EXPIRING_REQUESTS && next.change.kind() != RowChange.Kind.DISCARD_RANGE) {
+                requestIds.addRecord(next.key, next.keyHash);
+            } else if (table == RowTables.FORMAT_1_HEADS || table == RowTables.FORMAT_1_FIELDS) {
+                mayHaveFormat1Rows = true;
+            }
         }
     }
 
-    private Source selectSource(Source source) {
-        return hotRowLoader != null && hotRowLoader.isMoveRunning() ? Source.PRELOAD : source;
+    /** Applies {@code next} to the cached records, and returns the change that the store gets for it, if any. */
+    @Nullable
+    RowChange applyChange(TailChange next) {
+        RowChange change = next.change;
+        byte[] key = next.key;
+        if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
+            applyDiscard(next);
+        } else if (HeadFilter.isFilterKey(key)) {
+            ByteBuffer filter = findPresentRecord(key, false);
+            if (filter != null) {
+                HeadFilter.addHead(filter, change.key());
+            }
+            return null;
+        } else if (change.kind() == RowChange.Kind.APPEND) {
+            FieldRecord record = cache.appendToRecord(replicaId, change, next.keyHash);
+            if (record == null) {
+                missListener.accept(key);
+            } else if (record.isRewriteDue()) {
+                return createRewrite(key, record);
+            }
+        } else if (change.kind() == RowChange.Kind.DELETE
+                && (key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS)) {
+            // No command looks for a page or a chunk that does not exist.
+            cache.removeRecord(replicaId, key, next.keyHash);
+        } else if (!RowTables.isRequestRecord(key)) {
+            cache.putRecord(replicaId, key, next.keyHash, Records.applyChange(null, false, change));
+        }
+        return change;
+    }
+
+    /** Returns a folded row for the store, if one that was loaded had too many fragments. */
+    @Nullable
+    RowChange pollDueRewrite() {
+        while (!dueRewriteKeys.isEmpty()) {
+            byte[] key = dueRewriteKeys.removeLast();
+            ByteBuffer record = findPresentRecord(key, false);
+            if (record != null) {
+                return createRewrite(key, new FieldRecord(record));
+            }
+        }
+        return null;
+    }
+
+    /** Caches a record that a worker has read from the store at {@code storedSequence}, unless the cache has that row. */
+    void installRecord(RowKey key, @Nullable ByteBuffer storedRecord, long storedSequence, TailIndex tail) {
+        if (RowTables.isRequestRecord(key.bytes()) || isCached(key.bytes())) {
+            return;
+        }
+        List<TailChange> changes = tail.listAppliedChanges(key, storedSequence);
+        if (HeadFilter.isFilterKey(key.bytes())) {
+            changes.forEach(next -> HeadFilter.addHead(requireNonNull(storedRecord), next.change.key()));
+            cache.putRecord(replicaId, key.bytes(), key.hash(), storedRecord);
+            return;
+        }
+        ByteBuffer record = TailChange.applyChanges(storedRecord, changes);
+        cache.putRecord(replicaId, key.bytes(), key.hash(), record);
+        // Rewriting a page of a hash that was deleted meanwhile would restore that page in this store only.
+        if (record != null
+                && RowTables.hasFields(key.bytes())
+                && new FieldRecord(record).isRewriteDue()
+                && lastPageDiscardSequence <= storedSequence
+                && dueRewriteKeys.size() < MAX_DUE_REWRITES) {
+            dueRewriteKeys.add(key.bytes());
+        }
+    }
+
+    /** The cached records of the range may stay, since nothing reads them again. */
+    private void applyDiscard(TailChange discard) {
+        if (discard.key[0] == RowTables.PAGES) {
+            lastPageDiscardSequence = discard.sequence;
+            dueRewriteKeys.clear();
+        } else if (Arrays.equals(discard.key, RowTables.createStartKey(RowTables.FORMAT_1_HEADS))) {
+            mayHaveFormat1Rows = false;
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private @Nullable ByteBuffer findPresentRecord(byte[] key, boolean isUse) {
+        ByteBuffer record = cache.findRecord(replicaId, key, RowKey.computeHash(key), isUse);
+        return record == RecordCache.NOT_CACHED ? null : record;
+    }
+
+    private static RowChange createRewrite(byte[] key, FieldRecord record) {
+        record.markRewritten();
+        return RowChange.createChange(key, record.encodeRow());
     }
 }

@@ -9,7 +9,6 @@ import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.storage.runtime.NodeContext;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +33,19 @@ public final class ReplicaSet {
     }
 
     private final NodeContext context;
-    private final RowCache rowCache;
+    private final ReplicaContext replicaContext;
+    private final CachePreloader preloader;
+    private final ShardReplica.Listener replicaListener = new ShardReplica.Listener() {
+        @Override
+        public void handleDamage(ShardReplica replica) {
+            quarantineReplica(replica);
+        }
+
+        @Override
+        public void handleUncachedChange(ShardReplica replica, byte[] rowKey) {
+            preloader.requestPlayer(replica, rowKey);
+        }
+    };
     private final TreeMap<StoreId, ShardReplica> replicas = new TreeMap<>();
     /** The stores that are being opened, replaced or deleted. */
     private final TreeSet<StoreId> busyStoreIds = new TreeSet<>();
@@ -42,25 +53,30 @@ public final class ReplicaSet {
     /** Replicas that were removed, and that a read or a checkpoint still uses. */
     private final List<ShardReplica> closingReplicas = new ArrayList<>();
 
-    private final ArrayDeque<ShardReplica> committedReplicas = new ArrayDeque<>();
-    private @Nullable Runnable tailSpaceListener;
     private DamageListener damageListener = new DamageListener() {};
     private int nextReplicaId;
     private int runningDeletionCount;
-    private long tailBytes;
-    private long tailWriteCount;
-    private long applyDelayNanos;
-    private boolean isStarted;
+    private int unconvertedShardCount;
 
     /** Opens every store on the calling thread. */
     public ReplicaSet(NodeContext context) {
         this.context = context;
-        this.rowCache = new RowCache(context.settings().rowCacheBytes());
+        this.replicaContext = new ReplicaContext(context);
+        this.preloader = new CachePreloader(replicaContext);
         for (StoreId storeId : context.disk().listStores()) {
-            openOrQuarantine(storeId, () -> context.disk().openStore(storeId))
+            openOrQuarantine(storeId, () -> context.disk().openStore(storeId), getTimeMillis())
                     .ifPresent(store -> addReplica(storeId, store));
         }
-        context.getMetrics().registerGauge("shardgate_tail_bytes", "Size of the tail index", () -> tailBytes);
+        context.getMetrics()
+                .registerGauge("shardgate_tail_bytes", "Size of the writes that the stores lack", this::getTailBytes);
+        context.getMetrics()
+                .registerGauge(
+                        "shardgate_record_cache_bytes",
+                        "Used size of the record cache",
+                        replicaContext.cache()::getUsedBytes);
+        context.getMetrics()
+                .registerGauge(
+                        "shardgate_unconverted_shards", "Shards with rows of format 1", () -> unconvertedShardCount);
     }
 
     public @Nullable ShardReplica findReplica(StoreId storeId) {
@@ -79,7 +95,7 @@ public final class ReplicaSet {
     public ShardReplica createMissingReplica(StoreId storeId) {
         LOGGER.warn("{} is missing; refusing its shard until it is copied from a peer", storeId);
         damageListener.handleDamage();
-        return new ShardReplica(this, storeId, nextReplicaId++, null);
+        return new ShardReplica(replicaContext, replicaListener, storeId, nextReplicaId++, null);
     }
 
     public void setDamageListener(DamageListener listener) {
@@ -112,51 +128,79 @@ public final class ReplicaSet {
     }
 
     public boolean isTailAbove(double fractionOfLimit) {
-        return tailBytes > context.settings().tailBytes() * fractionOfLimit;
+        return replicaContext.tailUsage().isAbove(fractionOfLimit);
     }
 
     public long getTailBytes() {
-        return tailBytes;
+        return replicaContext.tailUsage().getUsedBytes();
     }
 
-    /** Runs {@code listener} once, when the full tail index has space again. It replaces an earlier listener. */
+    /** Runs {@code listener} once, when the full tails have space again. It replaces an earlier listener. */
     public void awaitTailSpace(Runnable listener) {
-        tailSpaceListener = listener;
+        replicaContext.tailUsage().awaitSpace(listener);
     }
 
+    /** Returns the number of writes that are not applied, or that their store should have by now. */
     public long getTailWriteCount() {
-        return tailWriteCount;
+        long writeCount = 0;
+        for (ShardReplica replica : replicas.values()) {
+            ReplicaRows rows = replica.getRows();
+            writeCount += rows.tail().getUnappliedCount()
+                    + (rows.writeBack().isLagging()
+                            ? rows.tail().listAppliedWrites().size()
+                            : 0);
+        }
+        return writeCount;
     }
 
-    /** Returns the log index of the oldest write in the tail index, or {@link ShardReplica#NO_INDEX}. */
+    /** Returns the log index of the oldest write that {@link #getTailWriteCount} counts, or {@link ShardReplica#NO_INDEX}. */
     public long getFirstUnappliedIndex() {
         long index = ShardReplica.NO_INDEX;
-        if (tailWriteCount > 0) {
-            for (ShardReplica replica : replicas.values()) {
-                index = Math.min(index, replica.getFirstUnappliedIndex());
-            }
+        for (ShardReplica replica : replicas.values()) {
+            ReplicaRows rows = replica.getRows();
+            TailWrite first = rows.writeBack().isLagging()
+                    ? rows.tail().findFirstUnstored()
+                    : rows.tail().findFirstUnapplied();
+            index = first == null ? index : Math.min(index, first.logIndex);
         }
         return index;
     }
 
+    /** Injects a fault: each write reaches its store only after {@code delayNanos}. */
     public void setApplyDelayNanos(long delayNanos) {
-        applyDelayNanos = delayNanos;
+        replicaContext.applyScheduler().setStoreDelayNanos(delayNanos);
     }
 
-    /** Starts to apply the committed writes of every replica, and from then on each commit. */
+    /** Runs at each tick. The first call ends the recovery, and from then on each commit is applied. */
     public void startApply() {
-        isStarted = true;
-        if (tailWriteCount > 0) {
-            replicas.values().forEach(ShardReplica::startApply);
-            closingReplicas.forEach(ShardReplica::startApply);
+        replicaContext.applyScheduler().markStarted();
+        applyCommittedWrites();
+        preloader.requestTasks();
+        long timeMillis = getTimeMillis();
+        int unconvertedCount = 0;
+        for (ShardReplica replica : listReplicas()) {
+            replica.getRows().writeBack().handleTick();
+            replica.getRows().cache().getRequestIds().removeOldRecords(timeMillis);
+            unconvertedCount += replica.mayHaveFormat1Rows() ? 1 : 0;
         }
+        unconvertedShardCount = unconvertedCount;
+        List.copyOf(closingReplicas)
+                .forEach(replica -> replica.getRows().writeBack().handleTick());
     }
 
-    /** Applies the writes that have committed since the last call. */
+    /** Applies the writes that have committed since the last call, or continues in later iterations if they are many. */
     public void applyCommittedWrites() {
-        while (!committedReplicas.isEmpty()) {
-            committedReplicas.remove().applyCommittedWrites();
-        }
+        replicaContext.applyScheduler().applyCommittedWrites();
+    }
+
+    /** Starts to load a copied shard before it takes traffic. Its active players are loaded as their writes are imported. */
+    public void preloadShard(ShardReplica replica) {
+        preloader.requestShard(replica);
+    }
+
+    /** Returns whether a move to this node should wait for more of {@code replica} to be cached. It ends within 10 s. */
+    public boolean isPreloading(ShardReplica replica) {
+        return preloader.isPreloading(replica);
     }
 
     public void createReplica(StoreId storeId, Runnable callback) {
@@ -190,7 +234,7 @@ public final class ReplicaSet {
     }
 
     /** A replica that is already being deleted or replaced needs no quarantine. */
-    void handleDamage(ShardReplica replica) {
+    private void quarantineReplica(ShardReplica replica) {
         StoreId storeId = replica.getStoreId();
         String reason = requireNonNull(replica.getHandle().getDamage());
         logDamage(storeId, reason);
@@ -212,16 +256,18 @@ public final class ReplicaSet {
 
     private void openReplica(StoreId storeId, Supplier<ShardStore> opener, Runnable callback) {
         busyStoreIds.add(storeId);
-        context.environment().runBlocking(WorkerLane.MAINTENANCE, () -> openOrQuarantine(storeId, opener), opened -> {
-            busyStoreIds.remove(storeId);
-            opened.ifPresentOrElse(store -> addReplica(storeId, store), damageListener::handleQuarantine);
-            callback.run();
-        });
+        long timeMillis = getTimeMillis();
+        context.environment()
+                .runBlocking(WorkerLane.MAINTENANCE, () -> openOrQuarantine(storeId, opener, timeMillis), opened -> {
+                    busyStoreIds.remove(storeId);
+                    opened.ifPresentOrElse(store -> addReplica(storeId, store), damageListener::handleQuarantine);
+                    callback.run();
+                });
     }
 
-    private Optional<ShardStore> openOrQuarantine(StoreId storeId, Supplier<ShardStore> opener) {
+    private Optional<OpenedStore> openOrQuarantine(StoreId storeId, Supplier<ShardStore> opener, long timeMillis) {
         try {
-            return Optional.of(opener.get());
+            return Optional.of(OpenedStore.inspectStore(opener.get(), context.settings(), timeMillis));
         } catch (StoreDamageException e) {
             logDamage(storeId, e.getReason());
             context.disk().quarantineStore(storeId, e.getReason());
@@ -238,43 +284,19 @@ public final class ReplicaSet {
             callback.run();
         } else {
             closingReplicas.add(replica);
-            replica.retireStore(store -> {
+            preloader.cancelRequests(replica);
+            replica.retireStore(closeTask -> {
                 closingReplicas.remove(replica);
-                context.runBlocking(WorkerLane.MAINTENANCE, store::closeStore, callback);
+                context.runBlocking(WorkerLane.MAINTENANCE, closeTask, callback);
             });
         }
     }
 
-    private void addReplica(StoreId storeId, ShardStore store) {
-        replicas.put(storeId, new ShardReplica(this, storeId, nextReplicaId++, store));
+    private void addReplica(StoreId storeId, OpenedStore store) {
+        replicas.put(storeId, new ShardReplica(replicaContext, replicaListener, storeId, nextReplicaId++, store));
     }
 
-    void addCommittedReplica(ShardReplica replica) {
-        committedReplicas.add(replica);
-    }
-
-    void accountTail(int writeCount, long byteCount) {
-        tailWriteCount += writeCount;
-        tailBytes += byteCount;
-        if (tailSpaceListener != null && !isTailAbove(1)) {
-            context.environment().scheduleTask(0, tailSpaceListener);
-            tailSpaceListener = null;
-        }
-    }
-
-    boolean isStarted() {
-        return isStarted;
-    }
-
-    long getApplyDelayNanos() {
-        return applyDelayNanos;
-    }
-
-    RowCache getRowCache() {
-        return rowCache;
-    }
-
-    NodeContext getContext() {
-        return context;
+    private long getTimeMillis() {
+        return context.clock().getTimeMillis(context.getNanoTime());
     }
 }

@@ -1,87 +1,67 @@
 package io.shardgate.storage.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.ShardStore;
-import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.LostHistory;
-import io.shardgate.core.row.RowChange;
-import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.storage.log.ShardWrite;
-import io.shardgate.storage.runtime.NodeContext;
-import io.shardgate.storage.shard.CacheAdmission.Source;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A member's copy of one shard: a store, and the tail of writes that it lacks. Its sequences satisfy {@code applied <=
- * committed <= appended}, and only a primary has uncommitted writes. A copied store may be ahead of the member's log;
- * it holds committed data only, and the writes that it already has are skipped.
+ * A member's copy of one shard: a store, the tail of writes that it lacks, and cached records. Its sequences satisfy {@code
+ * stored <= applied <= committed <= appended}, and only a primary has uncommitted writes. A copied store may be ahead of the
+ * member's log; it holds committed data only, and the writes that it already has are skipped.
  *
  * <p>A replica whose store is damaged or missing has no rows. It only counts sequences, until a repaired one replaces it.
  */
 public final class ShardReplica {
     public static final long NO_INDEX = Long.MAX_VALUE;
 
-    private static final int MAX_BATCH_WRITES = 256;
-    private static final int MAX_BATCH_BYTES = 1 << 20;
-    private static final int MAX_EVENT_LOOP_BATCH_BYTES = 256 << 10;
-    private static final int ROW_OVERHEAD_BYTES = 160;
-    /** A read that examines more runs on a worker thread. */
-    private static final int MAX_EVENT_LOOP_READ_BYTES = 96 << 10;
+    /** Receives the events of a replica that concern the whole node. */
+    interface Listener {
+        void handleDamage(ShardReplica replica);
 
-    private record TailWrite(ShardWrite write, long logIndex, long sizeBytes, long addedNanos) {}
+        /** An applied write has changed the row of {@code rowKey}, which is not cached. */
+        void handleUncachedChange(ShardReplica replica, byte[] rowKey);
+    }
 
-    private record ApplyWaiter(long sequence, Runnable callback) {}
-
-    private final ReplicaSet owner;
+    private final ReplicaContext context;
+    private final Listener listener;
     private final StoreId storeId;
-    private final ReplicaCache cache;
     private final StoreHandle handle;
-    private final ArrayDeque<TailWrite> tailWrites = new ArrayDeque<>();
-    /** The newest of {@link #tailWrites}. A write that is applied before any read needs it never enters the index. */
-    private final ArrayDeque<ShardWrite> unindexedWrites = new ArrayDeque<>();
+    /** Null if the store is missing. */
+    private final @Nullable ReplicaRows rows;
 
-    private final TreeMap<Long, Integer> pinCountsBySequence = new TreeMap<>();
-    private final List<ApplyWaiter> applyWaiters = new ArrayList<>();
-
-    private TailIndex tail;
-    private long appliedSequence;
     private long committedSequence;
     private long appendedSequence;
-    private long tailBytes;
-    private volatile long discardCount;
-    private boolean isApplying;
-    private boolean hasNewCommits;
-    /** The log index of the oldest applied write that no started flush covers. */
-    private long unflushedIndex = NO_INDEX;
-    /** The log index of the oldest write that the running flush covers. */
-    private long flushingIndex = NO_INDEX;
+    private long discardCount;
+    /** The number of views that were opened for writes at {@link #appendedSequence}. */
+    private int appendedViewCount;
 
     private boolean isRetired;
+    private boolean isClosed;
     private LostHistory lostHistory = LostHistory.NONE;
 
-    ShardReplica(ReplicaSet owner, StoreId storeId, int replicaId, @Nullable ShardStore store) {
-        this.owner = owner;
+    ShardReplica(
+            ReplicaContext context, Listener listener, StoreId storeId, int replicaId, @Nullable OpenedStore store) {
+        this.context = context;
+        this.listener = listener;
         this.storeId = storeId;
-        this.handle = new StoreHandle(getContext(), store, this::handleDamage);
-        this.cache = new ReplicaCache(owner.getRowCache(), replicaId, handle);
-        tail = new TailIndex(getContext().settings().getLargeWriteRowCount());
-        appliedSequence = store == null ? 0 : store.getAppliedSequence();
-        committedSequence = appliedSequence;
-        appendedSequence = appliedSequence;
+        handle = new StoreHandle(context.node(), store == null ? null : store.store(), this::handleDamage);
+        rows = store == null
+                ? null
+                : ReplicaRows.createRows(context, replicaId, store, handle, this::handleUncachedChange);
+        committedSequence = store == null ? 0 : store.snapshot().getSequence();
+        appendedSequence = committedSequence;
     }
 
     public StoreId getStoreId() {
@@ -118,26 +98,29 @@ public final class ShardReplica {
 
     /** Returns the first log index that a restart would need in order to rebuild this replica. */
     public long getReplayIndex() {
-        return Math.min(getFirstUnappliedIndex(), Math.min(unflushedIndex, flushingIndex));
+        return rows == null ? NO_INDEX : rows.writeBack().getReplayIndex();
     }
 
-    long getFirstUnappliedIndex() {
-        return tailWrites.isEmpty() ? NO_INDEX : tailWrites.element().logIndex();
+    /** Returns whether the shard may have keys that are not converted from format 1. */
+    public boolean mayHaveFormat1Rows() {
+        return rows != null && rows.cache().mayHaveFormat1Rows();
     }
 
     /** Adds a write that may be uncommitted. */
     public void appendWrite(ShardWrite write, long logIndex) {
+        if (write.sequence() <= appendedSequence) {
+            throw new IllegalStateException(
+                    storeId + " got sequence=" + write.sequence() + " after appendedSequence=" + appendedSequence);
+        }
         appendedSequence = write.sequence();
-        if (isDamaged()) {
-            return;
+        appendedViewCount = 0;
+        if (!isDamaged() && !isClosed) {
+            getRows()
+                    .cache()
+                    .addWrite(getRows()
+                            .tail()
+                            .addWrite(write, logIndex, context.node().getNanoTime()));
         }
-        long sizeBytes = ROW_OVERHEAD_BYTES;
-        for (RowChange change : write.changes()) {
-            sizeBytes += ROW_OVERHEAD_BYTES + change.key().length + change.value().length;
-        }
-        unindexedWrites.add(write);
-        tailWrites.add(new TailWrite(write, logIndex, sizeBytes, getContext().getNanoTime()));
-        accountTail(1, sizeBytes);
     }
 
     /** Returns whether the replica has every write before that in {@code payload}. */
@@ -164,10 +147,7 @@ public final class ShardReplica {
             appendWrite(ShardWrite.decodePayload(payload), logIndex);
         }
         committedSequence = Math.max(committedSequence, sequence);
-        if (owner.isStarted() && !hasNewCommits) {
-            hasNewCommits = true;
-            owner.addCommittedReplica(this);
-        }
+        getRows().applier().requestApply(committedSequence);
     }
 
     /** Continues after the sequences that a forced recovery lost, if they directly follow the replica's. */
@@ -175,59 +155,40 @@ public final class ShardReplica {
         if (lostRange.first() == appendedSequence + 1) {
             appendWrite(ShardWrite.createGapEnd(storeId.shardId(), lostRange), logIndex);
             committedSequence = appendedSequence;
+            if (rows != null) {
+                rows.applier().requestApply(committedSequence);
+            }
         }
     }
 
     /** Removes the uncommitted writes when the member stops being the primary. */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes it.
     public void discardUncommittedWrites() {
         discardCount++;
-        while (!tailWrites.isEmpty() && tailWrites.getLast().write().sequence() > committedSequence) {
-            TailWrite discarded = tailWrites.removeLast();
-            getTail().removeNewestWrite(discarded.write());
-            accountTail(-1, -discarded.sizeBytes());
+        if (rows != null && appendedSequence > committedSequence) {
+            rows.tail().removeWritesAfter(committedSequence);
         }
         appendedSequence = committedSequence;
     }
 
-    /** Returns a number that increases before uncommitted writes are discarded. Callable from any thread. */
-    long getDiscardCount() {
-        return discardCount;
+    /** Returns a reader of the committed records for the event loop, which cancels a command beyond {@code maxBytes}. */
+    public RecordReader createCommittedReader(long maxBytes) {
+        return new CachedReader(this, committedSequence, null, maxBytes);
     }
 
-    /** Returns a reader of the committed rows for a read on the event loop. */
-    public RowReader createCommittedReader() {
-        return new CachedReader(this, committedSequence, null, MAX_EVENT_LOOP_READ_BYTES);
+    /** Returns a reader of the appended records for the event loop. It also finds what the open {@code view} has loaded. */
+    public RecordReader createAppendedReader(@Nullable StoreView view) {
+        LoadedRows loadedRows = view != null && view.belongsTo(this) ? view.getLoadedRows() : null;
+        return new CachedReader(this, appendedSequence, loadedRows, StoreView.MAX_PLAYER_BYTES);
     }
 
-    /** Returns a reader of the appended rows for a write. */
-    public RowReader createAppendedReader(@Nullable PrefetchedRows prefetchedRows) {
-        return new CachedReader(this, appendedSequence, prefetchedRows, Long.MAX_VALUE);
+    /** Returns a reader of the committed records for a worker thread, which cancels a command beyond {@code maxBytes}. */
+    public StoreView openCommittedView(long maxBytes) {
+        return new StoreView(this, committedSequence, 0, maxBytes);
     }
 
-    /**
-     * Runs {@code read} on a worker thread, on the rows that are committed now. If it reads more than {@code maxBytes},
-     * it is cancelled, and {@code limitCallback} gets the bytes that it has read. It is also cancelled by damage.
-     */
-    public <T> void readOnWorker(
-            long maxBytes, Function<RowReader, T> read, Consumer<T> callback, LongConsumer limitCallback) {
-        BlockingReader reader = openBlockingReader(committedSequence, maxBytes);
-        runReader(WorkerLane.READ, () -> read.apply(reader), result -> {
-            closeBlockingReader(reader);
-            result.ifPresentOrElse(callback, () -> limitCallback.accept(reader.getReadBytes()));
-        });
-    }
-
-    /** The result is empty if {@code read} has exceeded its reader's limit, or the store is damaged. */
-    <T> void runReader(WorkerLane lane, Supplier<T> read, Consumer<Optional<T>> callback) {
-        Function<ShardStore, Optional<T>> task = _ -> {
-            try {
-                return Optional.of(read.get());
-            } catch (ReadLimitExceeded e) {
-                return Optional.empty();
-            }
-        };
-        handle.runTask(lane, task, result -> callback.accept(isDamaged() ? Optional.empty() : result));
+    /** Like {@link #openCommittedView}, for a write on the appended records. */
+    public StoreView openAppendedView(long maxBytes) {
+        return new StoreView(this, appendedSequence, ++appendedViewCount, maxBytes);
     }
 
     /** Creates a checkpoint of at least the writes that are committed now, or gives {@code failureCallback} the reason. */
@@ -235,7 +196,7 @@ public final class ShardReplica {
         runWhenApplied(() -> handle.createCheckpoint(callback, failureCallback));
     }
 
-    /** Applies and flushes the writes that are committed now, unless {@code callback} finds the store damaged. */
+    /** Stores and flushes the writes that are committed now, unless {@code callback} finds the store damaged. */
     public void persistWrites(Runnable callback) {
         runWhenApplied(() -> handle.runAction(WorkerLane.MAINTENANCE, ShardStore::flushStore, callback));
     }
@@ -251,33 +212,23 @@ public final class ShardReplica {
 
     /** Opens a snapshot of exactly the writes that are committed now. There is none if the store is damaged. */
     public void openSnapshot(Consumer<Optional<StoreSnapshot>> callback) {
-        BlockingReader pin = openBlockingReader(committedSequence, 0);
-        runWhenApplied(() -> handle.runTask(WorkerLane.APPLY, store -> Optional.of(store.openSnapshot()), snapshot -> {
-            closeBlockingReader(pin);
-            callback.accept(snapshot);
-        }));
+        runWhenApplied(() -> handle.runTask(WorkerLane.APPLY, store -> Optional.of(store.openSnapshot()), callback));
     }
 
+    /** Runs {@code action} when the store has the writes that are committed now, or is damaged. */
     void runWhenApplied(Runnable action) {
-        retainStore();
-        applyWaiters.add(new ApplyWaiter(committedSequence, () -> {
+        if (rows == null) {
             action.run();
-            releaseStore();
-        }));
-        continueApply();
+        } else {
+            rows.writeBack().runWhenStored(committedSequence, action);
+        }
     }
 
-    /** Flushes the applied writes, if there are any and no flush is running. */
+    /** Flushes the stored writes, if there are any and no flush is running. */
     public void startFlush(Runnable callback) {
-        if (flushingIndex != NO_INDEX || unflushedIndex == NO_INDEX || isRetired) {
-            return;
+        if (rows != null && !isRetired) {
+            rows.writeBack().startFlush(callback);
         }
-        flushingIndex = unflushedIndex;
-        unflushedIndex = NO_INDEX;
-        handle.runAction(WorkerLane.MAINTENANCE, ShardStore::flushStore, () -> {
-            flushingIndex = NO_INDEX;
-            callback.run();
-        });
     }
 
     /** Keeps the store open until {@link #releaseStore}. */
@@ -289,181 +240,48 @@ public final class ShardReplica {
         handle.releaseStore();
     }
 
-    /** Runs {@code action} when the last user has released the store. */
-    void retireStore(Consumer<ShardStore> action) {
+    /** Applies the committed writes, and stores most of them, on the calling thread during recovery. */
+    public void applyBlocking() {
+        getRows().applier().applyWrites(Long.MAX_VALUE);
+        getRows().writeBack().writeBlocking();
+    }
+
+    /** Once the last user has released the store, gives {@code action} the blocking task that closes it. */
+    void retireStore(Consumer<Runnable> action) {
         isRetired = true;
-        cache.setHotRowLoader(null);
         handle.runWhenUnused(() -> {
-            clearTail();
-            action.accept(handle.getStore());
+            isClosed = true;
+            getRows().tail().clearWrites();
+            StoreSnapshot snapshot = getRows().snapshots().getNewest().rows;
+            action.accept(() -> {
+                snapshot.closeSnapshot();
+                handle.getStore().closeStore();
+            });
         });
     }
 
+    /** Returns a number that increases before uncommitted writes are discarded. */
+    long getDiscardCount() {
+        return discardCount;
+    }
+
+    ReplicaRows getRows() {
+        return requireNonNull(rows);
+    }
+
+    ReplicaContext getContext() {
+        return context;
+    }
+
     private void handleDamage() {
-        unflushedIndex = NO_INDEX;
-        clearTail();
-        owner.handleDamage(this);
-        continueApply();
+        getRows().tail().clearWrites();
+        listener.handleDamage(this);
+        getRows().writeBack().handleDamage();
     }
 
-    /** Running readers keep the former index. */
-    private void clearTail() {
-        accountTail(-tailWrites.size(), -tailBytes);
-        tailWrites.clear();
-        unindexedWrites.clear();
-        tail = new TailIndex(getContext().settings().getLargeWriteRowCount());
-    }
-
-    /** Applies the committed writes on the calling thread, during recovery. */
-    public void applyBlocking() {
-        for (ApplyBatch batch = collectBatch(); batch != null && !isApplying; batch = collectBatch()) {
-            try {
-                handle.getStore().applyBatch(batch.changes(), batch.lastSequence());
-                finishBatch(batch, 0);
-            } catch (StoreDamageException e) {
-                handle.reportDamage(e.getReason());
-            }
+    private void handleUncachedChange(byte[] rowKey) {
+        if (!isRetired) {
+            listener.handleUncachedChange(this, rowKey);
         }
-    }
-
-    /** Applies one batch on the event loop, while its rows are still in the processor's cache, if that does not block. */
-    void applyCommittedWrites() {
-        hasNewCommits = false;
-        ApplyBatch batch = isApplying || isRetired ? null : collectBatch();
-        if (batch != null && batch.sizeBytes() <= MAX_EVENT_LOOP_BATCH_BYTES && handle.tryApplyBatch(batch)) {
-            finishBatch(batch, 0);
-            continueApply();
-        } else if (batch != null) {
-            startApply();
-        }
-        if (appliedSequence < committedSequence) { // Otherwise the first read would have to index the whole backlog.
-            indexWrites();
-        }
-    }
-
-    void startApply() {
-        ApplyBatch batch = isApplying || !owner.isStarted() ? null : collectBatch();
-        if (batch == null) {
-            return;
-        }
-        isApplying = true;
-        retainStore();
-        handle.runAction(
-                WorkerLane.APPLY,
-                store -> store.applyBatch(batch.changes(), batch.lastSequence()),
-                () -> finishApply(batch, 0));
-    }
-
-    /** Updates the row cache over several iterations of the event loop. The tail hides the batch's rows until the last. */
-    private void finishApply(ApplyBatch batch, int cachedCount) {
-        int endIndex = cachedCount + 2 * getContext().settings().getLargeWriteRowCount();
-        if (isDamaged()) {
-            releaseStore();
-            return;
-        } else if (endIndex < batch.changes().size()) {
-            cache.cacheWrittenRows(batch.changes().subList(cachedCount, endIndex));
-            getContext().environment().scheduleTask(0, () -> finishApply(batch, endIndex));
-            return;
-        }
-        isApplying = false;
-        finishBatch(batch, cachedCount);
-        continueApply();
-        releaseStore();
-    }
-
-    private void continueApply() {
-        while (!applyWaiters.isEmpty()
-                && (isDamaged() || applyWaiters.getFirst().sequence() <= appliedSequence)) {
-            applyWaiters.removeFirst().callback().run();
-        }
-        if (!applyWaiters.isEmpty() || isBatchFull()) {
-            startApply();
-        }
-    }
-
-    private boolean isBatchFull() {
-        return committedSequence - appliedSequence >= MAX_BATCH_WRITES
-                || tailBytes >= MAX_BATCH_BYTES
-                || owner.isTailAbove(0.5);
-    }
-
-    private @Nullable ApplyBatch collectBatch() {
-        long limitSequence = pinCountsBySequence.isEmpty() ? committedSequence : pinCountsBySequence.firstKey();
-        if (limitSequence <= appliedSequence) {
-            return null;
-        }
-        long limitNanos = getContext().getNanoTime() - owner.getApplyDelayNanos();
-        List<RowChange> changes = new ArrayList<>();
-        int writeCount = 0;
-        long lastSequence = 0;
-        long byteCount = 0;
-        for (TailWrite next : tailWrites) {
-            boolean isFull = writeCount == MAX_BATCH_WRITES || byteCount >= MAX_BATCH_BYTES;
-            if (isFull || next.write().sequence() > limitSequence || next.addedNanos() > limitNanos) {
-                break;
-            }
-            changes.addAll(next.write().changes());
-            writeCount++;
-            lastSequence = next.write().sequence();
-            byteCount += next.sizeBytes();
-        }
-        return writeCount == 0 ? null : new ApplyBatch(changes, writeCount, byteCount, lastSequence);
-    }
-
-    /** The row cache has the first {@code cachedCount} changes already. */
-    private void finishBatch(ApplyBatch batch, int cachedCount) {
-        appliedSequence = batch.lastSequence();
-        unflushedIndex = Math.min(unflushedIndex, tailWrites.element().logIndex());
-        for (int i = 0; i < batch.writeCount(); i++) {
-            boolean isIndexed = tailWrites.size() > unindexedWrites.size();
-            TailWrite applied = tailWrites.remove();
-            accountTail(-1, -applied.sizeBytes());
-            if (isIndexed) {
-                tail.removeOldestWrite(applied.write());
-            } else {
-                unindexedWrites.remove();
-            }
-        }
-        cache.cacheWrittenRows(
-                batch.changes().subList(cachedCount, batch.changes().size()));
-        cache.loadHotRows(batch.changes());
-    }
-
-    private void accountTail(int writeCount, long byteCount) {
-        tailBytes += byteCount;
-        owner.accountTail(writeCount, byteCount);
-    }
-
-    /** Keeps the store open, and at or before {@code sequence}, until {@link #closeBlockingReader}. */
-    BlockingReader openBlockingReader(long sequence, long maxBytes) {
-        retainStore();
-        pinCountsBySequence.merge(sequence, 1, Integer::sum);
-        return new BlockingReader(getTail(), handle.getStore(), lostHistory, sequence, maxBytes);
-    }
-
-    void closeBlockingReader(BlockingReader reader) {
-        cache.cacheReadRows(reader, Integer.MAX_VALUE, Source.READ);
-        pinCountsBySequence.computeIfPresent(reader.getSequence(), (_, count) -> count == 1 ? null : count - 1);
-        releaseStore();
-    }
-
-    ReplicaCache getCache() {
-        return cache;
-    }
-
-    /** Only the state machine's thread may call this; any thread may read the result. */
-    TailIndex getTail() {
-        indexWrites();
-        return tail;
-    }
-
-    private void indexWrites() {
-        while (!unindexedWrites.isEmpty()) {
-            tail.addWrite(unindexedWrites.remove());
-        }
-    }
-
-    NodeContext getContext() {
-        return owner.getContext();
     }
 }

@@ -89,24 +89,6 @@ public final class StoreHandle {
                         Runnable::run, () -> failureCallback.accept(requireNonNull(damage))));
     }
 
-    /** Damage counts as a cache miss. The worker thread then meets and reports it, outside the running command. */
-    byte @Nullable [] getRowIfCached(byte[] key) {
-        try {
-            return getStore().getRowIfCached(key);
-        } catch (StoreDamageException e) {
-            return ShardStore.NOT_CACHED;
-        }
-    }
-
-    /** Damage leaves the batch to a worker thread too. */
-    boolean tryApplyBatch(ApplyBatch batch) {
-        try {
-            return getStore().tryApplyBatch(batch.changes(), batch.lastSequence());
-        } catch (StoreDamageException e) {
-            return false;
-        }
-    }
-
     /** Keeps the store open until {@link #releaseStore}. */
     public void retainStore() {
         useCount++;

@@ -1,6 +1,7 @@
 package io.shardgate.storage.state;
 
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.log.LogBudget;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.runtime.NodeContext;
@@ -125,6 +126,10 @@ public final class LogCompactor {
 
     /** Returns whether the member must take no more entries, because it can discard none and is short of space. */
     public boolean isLogFull() {
+        if (context.space().getLevel() != SpaceLevel.NORMAL) {
+            // The entries of one tick can take much of the remaining space.
+            updateLogFull();
+        }
         return isLogFull;
     }
 

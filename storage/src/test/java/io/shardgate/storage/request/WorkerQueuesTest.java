@@ -1,7 +1,7 @@
 package io.shardgate.storage.request;
 
 import static io.shardgate.storage.request.WorkerQueues.MAX_BURST_NANOS;
-import static io.shardgate.storage.request.WorkerQueues.MAX_WAITING_SMALL_COUNT;
+import static io.shardgate.storage.request.WorkerQueues.MAX_WAITING_COUNT;
 import static io.shardgate.storage.request.WorkerQueues.MIN_READ_SHEDDING_COUNT;
 import static io.shardgate.storage.request.WorkerQueues.MIN_WRITE_SHEDDING_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,24 +10,26 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Environment;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WorkerQueuesTest {
-    private static final int RUNNING_COUNT = SizeClass.SMALL.maxRunningCount;
+    private static final int RUNNING_COUNT = SizeClass.ORDINARY.maxRunningCount;
 
     private final List<RefusalReason> refusals = new ArrayList<>();
     private final WorkerQueues queues = new WorkerQueues(createEnvironment());
     private final Call write = WarmUpCalls.createWrites(0).getFirst();
+    private final ArrayDeque<WorkerQueues.Permit> permits = new ArrayDeque<>();
     private long nowNanos;
     private int startedCount;
 
     @Test
     void refusesNothingFromAShortQueueThatIsSlow() {
-        submitTasks(RUNNING_COUNT + 1, SizeClass.SMALL);
+        submitTasks(RUNNING_COUNT + 1, SizeClass.ORDINARY);
         nowNanos += 2 * MAX_BURST_NANOS;
-        submitTasks(MIN_WRITE_SHEDDING_COUNT - 1, SizeClass.SMALL);
+        submitTasks(MIN_WRITE_SHEDDING_COUNT - 1, SizeClass.ORDINARY);
         assertThat(startedCount).isEqualTo(RUNNING_COUNT);
 
         finishTasks(MIN_WRITE_SHEDDING_COUNT);
@@ -38,20 +40,20 @@ class WorkerQueuesTest {
 
     @Test
     void refusesABurstOnlyBeyondTheLimit() {
-        submitTasks(RUNNING_COUNT + MAX_WAITING_SMALL_COUNT + 1, SizeClass.SMALL);
+        submitTasks(RUNNING_COUNT + MAX_WAITING_COUNT + 1, SizeClass.ORDINARY);
 
         assertThat(refusals).containsExactly(RefusalReason.DISK_BUSY);
     }
 
     @Test
     void refusesArrivalsWhileTheQueueIsLongAndSlow() {
-        submitTasks(RUNNING_COUNT + MIN_WRITE_SHEDDING_COUNT, SizeClass.SMALL);
+        submitTasks(RUNNING_COUNT + MIN_WRITE_SHEDDING_COUNT, SizeClass.ORDINARY);
         nowNanos += 2 * MAX_BURST_NANOS;
 
-        submitTasks(1, SizeClass.SMALL);
+        submitTasks(1, SizeClass.ORDINARY);
         assertThat(refusals).containsExactly(RefusalReason.DISK_BUSY);
         finishTasks(1);
-        submitTasks(1, SizeClass.SMALL);
+        submitTasks(1, SizeClass.ORDINARY);
         submitTasks(1, SizeClass.LARGE);
 
         assertThat(refusals).hasSize(1);
@@ -60,25 +62,30 @@ class WorkerQueuesTest {
 
     @Test
     void refusesReadsBeforeWrites() {
-        submitTasks(RUNNING_COUNT + MIN_READ_SHEDDING_COUNT, SizeClass.SMALL);
+        submitTasks(RUNNING_COUNT + MIN_READ_SHEDDING_COUNT, SizeClass.ORDINARY);
         nowNanos += 2 * MAX_BURST_NANOS;
         Call read = new Call(write.router, new DataRequest(0, 0, 0, 0, 0, 0, false, null, new byte[0][]));
 
-        queues.submitTask(read, SizeClass.SMALL, () -> startedCount++, refusals::add);
+        queues.submitTask(read, SizeClass.ORDINARY, this::startTask, refusals::add);
         assertThat(refusals).containsExactly(RefusalReason.DISK_BUSY);
-        submitTasks(1, SizeClass.SMALL);
+        submitTasks(1, SizeClass.ORDINARY);
         assertThat(refusals).hasSize(1);
     }
 
     private void submitTasks(int taskCount, SizeClass sizeClass) {
         for (int i = 0; i < taskCount; i++) {
-            queues.submitTask(write, sizeClass, () -> startedCount++, refusals::add);
+            queues.submitTask(write, sizeClass, this::startTask, refusals::add);
         }
+    }
+
+    private void startTask(WorkerQueues.Permit permit) {
+        startedCount++;
+        permits.add(permit);
     }
 
     private void finishTasks(int taskCount) {
         for (int i = 0; i < taskCount; i++) {
-            queues.finishTask(SizeClass.SMALL);
+            permits.remove().releasePermit(0);
         }
     }
 

@@ -1,0 +1,107 @@
+package io.shardgate.commands.execution;
+
+import io.shardgate.commands.keyspace.KeyHead;
+import io.shardgate.commands.keyspace.KeyScan;
+import io.shardgate.commands.keyspace.Keyspace;
+import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.Arguments;
+import io.shardgate.protocol.command.CommandException;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.DataCommand;
+import io.shardgate.protocol.command.ScanCursors;
+import io.shardgate.protocol.command.ScanOptions;
+import java.util.Arrays;
+
+/** The commands on keys of any type. */
+final class KeyCommands {
+    private KeyCommands() {}
+
+    /** Returns the number of keys that a scan has returned, where an empty page counts as one. */
+    static int executeCommand(DataCommand command, Keyspace keyspace, Reply reply) {
+        byte[][] arguments = command.arguments();
+        switch (command.type()) {
+            case DEL -> {
+                int deletedCount = 0;
+                for (byte[] key : command.getKeys()) {
+                    deletedCount += keyspace.deleteKey(keyspace.loadKey(key)) ? 1 : 0;
+                }
+                reply.writeInteger(deletedCount);
+            }
+            case EXISTS -> {
+                int existingCount = 0;
+                for (byte[] key : command.getKeys()) {
+                    existingCount += keyspace.loadKey(key).head() != null ? 1 : 0;
+                }
+                reply.writeInteger(existingCount);
+            }
+            case TYPE -> {
+                KeyHead head = keyspace.loadKey(arguments[1]).head();
+                reply.getWriter()
+                        .writeSimpleString(
+                                head == null ? "none" : head.encoding().getTypeName());
+            }
+            case KEYVERSION -> reply.writeInteger(keyspace.loadVersion(arguments[1]));
+            case SHARDWATCH -> {
+                keyspace.observeShard();
+                reply.writeInteger(keyspace.getRows().getSequence());
+            }
+            case SCAN -> {
+                return scanHashTag(arguments, keyspace, reply);
+            }
+            case SHARDSCAN -> {
+                return scanShard(arguments, keyspace, reply);
+            }
+            default -> throw new IllegalArgumentException("type=" + command.type() + " is not a key command");
+        }
+        return 0;
+    }
+
+    private static int scanHashTag(byte[][] arguments, Keyspace keyspace, Reply reply) {
+        ScanOptions options = ScanOptions.parseKeyScanOptions(arguments, 2);
+        byte[] hashTag = options.findHashTag();
+        if (hashTag == null) {
+            throw new CommandException(CommandTable.CROSS_SLOT_ERROR);
+        }
+        long position = ScanCursors.parseKeyCursor(arguments[1]);
+        long tagStart = RowKeys.computeTagPosition(hashTag, false);
+        long firstPosition = Long.compareUnsigned(position, tagStart) < 0 ? tagStart : position;
+        return scanKeys(keyspace, firstPosition, RowKeys.computeTagPosition(hashTag, true), options, 0, reply);
+    }
+
+    private static int scanShard(byte[][] arguments, Keyspace keyspace, Reply reply) {
+        int lastSlot = Math.clamp(Arguments.parseInteger(arguments[1]), 0, Slots.SLOT_COUNT - 1);
+        long lastPosition = ScanCursors.computePosition(lastSlot, -1);
+        // After the last slot this overflows to 0, which ends the scan.
+        long endCursor = ScanCursors.convertToKeyCursor(lastPosition + 1);
+        ScanOptions options = ScanOptions.parseKeyScanOptions(arguments, 3);
+        return scanKeys(keyspace, ScanCursors.parseKeyCursor(arguments[2]), lastPosition, options, endCursor, reply);
+    }
+
+    private static int scanKeys(
+            Keyspace keyspace,
+            long firstPosition,
+            long lastPosition,
+            ScanOptions options,
+            long endCursor,
+            Reply reply) {
+        ScanPage page = new ScanPage(options, endCursor);
+        byte[] hashTag = options.findHashTag();
+        String typeName = options.typeName();
+        KeyScan.scanKeys(keyspace, firstPosition, lastPosition, (cursor, key, encoding, rowBytes) -> {
+            if (!page.admitPosition(cursor)) {
+                return false;
+            }
+            page.addCost(rowBytes);
+            if (hashTag != null && !Arrays.equals(hashTag, Slots.getHashTag(key))) {
+                // Another hash tag with the same position must not cost the caller a further call.
+                page.skipRow();
+            } else if (typeName == null || typeName.equalsIgnoreCase(encoding.getTypeName())) {
+                page.addEntry(key, null);
+            }
+            return true;
+        });
+        page.writeReply(reply);
+        return Math.max(1, page.getElementCount());
+    }
+}

@@ -1,0 +1,2 @@
+/** The data commands and transactions, on the keyspace. */
+package io.shardgate.commands.execution;

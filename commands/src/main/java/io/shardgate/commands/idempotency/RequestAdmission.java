@@ -1,0 +1,203 @@
+package io.shardgate.commands.idempotency;
+
+import io.shardgate.commands.keyspace.RowBuffer;
+import io.shardgate.commands.keyspace.SipHash;
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.Arguments;
+import io.shardgate.protocol.command.CommandException;
+import io.shardgate.protocol.command.DataCommand;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks up a request ID, or refuses it. At most one execution needs no clock: an ID executes only if it has no record
+ * and is not below the watermark, and only records below the watermark are freed.
+ */
+public final class RequestAdmission {
+    /** A new UUIDv7 may be this far ahead of the present. */
+    public static final long MAX_AHEAD_MILLIS = 3_600_000;
+
+    /** Request records are freed in this many range deletions per retention period. */
+    private static final int BATCHES_PER_RETENTION = 10;
+
+    private static final String UUID_VERSION_ERROR = "ERR the request ID is a UUID of a version other than 7, which"
+            + " cannot expire; use a UUIDv7, or the prefix " + RequestIds.PERMANENT_PREFIX + " to store it permanently";
+
+    /**
+     * The record of an admitted request ID.
+     *
+     * @param storedRecord the record, if the ID has been used
+     * @param aliasKey a second key for a new record: the expiring one of a UUIDv7 with the permanent prefix
+     * @param annotationKey tells the ID in the log, if {@code recordKey} does not
+     */
+    public record Lookup(
+            byte[] hashTag,
+            byte[] recordKey,
+            @Nullable RequestRecord storedRecord,
+            byte @Nullable [] aliasKey,
+            byte @Nullable [] annotationKey) {
+        private static final byte[] NO_VALUE = {};
+
+        public void saveRecord(RowBuffer rows, RequestRecord record) {
+            rows.putUncachedRow(recordKey, record.encodeRow(recordKey, hashTag));
+            if (aliasKey != null) {
+                rows.putUncachedRow(aliasKey, record.encodeRow(aliasKey, hashTag));
+            }
+            if (annotationKey != null) {
+                rows.putUncachedRow(annotationKey, NO_VALUE);
+            }
+        }
+    }
+
+    private final long retentionMillis;
+    private final long batchMillis;
+
+    public RequestAdmission(long retentionMillis) {
+        this.retentionMillis = retentionMillis;
+        batchMillis = Math.ceilDiv(retentionMillis, BATCHES_PER_RETENTION);
+    }
+
+    /** Throws CommandException if the ID is refused. Either outcome may change {@code rows}. */
+    public Lookup admitRequestId(RowBuffer rows, byte[] requestId, DataCommand command, TimeBounds time) {
+        Arguments.checkRequestId(requestId);
+        byte[] hashTag = Slots.getHashTag(Objects.requireNonNull(command.findFirstKey()));
+        Uuid uuid = Uuid.parseText(requestId);
+        if (uuid != null && uuid.hasTime()) {
+            return admitExpiringId(rows, uuid, hashTag, command, time);
+        }
+        // Format 1 stored a prefix as part of the ID, and any bare UUID, so the lookup precedes both rules.
+        Lookup lookup = findPermanentRecord(rows, hashTag, requestId);
+        if (lookup.storedRecord() != null) {
+            return lookup;
+        }
+        if (uuid != null && uuid.getVersion() != 7) {
+            throw new CommandException(UUID_VERSION_ERROR);
+        }
+        int prefixLength = RequestIds.getPrefixLength(requestId);
+        return prefixLength == 0
+                ? lookup
+                : admitPrefixedId(rows, Arrays.copyOfRange(requestId, prefixLength, requestId.length), hashTag, time);
+    }
+
+    /** Frees the records that are older than the retention at {@code confirmedTimeMillis}. */
+    public void discardExpiredRecords(RowBuffer rows, long confirmedTimeMillis) {
+        RetentionState.loadState(rows).discardBatches(rows, confirmedTimeMillis - retentionMillis);
+    }
+
+    private Lookup admitExpiringId(RowBuffer rows, Uuid uuid, byte[] hashTag, DataCommand command, TimeBounds time) {
+        RetentionState retention = RetentionState.loadState(rows);
+        long idMillis = uuid.getTimeMillis();
+        if (idMillis < retention.watermarkMillis()) {
+            throw createTimeRefusal(
+                    formatExpiredError(idMillis, "watermark", retention.watermarkMillis()), retention, time);
+        }
+        Lookup lookup = findExpiringRecord(rows, hashTag, uuid);
+        long cutoffMillis = time.earliestMillis() - retentionMillis;
+        if (!time.isCertain() && retention.knownCutoffMillis() != 0) {
+            // A start with a clock that is ahead looks like a long downtime, so only the uptime counts for now.
+            cutoffMillis = Math.min(cutoffMillis, retention.knownCutoffMillis() + time.uptimeMillis());
+        }
+        if (idMillis < cutoffMillis) {
+            String errorText = formatExpiredError(idMillis, "cutoff", cutoffMillis);
+            // The stored refusal holds after the clocks step back, and unlike a watermark it affects no other ID.
+            RequestRecord refusal = new RequestRecord(
+                    RequestDigests.computeDigest(command), rows.getSequence() + 1, RespWriter.encodeError(errorText));
+            if (lookup.storedRecord() == null) {
+                addBatch(rows, retention, idMillis, time);
+                lookup.saveRecord(rows, refusal);
+            } else if (RequestIds.findTimeRefusal(lookup.storedRecord().reply()) == null) {
+                rows.putUncachedRow(lookup.recordKey(), refusal.encodeRow(lookup.recordKey(), hashTag));
+            }
+            throw createTimeRefusal(errorText, retention, time);
+        }
+        if (lookup.storedRecord() == null) {
+            checkNotFarAhead(idMillis, retention, time);
+            addBatch(rows, retention, idMillis, time);
+        }
+        return lookup;
+    }
+
+    /** {@code requestId} excludes the prefix. */
+    private Lookup admitPrefixedId(RowBuffer rows, byte[] requestId, byte[] hashTag, TimeBounds time) {
+        Arguments.checkRequestId(requestId);
+        Uuid uuid = Uuid.parseText(requestId);
+        if (uuid == null || !uuid.hasTime()) {
+            return findPermanentRecord(rows, hashTag, requestId);
+        }
+        // A UUIDv7 is one ID with and without the prefix, and in either letter case.
+        Lookup permanent = findPermanentRecord(rows, hashTag, uuid.encodeText());
+        if (permanent.storedRecord() != null) {
+            return permanent;
+        }
+        RetentionState retention = RetentionState.loadState(rows);
+        if (uuid.getTimeMillis() < retention.watermarkMillis()) {
+            throw new CommandException(
+                    formatExpiredError(uuid.getTimeMillis(), "watermark", retention.watermarkMillis())
+                            + ", because it may have been executed without the prefix");
+        }
+        Lookup expiring = findExpiringRecord(rows, hashTag, uuid);
+        if (expiring.storedRecord() != null) {
+            return expiring;
+        }
+        checkNotFarAhead(uuid.getTimeMillis(), retention, time);
+        addBatch(rows, retention, uuid.getTimeMillis(), time);
+        return new Lookup(hashTag, permanent.recordKey(), null, expiring.recordKey(), null);
+    }
+
+    private void checkNotFarAhead(long idMillis, RetentionState retention, TimeBounds time) {
+        // A shard whose watermark is in the future must still accept some IDs.
+        long latestMillis = Math.max(time.latestMillis(), retention.watermarkMillis());
+        if (!time.isCertain()) {
+            // The clocks may have started behind a time that the shard has already seen.
+            latestMillis = Math.max(latestMillis, retention.knownCutoffMillis() + retentionMillis);
+        }
+        if (idMillis > latestMillis + MAX_AHEAD_MILLIS) {
+            throw createTimeRefusal(
+                    RequestIds.FUTURE_ERROR_PREFIX + ": its time " + idMillis + " is after the limit "
+                            + (latestMillis + MAX_AHEAD_MILLIS) + " (Unix milliseconds); not executed",
+                    retention,
+                    time);
+        }
+    }
+
+    private void addBatch(RowBuffer rows, RetentionState retention, long idMillis, TimeBounds time) {
+        long knownCutoffMillis = time.isCertain() || retention.knownCutoffMillis() == 0
+                ? time.timeMillis() - retentionMillis
+                : retention.knownCutoffMillis();
+        retention.addBatch(rows, (idMillis / batchMillis + 1) * batchMillis, knownCutoffMillis);
+    }
+
+    private static Lookup findPermanentRecord(RowBuffer rows, byte[] hashTag, byte[] requestId) {
+        return findRecord(rows, hashTag, RequestKeys.createPermanentKey(hashTag, requestId), null);
+    }
+
+    private static Lookup findExpiringRecord(RowBuffer rows, byte[] hashTag, Uuid uuid) {
+        long tagHash = SipHash.computeHash(hashTag);
+        byte[] format1Key = RequestKeys.createFormat1Key(uuid, tagHash);
+        return rows.findRecord(format1Key) != null
+                ? findRecord(rows, hashTag, format1Key, null)
+                : findRecord(
+                        rows,
+                        hashTag,
+                        RequestKeys.createExpiringKey(uuid, hashTag, tagHash),
+                        RequestKeys.createAnnotationKey(uuid));
+    }
+
+    private static Lookup findRecord(RowBuffer rows, byte[] hashTag, byte[] key, byte @Nullable [] annotationKey) {
+        byte[] row = rows.copyRow(key);
+        return new Lookup(hashTag, key, row == null ? null : RequestRecord.decodeRow(key, row), null, annotationKey);
+    }
+
+    private static String formatExpiredError(long idMillis, String limitName, long limitMillis) {
+        return RequestIds.EXPIRED_ERROR_PREFIX + "the request ID's time " + idMillis + " is before the retention "
+                + limitName + " " + limitMillis + " (Unix milliseconds); not executed now";
+    }
+
+    private static CommandException createTimeRefusal(String errorText, RetentionState retention, TimeBounds time) {
+        return new CommandException(
+                errorText + RequestIds.formatSuggestedTime(Math.max(time.timeMillis(), retention.watermarkMillis())));
+    }
+}

@@ -1,0 +1,63 @@
+package io.shardgate.commands.idempotency;
+
+import io.shardgate.core.row.RowNumbers;
+import io.shardgate.core.row.RowTables;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The stored outcome of a write.
+ *
+ * <pre>
+ * expiring   low half of the digest, sequence in 8 bytes, reply
+ * permanent  digest, a zero byte, sequence in 8 bytes, length of the hash tag, hash tag, reply
+ * format 1   digest, sequence as a number, which does not start with a zero byte, reply
+ * </pre>
+ *
+ * @param digest identifies the command, so that a retry can be distinguished from another use of the request ID
+ */
+public record RequestRecord(long digest, long sequence, byte[] reply) {
+    public static RequestRecord decodeRow(byte[] key, byte[] row) {
+        ByteBuffer input = ByteBuffer.wrap(row);
+        long digest = isShort(key) ? Integer.toUnsignedLong(input.getInt()) : input.getLong();
+        long sequence = isShort(key) ? input.getLong() : RowNumbers.readNumber(input);
+        if (sequence == 0) {
+            sequence = input.getLong();
+            int tagLength = RowNumbers.readInt(input);
+            input.position(input.position() + tagLength);
+        }
+        return new RequestRecord(digest, sequence, Arrays.copyOfRange(row, input.position(), row.length));
+    }
+
+    /** Returns false for a permanent record of format 1. */
+    public static boolean hasHashTag(byte[] permanentRow) {
+        return permanentRow[Long.BYTES] == 0;
+    }
+
+    /** Sets the sequence in a result of {@link #encodeRow}. */
+    public static void replaceSequence(byte[] key, byte[] row, long sequence) {
+        ByteBuffer.wrap(row).putLong(isShort(key) ? Integer.BYTES : Long.BYTES + 1, sequence);
+    }
+
+    public boolean hasDigest(long commandDigest) {
+        return digest == commandDigest || digest == Integer.toUnsignedLong((int) commandDigest);
+    }
+
+    public byte[] encodeRow(byte[] key, byte[] hashTag) {
+        if (isShort(key)) {
+            return ByteBuffer.allocate(Integer.BYTES + Long.BYTES + reply.length)
+                    .putInt((int) digest)
+                    .putLong(sequence)
+                    .put(reply)
+                    .array();
+        }
+        ByteBuffer output = ByteBuffer.allocate(
+                2 * Long.BYTES + 1 + RowNumbers.getEncodedLength(hashTag.length) + hashTag.length + reply.length);
+        RowNumbers.writeNumber(output.putLong(digest).put((byte) 0).putLong(sequence), hashTag.length);
+        return output.put(hashTag).put(reply).array();
+    }
+
+    private static boolean isShort(byte[] key) {
+        return key[0] == RowTables.EXPIRING_REQUESTS && key.length == RequestKeys.EXPIRING_KEY_BYTES;
+    }
+}

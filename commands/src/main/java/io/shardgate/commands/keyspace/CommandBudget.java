@@ -1,0 +1,49 @@
+package io.shardgate.commands.keyspace;
+
+import io.shardgate.protocol.Limits;
+
+/**
+ * Bounds the memory and the log entry of one command. The size of a request does not: a short transaction can read
+ * gigabytes, and a write's log entry also holds its reply. It counts keys, fields and values, not the pages around them, so
+ * that a caller can predict it. Every method may throw {@link LimitExceededException}.
+ */
+public final class CommandBudget {
+    private final boolean isWrite;
+    private long examinedBytes;
+    private long changedBytes;
+    /** The unchanged fields that the write logs because it splits or merges their pages. */
+    private long carriedBytes;
+
+    CommandBudget(boolean isWrite) {
+        this.isWrite = isWrite;
+    }
+
+    public void addExaminedRow(int rowBytes) {
+        examinedBytes += rowBytes + Limits.ROW_OVERHEAD_BYTES;
+        long limitBytes = isWrite ? Limits.MAX_WRITE_EXAMINED_BYTES : Limits.MAX_READ_EXAMINED_BYTES;
+        if (examinedBytes > limitBytes) {
+            throw new LimitExceededException("TOOLARGE the data that a " + (isWrite ? "write" : "read")
+                    + " examines exceeds the limit of " + limitBytes + " bytes; split the command");
+        }
+    }
+
+    /** {@code deltaBytes} is negative when a change is undone or shrinks. */
+    void addChangedBytes(long deltaBytes) {
+        changedBytes += deltaBytes;
+    }
+
+    /** Returns false if the entry has no space for {@code byteCount}; a later write then reorganizes the page. */
+    boolean reserveCarriedBytes(int byteCount) {
+        boolean hasSpace = byteCount == 0 || changedBytes + 2 * (carriedBytes + byteCount) <= Limits.MAX_WRITE_BYTES;
+        carriedBytes += hasSpace ? byteCount : 0;
+        return hasSpace;
+    }
+
+    public void checkReplySize(long replyBytes) {
+        if (isWrite && changedBytes + replyBytes > Limits.MAX_WRITE_BYTES) {
+            throw new LimitExceededException(Limits.WRITE_TOO_LARGE_ERROR);
+        } else if (replyBytes > Limits.MAX_REPLY_BYTES) {
+            throw new LimitExceededException(Limits.REPLY_TOO_LARGE_ERROR);
+        }
+    }
+}

@@ -1,0 +1,231 @@
+package io.shardgate.commands.keyspace;
+
+import io.shardgate.core.row.Field;
+import io.shardgate.core.row.FieldRecord;
+import io.shardgate.core.row.FieldRows;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowChange.Kind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages of a large hash. They are the leaves of a binary trie over the field positions, whose root is node 1 and in which
+ * node n has the children 2n and 2n + 1. A page is split when it outgrows its limits, and merged with its sibling when both are
+ * small, so a hash has no deleted fields to skip, and its pages stay bounded whatever the order of its writes.
+ *
+ * <p>The head has a bit for each split node near the root, so the page of a field takes one lookup in a hash of up to about 3 MB.
+ * A deeper split node has a marker row instead, so that the head, which every write logs, stays small.
+ */
+final class HashPages {
+    static final long ROOT_NODE = 1;
+
+    private static final int HEAD_NODE_LIMIT = 256;
+    /** The nodes from this one on have a single position. */
+    private static final long FIRST_UNSPLITTABLE_NODE = 1L << Integer.SIZE;
+    /** Bounds the memory of a command that visits many pages of a huge hash. */
+    private static final int MAX_RETAINED_PAGES = 512;
+
+    private static final byte[] MARKER_ROW = FieldRows.encodeFragment(new byte[] {1}, List.of());
+
+    private record PositionedField(int position, Field field, boolean isChanged) {}
+
+    private final class Page implements Supplier<FieldRecord> {
+        final byte[] key;
+        final EditedFields fields;
+
+        @Nullable
+        FieldRecord record;
+
+        Page(byte[] key) {
+            this.key = key;
+            fields = new EditedFields(this);
+        }
+
+        @Override
+        public FieldRecord get() {
+            if (record == null) {
+                if (retainedPages.size() == MAX_RETAINED_PAGES) {
+                    retainedPages.forEach(page -> page.record = null);
+                    retainedPages.clear();
+                }
+                retainedPages.add(this);
+                record = new FieldRecord(Keyspace.loadRequiredRecord(rows, key));
+            }
+            return record;
+        }
+    }
+
+    private final RowBuffer rows;
+    private final int maxPageBytes;
+    private final byte[] keyPrefix;
+    private final BitSet splitNodes;
+    private final TreeMap<Long, Page> openPages = new TreeMap<>();
+    private final List<Page> retainedPages = new ArrayList<>(2);
+
+    /** The methods that save pages update {@code splitNodes}. */
+    HashPages(Keyspace keyspace, byte[] keyPrefix, BitSet splitNodes) {
+        this.rows = keyspace.getRows();
+        this.maxPageBytes = keyspace.getLimits().pageBytes();
+        this.keyPrefix = keyPrefix;
+        this.splitNodes = splitNodes;
+    }
+
+    /** Returns the first position after those of {@code node}; 2^32 for the last page. */
+    static long getEndPosition(long node) {
+        int depth = getDepth(node);
+        return (node + 1 - (1L << depth)) << (Integer.SIZE - depth);
+    }
+
+    /** Lets the reader load all pages together, unless there are too many for that. */
+    void prefetchPages(boolean needsAllPages) {
+        if (splitNodes.cardinality() < HEAD_NODE_LIMIT - 1) {
+            rows.prefetchRows(keyPrefix, needsAllPages);
+        }
+    }
+
+    /** Returns the node of the page that has {@code position}. */
+    long findLeaf(int position) {
+        long node = ROOT_NODE;
+        for (int remainingBits = position; isSplit(node); remainingBits <<= 1) {
+            node = 2 * node + (remainingBits >>> (Integer.SIZE - 1));
+        }
+        return node;
+    }
+
+    /** Returns a page without its unsaved changes. */
+    FieldRecord loadPage(long node) {
+        return new FieldRecord(Keyspace.loadRequiredRecord(rows, createKey(node)));
+    }
+
+    /** Returns the page that has, or would have, the field {@code name}. {@link #saveChanges} saves it. */
+    EditedFields openPage(byte[] name) {
+        long node = findLeaf(RowKeys.computeFieldPosition(name));
+        Page page = openPages.get(node);
+        if (page == null) {
+            page = new Page(createKey(node));
+            openPages.put(node, page);
+        }
+        return page.fields;
+    }
+
+    void saveChanges() {
+        List<Long> shrunkenNodes = new ArrayList<>();
+        openPages.forEach((node, page) -> {
+            if (page.fields.isModified()) {
+                savePage(node, page);
+                if (fitsInPage(page.fields.getBodyBytes() * 8L, page.fields.getFieldCount() * 8L)) {
+                    shrunkenNodes.add(node);
+                }
+            }
+        });
+        openPages.clear();
+        for (long node : shrunkenNodes) {
+            // The merge of another page may have included this one.
+            mergeUpward(findLeaf((int) (getEndPosition(node) - 1)));
+        }
+    }
+
+    /** Writes the pages of {@code node}, which is new or replaces a page, and splits them as far as necessary. */
+    void writePages(long node, List<Field> carriedFields, List<Field> changedFields) {
+        List<PositionedField> fields = new ArrayList<>(carriedFields.size() + changedFields.size());
+        carriedFields.forEach(
+                field -> fields.add(new PositionedField(RowKeys.computeFieldPosition(field.name()), field, false)));
+        changedFields.forEach(
+                field -> fields.add(new PositionedField(RowKeys.computeFieldPosition(field.name()), field, true)));
+        writeSubtree(node, fields);
+    }
+
+    private void savePage(long node, Page page) {
+        EditedFields fields = page.fields;
+        List<Field> changes = fields.listChanges();
+        if (needsSplit(node, fields.getBodyBytes(), fields.getFieldCount())
+                && rows.getBudget().reserveCarriedBytes(fields.getBase().getBodyBytes())) {
+            List<Field> carriedFields = fields.listUnchangedFields();
+            rows.changeFields(RowChange.createChange(page.key, null), List.of());
+            writePages(node, carriedFields, changes);
+        } else {
+            byte[] fragment = FieldRows.encodeFragment(KeyHead.NO_BYTES, changes);
+            rows.changeFields(new RowChange(Kind.APPEND, page.key, fragment), changes);
+        }
+    }
+
+    private void writeSubtree(long node, List<PositionedField> fields) {
+        int bodyBytes = 0;
+        int fieldCount = 0;
+        for (int i = 0; i < fields.size() && !needsSplit(node, bodyBytes, fieldCount); i++) {
+            Field field = fields.get(i).field();
+            bodyBytes += field.kind() == Field.Kind.DELETION ? 0 : field.getEncodedBytes();
+            fieldCount += field.kind() == Field.Kind.DELETION ? 0 : 1;
+        }
+        if (!needsSplit(node, bodyBytes, fieldCount)) {
+            List<Field> carriedFields = new ArrayList<>();
+            List<Field> changedFields = new ArrayList<>(fields.size());
+            fields.forEach(next -> (next.isChanged() ? changedFields : carriedFields).add(next.field()));
+            writePage(node, carriedFields, changedFields);
+            return;
+        }
+        List<PositionedField> lowerFields = new ArrayList<>(fields.size());
+        List<PositionedField> upperFields = new ArrayList<>(fields.size());
+        int depth = getDepth(node);
+        fields.forEach(next -> (next.position() << depth >= 0 ? lowerFields : upperFields).add(next));
+        if (node < HEAD_NODE_LIMIT) {
+            splitNodes.set((int) node);
+        } else {
+            rows.changeFields(RowChange.createChange(createKey(node), MARKER_ROW), List.of());
+        }
+        writeSubtree(2 * node, lowerFields);
+        writeSubtree(2 * node + 1, upperFields);
+    }
+
+    private void writePage(long node, List<Field> carriedFields, List<Field> changedFields) {
+        byte[] row = FieldRows.encodeRow(KeyHead.NO_BYTES, carriedFields, KeyHead.NO_BYTES, changedFields);
+        rows.changeFields(RowChange.createChange(createKey(node), row), changedFields);
+    }
+
+    /** Merges the page of {@code leaf} with its sibling while the result fills at most half of a page. */
+    private void mergeUpward(long leaf) {
+        for (long node = leaf; node != ROOT_NODE && !isSplit(node ^ 1); node /= 2) {
+            FieldRecord page = loadPage(node);
+            FieldRecord sibling = loadPage(node ^ 1);
+            int bodyBytes = page.getBodyBytes() + sibling.getBodyBytes();
+            if (!fitsInPage(2L * bodyBytes, 2L * (page.getFieldCount() + sibling.getFieldCount()))
+                    || !rows.getBudget().reserveCarriedBytes(bodyBytes)) {
+                return;
+            }
+            List<Field> fields = page.listFields();
+            fields.addAll(sibling.listFields());
+            rows.changeFields(RowChange.createChange(createKey(node), null), List.of());
+            rows.changeFields(RowChange.createChange(createKey(node ^ 1), null), List.of());
+            writePage(node / 2, fields, List.of());
+            if (node / 2 < HEAD_NODE_LIMIT) {
+                splitNodes.clear((int) (node / 2));
+            }
+        }
+    }
+
+    private boolean isSplit(long node) {
+        return node < HEAD_NODE_LIMIT
+                ? splitNodes.get((int) node)
+                : !openPages.containsKey(node) && loadPage(node).getBodyStart() > FieldRecord.HEADER_OFFSET;
+    }
+
+    private boolean needsSplit(long node, int bodyBytes, int fieldCount) {
+        return !fitsInPage(bodyBytes, fieldCount) && fieldCount > 1 && node < FIRST_UNSPLITTABLE_NODE;
+    }
+
+    private boolean fitsInPage(long bodyBytes, long fieldCount) {
+        return bodyBytes <= maxPageBytes && fieldCount <= LayoutLimits.MAX_PAGE_FIELDS;
+    }
+
+    private byte[] createKey(long node) {
+        return RowKeys.extendKey(keyPrefix, node);
+    }
+
+    private static int getDepth(long node) {
+        return Long.SIZE - 1 - Long.numberOfLeadingZeros(node);
+    }
+}

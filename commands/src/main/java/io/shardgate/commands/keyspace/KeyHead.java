@@ -1,0 +1,106 @@
+package io.shardgate.commands.keyspace;
+
+import io.shardgate.core.row.FieldRecord;
+import io.shardgate.core.row.FieldRows;
+import java.nio.ByteBuffer;
+
+/**
+ * The header of the row that every existing key has, and that every write to the key logs: the encoding's code, a byte of
+ * flags, the version in 8 bytes, and a payload that depends on the encoding. A further type needs a code, and an expiry time a flag.
+ *
+ * @param version the sequence of the last write
+ * @param hasFormerRows whether some of the value is still in the {@link FormerLayout}
+ */
+public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, byte[] payload) {
+    static final byte[] NO_BYTES = {};
+
+    private static final int VERSION_OFFSET = 2;
+    private static final int PAYLOAD_OFFSET = VERSION_OFFSET + Long.BYTES;
+    private static final byte FORMER_ROWS_FLAG = 1;
+
+    /** Where the value is. */
+    public enum Encoding {
+        /** The payload is the value. */
+        INLINE_STRING(0),
+        /** The payload is a {@link LongValue}. */
+        CHUNKED_STRING(1),
+        /** The row's fields are those of the hash. */
+        INLINE_HASH(2),
+        /** The payload and the row's fields describe the {@link HashPages}. */
+        PAGED_HASH(3);
+
+        private final byte code;
+
+        Encoding(int code) {
+            this.code = (byte) code;
+        }
+
+        static Encoding fromCode(byte code) {
+            return switch (code) {
+                case 0 -> INLINE_STRING;
+                case 1 -> CHUNKED_STRING;
+                case 2 -> INLINE_HASH;
+                case 3 -> PAGED_HASH;
+                default -> throw new IllegalArgumentException("code=" + code + " names no key encoding");
+            };
+        }
+
+        public boolean isHash() {
+            return this == INLINE_HASH || this == PAGED_HASH;
+        }
+
+        /** Returns the reply of {@code TYPE}. */
+        public String getTypeName() {
+            return isHash() ? "hash" : "string";
+        }
+    }
+
+    /** Returns the head of a key that is entirely in the {@link FormerLayout}. */
+    public static KeyHead createFormerHead(Encoding encoding, long version, long fieldCount) {
+        return new KeyHead(
+                encoding,
+                version,
+                true,
+                encoding == Encoding.PAGED_HASH ? RowKeys.extendKey(NO_BYTES, fieldCount) : NO_BYTES);
+    }
+
+    static KeyHead decodeHeader(FieldRecord record) {
+        ByteBuffer bytes = record.bytes();
+        int start = FieldRecord.HEADER_OFFSET;
+        int payloadBytes = record.getBodyStart() - start - PAYLOAD_OFFSET;
+        byte[] payload = payloadBytes == 0 ? NO_BYTES : new byte[payloadBytes];
+        bytes.get(start + PAYLOAD_OFFSET, payload);
+        return new KeyHead(
+                Encoding.fromCode(bytes.get(start)),
+                bytes.getLong(start + VERSION_OFFSET),
+                (bytes.get(start + 1) & FORMER_ROWS_FLAG) != 0,
+                payload);
+    }
+
+    /** Returns the encoding of a stored head. No appended fragment changes it, so the first header tells it. */
+    static Encoding readEncoding(byte[] row) {
+        FieldRows.Fragment fragment = FieldRows.Fragment.parseFragment(row, 0);
+        if (fragment.headerEnd() == fragment.headerStart()) {
+            fragment = FieldRows.Fragment.parseFragment(row, fragment.bodyEnd());
+        }
+        return Encoding.fromCode(row[fragment.headerStart()]);
+    }
+
+    /** Sets the version in the {@code fragments} that one write logs for a head. */
+    public static void replaceVersion(byte[] fragments, long version) {
+        for (FieldRows.Fragment fragment : FieldRows.listFragments(fragments)) {
+            if (fragment.headerEnd() > fragment.headerStart()) {
+                ByteBuffer.wrap(fragments).putLong(fragment.headerStart() + VERSION_OFFSET, version);
+            }
+        }
+    }
+
+    public byte[] encodeHeader() {
+        return ByteBuffer.allocate(PAYLOAD_OFFSET + payload.length)
+                .put(encoding.code)
+                .put(hasFormerRows ? FORMER_ROWS_FLAG : 0)
+                .putLong(version)
+                .put(payload)
+                .array();
+    }
+}

@@ -1,0 +1,199 @@
+package io.shardgate.commands.keyspace;
+
+import io.shardgate.commands.keyspace.KeyHead.Encoding;
+import io.shardgate.core.row.FieldRecord;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.Limits;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of a shard as one command sees them: heads, versions, long values and deletion. */
+public final class Keyspace {
+    static final FieldRecord EMPTY_RECORD = FieldRecord.allocateRecord(0);
+
+    /** One write allocates fewer object IDs, because each takes more than a row's overhead of its budget. */
+    private static final long OBJECT_INDEXES_PER_READER = Limits.MAX_WRITE_BYTES / Limits.ROW_OVERHEAD_BYTES;
+
+    private final RowBuffer rows;
+    private final LayoutLimits limits;
+    private final FormerLayout formerLayout;
+    private List<ChunkedValue> loggedValues = List.of();
+    private @Nullable Map<RowKey, ChunkedValue> chunkableValuesByFirstKey;
+    private long observedSequence;
+    private int objectCount;
+    private boolean hasExposedWriteSequence;
+    private boolean keepsVersions;
+
+    public Keyspace(RowBuffer rows, LayoutLimits limits, FormerLayout formerLayout) {
+        this.rows = rows;
+        this.limits = limits;
+        this.formerLayout = formerLayout;
+    }
+
+    /** Returns a record that another one refers to. */
+    public static ByteBuffer loadRequiredRecord(RecordReader rows, byte[] key) {
+        ByteBuffer record = rows.findRecord(key);
+        if (record == null) {
+            throw new IllegalStateException("the row of key=" + HexFormat.of().formatHex(key)
+                    + " is missing at sequence=" + rows.getSequence());
+        }
+        return record;
+    }
+
+    public RowBuffer getRows() {
+        return rows;
+    }
+
+    /** Names the arguments whose chunks are in the rows already. */
+    public void setLoggedValues(List<ChunkedValue> values) {
+        loggedValues = values;
+    }
+
+    /** Makes later changes keep the versions of their keys, because they only reorganize the values. */
+    public void keepVersions() {
+        keepsVersions = true;
+    }
+
+    /** Returns the sequence at or after which a replica has everything that the command examined. */
+    public long getObservedSequence() {
+        return observedSequence;
+    }
+
+    /** Records that the result depends on the whole shard, not on the version of an existing key. */
+    public void observeShard() {
+        observedSequence = Math.max(observedSequence, rows.getSequence());
+    }
+
+    public KeyEntry loadKey(byte[] key) {
+        byte[] headKey = RowKeys.createHeadKey(key);
+        ByteBuffer bytes = rows.findRecord(headKey);
+        FieldRecord record = bytes != null
+                ? new FieldRecord(bytes)
+                : rows.mayHaveFormat1Rows() ? formerLayout.findHead(rows, key) : null;
+        rows.getBudget().addExaminedRow(headKey.length);
+        if (record == null) {
+            observeShard();
+            return new KeyEntry(key, headKey, null, EMPTY_RECORD);
+        }
+        KeyHead head = KeyHead.decodeHeader(record);
+        observedSequence = Math.max(observedSequence, head.version());
+        return new KeyEntry(key, headKey, head, record);
+    }
+
+    public long loadVersion(byte[] key) {
+        long version = loadKey(key).getVersion();
+        hasExposedWriteSequence |= version == getWriteSequence();
+        return rows.getLostHistory().translateVersion(version);
+    }
+
+    /** Returns whether the reply or a guard depends on the sequence that the write gets. */
+    public boolean hasExposedWriteSequence() {
+        return hasExposedWriteSequence;
+    }
+
+    /** Returns whether the key existed. */
+    public boolean deleteKey(KeyEntry entry) {
+        if (entry.head() == null) {
+            return false;
+        }
+        freeValue(entry);
+        rows.deleteRow(entry.headKey());
+        LastDeletions.recordDeletion(rows, entry.key(), getWriteSequence());
+        return true;
+    }
+
+    /** Never misses a write after {@code sequence}. For an absent key it may report one that did not happen. */
+    public boolean isChangedAfter(byte[] key, long sequence) {
+        // The client may have read a later write of the key, which has left no version behind.
+        if (rows.getLostHistory().hasLossAfter(sequence)) {
+            return true;
+        }
+        KeyEntry entry = loadKey(key);
+        return (entry.head() != null ? entry.getVersion() : LastDeletions.getDeletionBound(rows, key)) > sequence;
+    }
+
+    /** Returns the values in {@code changes} that are long enough to be logged in several entries instead. */
+    public List<ChunkedValue> listChunkableValues(List<RowChange> changes) {
+        Map<RowKey, ChunkedValue> values = chunkableValuesByFirstKey;
+        return values == null
+                ? List.of()
+                : changes.stream()
+                        .map(change -> values.get(new RowKey(change.key())))
+                        .filter(Objects::nonNull)
+                        .toList();
+    }
+
+    LayoutLimits getLimits() {
+        return limits;
+    }
+
+    FormerLayout getFormerLayout() {
+        return formerLayout;
+    }
+
+    /** Returns the header that a write gives to the key of {@code entry}. */
+    byte[] encodeHeader(KeyEntry entry, Encoding encoding, boolean hasFormerRows, byte[] payload) {
+        long version = keepsVersions ? entry.getVersion() : getWriteSequence();
+        return new KeyHead(encoding, version, hasFormerRows, payload).encodeHeader();
+    }
+
+    ObjectId allocateObjectId() {
+        return new ObjectId(getWriteSequence(), rows.getReaderNumber() * OBJECT_INDEXES_PER_READER + objectCount++);
+    }
+
+    /** Returns the logged chunks of the argument {@code value}, to which the caller must make a key refer; or null. */
+    @Nullable
+    LongValue claimLoggedValue(byte[] value) {
+        for (ChunkedValue logged : loggedValues) {
+            if (logged.hasArgument(value) && UnreferencedChunkList.removeValue(rows, logged.getSequence())) {
+                return logged.getReference();
+            }
+        }
+        return null;
+    }
+
+    /** Writes the chunks of {@code value} under the new {@code keyPrefix}. */
+    LongValue saveLongValue(byte[] keyPrefix, byte[] value) {
+        LongValue reference = new LongValue(keyPrefix, Math.ceilDiv(value.length, limits.chunkBytes()));
+        for (int index = 0; index < reference.chunkCount(); index++) {
+            reference.saveChunk(rows, value, index, limits.chunkBytes());
+        }
+        if (reference.chunkCount() >= ChunkedValue.MIN_CHUNK_COUNT) {
+            if (chunkableValuesByFirstKey == null) {
+                chunkableValuesByFirstKey = new HashMap<>();
+            }
+            chunkableValuesByFirstKey.put(
+                    new RowKey(RowKeys.extendKey(keyPrefix, 0)),
+                    new ChunkedValue(value, RowTables.getTagPrefix(keyPrefix), limits.chunkBytes()));
+        }
+        return reference;
+    }
+
+    /** Frees the rows of a key other than its head. */
+    void freeValue(KeyEntry entry) {
+        KeyHead head = entry.head();
+        if (head == null) {
+            return;
+        }
+        if (head.encoding() == Encoding.PAGED_HASH) {
+            new PagedFields(this, entry).freeRows();
+        }
+        if (head.hasFormerRows()) {
+            formerLayout.releaseKey(rows, entry.key());
+        } else if (head.encoding() == Encoding.CHUNKED_STRING) {
+            LongValue.decodeReference(head.payload()).freeChunks(rows);
+        }
+    }
+
+    private long getWriteSequence() {
+        return rows.getSequence() + 1;
+    }
+}

@@ -1,0 +1,24 @@
+package io.shardgate.commands.keyspace;
+
+/**
+ * The sizes at which a write chooses another layout. Readers do not depend on them, so a simulation can use small ones.
+ *
+ * @param pageBytes the limit of the fields in a head or a page
+ * @param chunkBytes the size of the rows of a long value
+ */
+public record LayoutLimits(int pageBytes, int chunkBytes) {
+    public static final LayoutLimits DEFAULT = new LayoutLimits(16 << 10, 128 << 10);
+
+    static final int MAX_HEAD_FIELDS = 64;
+    /** A lookup searches the directory of a page linearly. */
+    static final int MAX_PAGE_FIELDS = 256;
+
+    /** A longer string is in chunks, so that {@code SCAN}, {@code DEL} and {@code SET} do not read it. */
+    int getMaxInlineStringBytes() {
+        return pageBytes / 4;
+    }
+
+    int getMaxPageValueBytes() {
+        return pageBytes / 2;
+    }
+}

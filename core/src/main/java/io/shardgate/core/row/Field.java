@@ -1,0 +1,112 @@
+package io.shardgate.core.row;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An entry of {@link FieldRows}: the name as a RESP bulk string, and the value as one whose type byte is that of its kind. */
+public record Field(byte[] name, Kind kind, byte[] value) {
+    /** The size of an entry with an empty name and an empty value. */
+    static final int MIN_ENCODED_BYTES = 12;
+
+    static final int CRLF_BYTES = 2;
+
+    private static final byte[] NO_VALUE = {};
+
+    /** The meaning of {@link Field#value}. */
+    public enum Kind {
+        VALUE('$'),
+        /** The value is in other rows, which these bytes name. */
+        REFERENCE('&'),
+        DELETION('_');
+
+        final byte code;
+
+        Kind(char code) {
+            this.code = (byte) code;
+        }
+
+        static Kind fromCode(byte code) {
+            return switch (code) {
+                case '$' -> VALUE;
+                case '&' -> REFERENCE;
+                case '_' -> DELETION;
+                default -> throw new IllegalArgumentException("code=" + code + " names no kind of field");
+            };
+        }
+    }
+
+    public static Field createValue(byte[] name, byte[] value) {
+        return new Field(name, Kind.VALUE, value);
+    }
+
+    public static Field createDeletion(byte[] name) {
+        return new Field(name, Kind.DELETION, NO_VALUE);
+    }
+
+    /** Decodes the entry at {@code offset}. */
+    public static Field decodeEntry(ByteBuffer source, int offset) {
+        byte[] name = decodeString(source, offset);
+        int valueOffset = offset + getStringBytes(name.length);
+        return new Field(name, Kind.fromCode(source.get(valueOffset)), decodeString(source, valueOffset));
+    }
+
+    /** Decodes the entries from {@code startOffset} to {@code endOffset}. */
+    public static List<Field> decodeEntries(ByteBuffer source, int startOffset, int endOffset) {
+        List<Field> fields = new ArrayList<>();
+        for (int offset = startOffset;
+                offset < endOffset;
+                offset += fields.getLast().getEncodedBytes()) {
+            fields.add(decodeEntry(source, offset));
+        }
+        return fields;
+    }
+
+    public int getEncodedBytes() {
+        return getStringBytes(name.length) + getStringBytes(value.length);
+    }
+
+    /** Returns the offset after the entry. */
+    int encodeEntry(byte[] output, int offset) {
+        return encodeString(output, encodeString(output, offset, Kind.VALUE, name), kind, value);
+    }
+
+    /** Returns the size of the type byte, the decimal {@code length} and CRLF. */
+    static int getStringHeaderBytes(int length) {
+        int byteCount = 2 + CRLF_BYTES;
+        for (int limit = 10; limit <= length; limit *= 10) {
+            byteCount++;
+        }
+        return byteCount;
+    }
+
+    static int getStringBytes(int length) {
+        return getStringHeaderBytes(length) + length + CRLF_BYTES;
+    }
+
+    private static int encodeString(byte[] output, int offset, Kind kind, byte[] content) {
+        int contentOffset = offset + getStringHeaderBytes(content.length);
+        output[offset] = kind.code;
+        for (int index = contentOffset - CRLF_BYTES - 1, rest = content.length; index > offset; index--, rest /= 10) {
+            output[index] = (byte) ('0' + rest % 10);
+        }
+        int endOffset = contentOffset + content.length + CRLF_BYTES;
+        output[contentOffset - 2] = '\r';
+        output[contentOffset - 1] = '\n';
+        System.arraycopy(content, 0, output, contentOffset, content.length);
+        output[endOffset - 2] = '\r';
+        output[endOffset - 1] = '\n';
+        return endOffset;
+    }
+
+    private static byte[] decodeString(ByteBuffer source, int offset) {
+        int length = 0;
+        int index = offset + 1;
+        for (byte digit = source.get(index); digit != '\r'; digit = source.get(++index)) {
+            length = length * 10 + digit - '0';
+        }
+        byte[] content = new byte[length];
+        source.get(index + CRLF_BYTES, content);
+        return content;
+    }
+}

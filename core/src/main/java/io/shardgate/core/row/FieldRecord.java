@@ -1,0 +1,231 @@
+package io.shardgate.core.row;
+
+import io.shardgate.core.row.FieldRows.Fragment;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A head or a page in memory: its {@link FieldRows} fragments folded into one, and a directory of its fields. The body is the
+ * reply of {@code HGETALL}, unless it has references. The buffer may be on or off the heap, and its limit is the record's size.
+ *
+ * <p>Layout: four integers, the header, the body in insertion order, and for each entry an integer with 12 bits of its name's
+ * hash and its length. Unlike offsets, lengths stay valid when an earlier entry changes its size.
+ */
+public record FieldRecord(ByteBuffer bytes) {
+    private static final int DELTA_BYTES_OFFSET = 0;
+    private static final int BODY_START_OFFSET = 4;
+    private static final int BODY_END_OFFSET = 8;
+    private static final int FIELD_COUNT_OFFSET = 12;
+    /** The offset of the header in {@link #bytes}. It ends at {@link #getBodyStart}. */
+    public static final int HEADER_OFFSET = 16;
+
+    private static final int LENGTH_MASK = (1 << 20) - 1;
+    private static final long NOT_FOUND = -1;
+
+    /** Returns a record without a header and fields that can grow by {@code freeBytes}. */
+    public static FieldRecord allocateRecord(int freeBytes) {
+        return new FieldRecord(ByteBuffer.allocate(HEADER_OFFSET + freeBytes)
+                .limit(HEADER_OFFSET)
+                .putInt(BODY_START_OFFSET, HEADER_OFFSET)
+                .putInt(BODY_END_OFFSET, HEADER_OFFSET));
+    }
+
+    public static FieldRecord foldRow(byte[] row) {
+        FieldRecord record = allocateRecord(getMaxGrowthBytes(row));
+        record.applyFragments(row);
+        return record;
+    }
+
+    /** Returns the free capacity that {@link #applyFragments} needs. */
+    public static int getMaxGrowthBytes(byte[] fragments) {
+        return fragments.length + fragments.length / Field.MIN_ENCODED_BYTES * Integer.BYTES;
+    }
+
+    public int getBodyStart() {
+        return bytes.getInt(BODY_START_OFFSET);
+    }
+
+    public int getBodyBytes() {
+        return getBodyEnd() - getBodyStart();
+    }
+
+    public int getFieldCount() {
+        return bytes.getInt(FIELD_COUNT_OFFSET);
+    }
+
+    public @Nullable Field findField(byte[] name) {
+        long entry = findEntry(name, 0, name.length, computeFingerprint(name, 0, name.length), getFieldCount());
+        return entry == NOT_FOUND ? null : Field.decodeEntry(bytes, (int) entry);
+    }
+
+    public List<Field> listFields() {
+        return Field.decodeEntries(bytes, getBodyStart(), getBodyEnd());
+    }
+
+    /** Returns whether the fragments that were appended to the stored row have reached half the size of its content. */
+    public boolean isRewriteDue() {
+        return bytes.getInt(DELTA_BYTES_OFFSET) > getBodyEnd() / 2;
+    }
+
+    /** Notes that the result of {@link #encodeRow} replaces the stored row. */
+    public void markRewritten() {
+        bytes.putInt(DELTA_BYTES_OFFSET, 0);
+    }
+
+    /** Returns the row as one fragment. Replicas that have applied the same writes get the same bytes. */
+    public byte[] encodeRow() {
+        int headerBytes = getBodyStart() - HEADER_OFFSET;
+        ByteBuffer output = ByteBuffer.allocate(FieldRows.getFragmentBytes(headerBytes, getBodyBytes()));
+        RowNumbers.writeNumber(output, headerBytes);
+        output.put(output.position(), bytes, HEADER_OFFSET, headerBytes).position(output.position() + headerBytes);
+        RowNumbers.writeNumber(output, getBodyBytes());
+        output.put(output.position(), bytes, getBodyStart(), getBodyBytes());
+        return output.array();
+    }
+
+    /** Changes the record in place. */
+    public void applyFragments(byte[] fragments) {
+        bytes.limit(bytes.capacity());
+        for (int offset = 0; offset < fragments.length; ) {
+            Fragment fragment = Fragment.parseFragment(fragments, offset);
+            boolean hasFirstFields = getFieldCount() == 0 && fragment.bodyEnd() > fragment.bodyStart();
+            if (!hasFirstFields && getBodyEnd() > HEADER_OFFSET) {
+                bytes.putInt(DELTA_BYTES_OFFSET, bytes.getInt(DELTA_BYTES_OFFSET) + fragment.bodyEnd() - offset);
+            }
+            int headerBytes = fragment.headerEnd() - fragment.headerStart();
+            replaceBytes(HEADER_OFFSET, getBodyStart() - HEADER_OFFSET, fragments, fragment.headerStart(), headerBytes);
+            bytes.putInt(BODY_START_OFFSET, HEADER_OFFSET + headerBytes);
+            applyEntries(fragments, fragment.bodyStart(), fragment.bodyEnd());
+            offset = fragment.bodyEnd();
+        }
+        bytes.limit(getDirectoryOffset(getFieldCount()));
+    }
+
+    private void applyEntries(byte[] source, int startOffset, int endOffset) {
+        // The fields that this fragment adds have distinct names, so only the earlier ones are searched.
+        int earlierCount = getFieldCount();
+        int offset = startOffset;
+        while (offset < endOffset) {
+            int nameLength = parseLength(source, offset);
+            int nameStart = offset + Field.getStringHeaderBytes(nameLength);
+            int valueOffset = nameStart + nameLength + Field.CRLF_BYTES;
+            boolean isDeletion = source[valueOffset] == Field.Kind.DELETION.code;
+            if (getFieldCount() == 0 && !isDeletion) {
+                addFirstEntries(source, offset, endOffset);
+                return;
+            }
+            int entryBytes = valueOffset + Field.getStringBytes(parseLength(source, valueOffset)) - offset;
+            int fingerprint = computeFingerprint(source, nameStart, nameLength);
+            long entry = findEntry(source, nameStart, nameLength, fingerprint, earlierCount);
+            int index = (int) (entry >>> Integer.SIZE);
+            if (entry != NOT_FOUND && isDeletion) {
+                replaceBytes((int) entry, getEntryBytes(index), source, offset, 0);
+                removeDirectoryEntry(index);
+                earlierCount--;
+            } else if (entry != NOT_FOUND) {
+                replaceBytes((int) entry, getEntryBytes(index), source, offset, entryBytes);
+                putDirectoryEntry(index, fingerprint, entryBytes);
+            } else if (!isDeletion) {
+                replaceBytes(getBodyEnd(), 0, source, offset, entryBytes);
+                putDirectoryEntry(getFieldCount(), fingerprint, entryBytes);
+                bytes.putInt(FIELD_COUNT_OFFSET, getFieldCount() + 1);
+            }
+            offset += entryBytes;
+        }
+    }
+
+    /** Fills an empty body with one copy. */
+    private void addFirstEntries(byte[] source, int startOffset, int endOffset) {
+        replaceBytes(getBodyEnd(), 0, source, startOffset, endOffset - startOffset);
+        int fieldCount = 0;
+        for (int offset = startOffset; offset < endOffset; fieldCount++) {
+            int nameLength = parseLength(source, offset);
+            int nameStart = offset + Field.getStringHeaderBytes(nameLength);
+            int valueOffset = nameStart + nameLength + Field.CRLF_BYTES;
+            int entryBytes = valueOffset + Field.getStringBytes(parseLength(source, valueOffset)) - offset;
+            putDirectoryEntry(fieldCount, computeFingerprint(source, nameStart, nameLength), entryBytes);
+            offset += entryBytes;
+        }
+        bytes.putInt(FIELD_COUNT_OFFSET, fieldCount);
+    }
+
+    /** Searches the first {@code entryCount} entries. Returns the index in the high half and the offset in the low half. */
+    private long findEntry(byte[] source, int nameStart, int nameLength, int fingerprint, int entryCount) {
+        int directoryOffset = getBodyEnd();
+        int offset = getBodyStart();
+        for (int index = 0; index < entryCount; index++) {
+            int element = bytes.getInt(directoryOffset + index * Integer.BYTES);
+            if ((element & ~LENGTH_MASK) == fingerprint && hasName(offset, source, nameStart, nameLength)) {
+                return (long) index << Integer.SIZE | offset;
+            }
+            offset += element & LENGTH_MASK;
+        }
+        return NOT_FOUND;
+    }
+
+    private boolean hasName(int entryOffset, byte[] source, int nameStart, int nameLength) {
+        int length = 0;
+        int offset = entryOffset + 1;
+        for (byte digit = bytes.get(offset); digit != '\r'; digit = bytes.get(++offset)) {
+            length = length * 10 + digit - '0';
+        }
+        if (length != nameLength) {
+            return false;
+        }
+        for (int i = 0; i < nameLength; i++) {
+            if (bytes.get(offset + Field.CRLF_BYTES + i) != source[nameStart + i]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Replaces bytes of the header or the body, and moves the rest of the record. */
+    private void replaceBytes(int offset, int oldLength, byte[] source, int sourceOffset, int newLength) {
+        if (newLength != oldLength) {
+            int movedBytes = getDirectoryOffset(getFieldCount()) - offset - oldLength;
+            bytes.put(offset + newLength, bytes, offset + oldLength, movedBytes);
+            bytes.putInt(BODY_END_OFFSET, getBodyEnd() + newLength - oldLength);
+        }
+        bytes.put(offset, source, sourceOffset, newLength);
+    }
+
+    private void putDirectoryEntry(int index, int fingerprint, int entryBytes) {
+        if (entryBytes > LENGTH_MASK) {
+            throw new IllegalArgumentException("entryBytes=" + entryBytes + " exceeds the limit of " + LENGTH_MASK);
+        }
+        bytes.putInt(getDirectoryOffset(index), fingerprint | entryBytes);
+    }
+
+    private void removeDirectoryEntry(int index) {
+        int fieldCount = getFieldCount() - 1;
+        bytes.put(
+                getDirectoryOffset(index), bytes, getDirectoryOffset(index + 1), (fieldCount - index) * Integer.BYTES);
+        bytes.putInt(FIELD_COUNT_OFFSET, fieldCount);
+    }
+
+    private int getBodyEnd() {
+        return bytes.getInt(BODY_END_OFFSET);
+    }
+
+    private int getDirectoryOffset(int index) {
+        return getBodyEnd() + index * Integer.BYTES;
+    }
+
+    private int getEntryBytes(int index) {
+        return bytes.getInt(getDirectoryOffset(index)) & LENGTH_MASK;
+    }
+
+    private static int computeFingerprint(byte[] source, int nameStart, int nameLength) {
+        return (int) RowKey.computeHash(source, nameStart, nameStart + nameLength) & ~LENGTH_MASK;
+    }
+
+    private static int parseLength(byte[] source, int stringOffset) {
+        int length = 0;
+        for (int offset = stringOffset + 1; source[offset] != '\r'; offset++) {
+            length = length * 10 + source[offset] - '0';
+        }
+        return length;
+    }
+}

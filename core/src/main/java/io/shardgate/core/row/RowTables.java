@@ -1,0 +1,69 @@
+package io.shardgate.core.row;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The tables of a shard. The first byte of a row's key names its table, and docs/storage-format.md gives the rest. The
+ * <em>tag prefix</em> of a key is its slot and 16 bits of the hash of its hash tag.
+ */
+public final class RowTables {
+    /** It comes first and ascends with time, so compaction of newer rows does not rewrite the old records. */
+    public static final byte EXPIRING_REQUESTS = 'A';
+
+    public static final byte FORMAT_1_BODIES = 'B';
+    public static final byte DELETIONS = 'D';
+    public static final byte FORMAT_1_FIELDS = 'F';
+    public static final byte HEADS = 'H';
+    public static final byte PAGES = 'I';
+    public static final byte CHUNKS = 'J';
+    public static final byte FORMAT_1_HEADS = 'K';
+    /** Its changes describe a write to readers of the log. No store holds them. */
+    public static final byte ANNOTATIONS = 'N';
+
+    public static final byte PERMANENT_REQUESTS = 'P';
+    public static final byte RETENTION = 'R';
+    public static final byte UNREFERENCED_CHUNKS = 'T';
+
+    private RowTables() {}
+
+    /** Returns whether the row is in the format of {@link FieldRows}. */
+    public static boolean hasFields(byte[] key) {
+        return key[0] == HEADS || key[0] == PAGES;
+    }
+
+    public static boolean isRequestRecord(byte[] key) {
+        return key[0] == EXPIRING_REQUESTS || key[0] == PERMANENT_REQUESTS;
+    }
+
+    public static boolean hasTagPrefix(byte[] key) {
+        return key[0] == HEADS || key[0] == PAGES || key[0] == CHUNKS;
+    }
+
+    /** Requires {@link #hasTagPrefix}. */
+    public static int getTagPrefix(byte[] key) {
+        return ByteBuffer.wrap(key).getInt(key[0] == HEADS ? 1 : RowReader.SCAN_PREFIX_BYTES);
+    }
+
+    /** Returns the smallest key of {@code table}. */
+    public static byte[] createStartKey(byte table) {
+        return new byte[] {table};
+    }
+
+    /** Returns the exclusive end of the keys of {@code table}. */
+    public static byte[] createEndKey(byte table) {
+        return new byte[] {(byte) (table + 1)};
+    }
+
+    /** Returns the smallest key above {@code key}. */
+    public static byte[] createSuccessor(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+
+    /** Returns the exclusive end of the keys that continue {@code prefix} with a byte below 0xFF. */
+    public static byte[] createPrefixEnd(byte[] prefix) {
+        byte[] endKey = createSuccessor(prefix);
+        endKey[prefix.length] = -1;
+        return endKey;
+    }
+}

@@ -1,0 +1,264 @@
+package io.shardgate.storage.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.row.FieldRecord;
+import io.shardgate.core.row.Records;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowTables;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recently used {@link Records} of all replicas of a node, off the heap. Only the event loop uses it.
+ *
+ * <p>Entries are appended to a ring. The oldest is evicted unless it was used since it was appended; then it is appended again.
+ * It also stays for a few laps if only another record of its hash tag was used, so an active player keeps the pages that the
+ * player's next purchase needs. Records that are used once, as by a batch job, pass through without evicting those.
+ */
+public final class RecordCache {
+    /** Returned, and compared by identity, if the cache does not know the row. */
+    public static final ByteBuffer NOT_CACHED = ByteBuffer.allocate(0);
+
+    // An entry is its size, these fields, the key, the record, and spare capacity in which the record can grow.
+    private static final int REPLICA_ID_OFFSET = 4;
+    private static final int HASH_OFFSET = 8;
+    private static final int RECORD_BYTES_OFFSET = 16;
+    private static final int TAG_SLOT_OFFSET = 20;
+    private static final int KEY_BYTES_OFFSET = 24;
+    /** How often the entry was appended since its last use. */
+    private static final int IDLE_LAPS_OFFSET = 26;
+
+    private static final int KEY_OFFSET = 27;
+
+    private static final int FREE_REPLICA_ID = -1;
+    private static final int ABSENT_RECORD_BYTES = -1;
+    private static final int NO_TAG_SLOT = -1;
+    /** This also bounds how long the pages of an active player's deleted hash stay. */
+    private static final int MAX_IDLE_LAPS = 8;
+    /** Bounds the heap size of the index. */
+    private static final int MIN_BYTES_PER_RECORD = 256;
+
+    private static final int BYTES_PER_TAG_SLOT = 1024;
+    private static final int EPOCHS_PER_LAP = 16;
+    /** A hash tag that was used only just after it was loaded is not active when its entries are the oldest. */
+    private static final int ACTIVE_EPOCHS = 12;
+    /** Each appended byte lets the eviction examine this many, which spreads its work evenly. */
+    private static final int EVICTION_WORK_RATIO = 8;
+
+    /** Runs the allocation of a segment on a worker thread. */
+    public interface Allocator {
+        void allocateInBackground(Supplier<ByteBuffer> allocation, Consumer<ByteBuffer> callback);
+    }
+
+    private final SegmentRing ring;
+    private final RecordIndex index;
+    private final RecordIndex.Matcher matcher = this::hasKey;
+    private final long capacityBytes;
+    private final long maxRecordCount;
+    /** The epoch of the last use of each hash tag. Colliding tags share an element, which only retains more. */
+    private final byte[] tagEpochs;
+
+    // The positions count all bytes that were ever appended, and an address is a position modulo the capacity.
+    private long oldestPosition;
+    private long endPosition;
+    private byte epoch;
+
+    public RecordCache(long capacityBytes, Allocator allocator) {
+        ring = new SegmentRing(capacityBytes, allocator);
+        this.capacityBytes = ring.getCapacityBytes();
+        maxRecordCount = this.capacityBytes / MIN_BYTES_PER_RECORD;
+        index = new RecordIndex(maxRecordCount);
+        tagEpochs = new byte[Integer.highestOneBit(Math.clamp(this.capacityBytes / BYTES_PER_TAG_SLOT, 1, 1 << 30))];
+        Arrays.fill(tagEpochs, (byte) -EPOCHS_PER_LAP);
+    }
+
+    public long getCapacityBytes() {
+        return capacityBytes;
+    }
+
+    public long getUsedBytes() {
+        return endPosition - oldestPosition;
+    }
+
+    /**
+     * Returns the record, null if the row is absent, or {@link #NOT_CACHED}. The buffer is valid until the cache is changed.
+     *
+     * @param keyHash {@link RowKey#computeHash} of {@code key}
+     * @param isUse whether the lookup protects the record from eviction
+     */
+    public @Nullable ByteBuffer findRecord(int replicaId, byte[] key, long keyHash, boolean isUse) {
+        long address = index.findAddress(RowKey.mixHash(keyHash, replicaId), replicaId, key, matcher);
+        return address == RecordIndex.NO_ADDRESS ? NOT_CACHED : getRecord(address, isUse);
+    }
+
+    /** Adds or replaces a record, which must not be in the cache's memory. Null means that the row is absent. */
+    public void putRecord(int replicaId, byte[] key, long keyHash, @Nullable ByteBuffer record) {
+        addEntry(replicaId, key, keyHash, record, 0, removeRecord(replicaId, key, keyHash));
+    }
+
+    /** Returns whether the row was cached. */
+    public boolean removeRecord(int replicaId, byte[] key, long keyHash) {
+        long address = index.findAddress(RowKey.mixHash(keyHash, replicaId), replicaId, key, matcher);
+        if (address != RecordIndex.NO_ADDRESS) {
+            freeEntry(address);
+        }
+        return address != RecordIndex.NO_ADDRESS;
+    }
+
+    /** Applies an {@code APPEND}, in place if the entry has the capacity. Returns the record, or null if it is not cached. */
+    public @Nullable FieldRecord appendToRecord(int replicaId, RowChange change, long keyHash) {
+        long address = index.findAddress(RowKey.mixHash(keyHash, replicaId), replicaId, change.key(), matcher);
+        if (address == RecordIndex.NO_ADDRESS) {
+            return null;
+        }
+        ByteBuffer record = requireNonNull(Records.applyChange(getRecord(address, true), true, change));
+        if (record.isDirect()) {
+            ring.getSegment(address).putInt(ring.getOffset(address) + RECORD_BYTES_OFFSET, record.limit());
+            return new FieldRecord(record);
+        }
+        freeEntry(address);
+        address =
+                addEntry(replicaId, change.key(), keyHash, record, FieldRecord.getMaxGrowthBytes(change.value()), true);
+        return address == RecordIndex.NO_ADDRESS ? null : new FieldRecord(requireNonNull(getRecord(address, false)));
+    }
+
+    private @Nullable ByteBuffer getRecord(long address, boolean isUse) {
+        ByteBuffer segment = ring.getSegment(address);
+        int offset = ring.getOffset(address);
+        if (isUse) {
+            segment.put(offset + IDLE_LAPS_OFFSET, (byte) 0);
+            int tagSlot = segment.getInt(offset + TAG_SLOT_OFFSET);
+            if (tagSlot != NO_TAG_SLOT) {
+                tagEpochs[tagSlot] = epoch;
+            }
+        }
+        int recordBytes = segment.getInt(offset + RECORD_BYTES_OFFSET);
+        int prefixBytes = KEY_OFFSET + segment.getShort(offset + KEY_BYTES_OFFSET);
+        return recordBytes == ABSENT_RECORD_BYTES
+                ? null
+                : segment.slice(offset + prefixBytes, segment.getInt(offset) - prefixBytes)
+                        .limit(recordBytes);
+    }
+
+    private boolean hasKey(long address, int replicaId, byte[] key) {
+        ByteBuffer segment = ring.getSegment(address);
+        int offset = ring.getOffset(address);
+        if (segment.getInt(offset + REPLICA_ID_OFFSET) != replicaId
+                || segment.getShort(offset + KEY_BYTES_OFFSET) != key.length) {
+            return false;
+        }
+        ByteBuffer expected = ByteBuffer.wrap(key);
+        int length = 0;
+        while (length + Long.BYTES <= key.length
+                && segment.getLong(offset + KEY_OFFSET + length) == expected.getLong(length)) {
+            length += Long.BYTES;
+        }
+        while (length < key.length && segment.get(offset + KEY_OFFSET + length) == key[length]) {
+            length++;
+        }
+        return length == key.length;
+    }
+
+    /** Returns the entry's address, or {@link RecordIndex#NO_ADDRESS} if the record is too large. */
+    private long addEntry(
+            int replicaId, byte[] key, long keyHash, @Nullable ByteBuffer record, int minSpareBytes, boolean isUsed) {
+        int recordBytes = record == null ? 0 : record.limit();
+        int spareBytes = minSpareBytes + (record != null && RowTables.hasFields(key) ? 96 + recordBytes / 32 : 0);
+        int entryBytes = (KEY_OFFSET + key.length + recordBytes + spareBytes + Long.BYTES - 1) & -Long.BYTES;
+        if (entryBytes > ring.getSegmentBytes()) {
+            return RecordIndex.NO_ADDRESS;
+        }
+        evictEntries(entryBytes);
+        long address = reserveBytes(entryBytes);
+        long hash = RowKey.mixHash(keyHash, replicaId);
+        int tagSlot = RowTables.hasTagPrefix(key)
+                ? (int) RowKey.mixHash(RowTables.getTagPrefix(key), (long) replicaId << Integer.SIZE)
+                        & (tagEpochs.length - 1)
+                : NO_TAG_SLOT;
+        int offset = ring.getOffset(address);
+        ByteBuffer segment = ring.getSegment(address)
+                .putInt(offset, entryBytes)
+                .putInt(offset + REPLICA_ID_OFFSET, replicaId)
+                .putLong(offset + HASH_OFFSET, hash)
+                .putInt(offset + RECORD_BYTES_OFFSET, record == null ? ABSENT_RECORD_BYTES : recordBytes)
+                .putInt(offset + TAG_SLOT_OFFSET, tagSlot)
+                .putShort(offset + KEY_BYTES_OFFSET, (short) key.length)
+                .put(offset + IDLE_LAPS_OFFSET, (byte) (isUsed ? 0 : 1))
+                .put(offset + KEY_OFFSET, key);
+        if (record != null) {
+            segment.put(offset + KEY_OFFSET + key.length, record, 0, recordBytes);
+        }
+        index.addAddress(hash, address);
+        return address;
+    }
+
+    /** Works ahead of the need, so that it can pass a long run of used entries without evicting any of them. */
+    private void evictEntries(int entryBytes) {
+        // An entry and the padding before it take less than two segments.
+        long maxUsedBytes = capacityBytes - 2L * ring.getSegmentBytes();
+        long workBytes = (long) EVICTION_WORK_RATIO * entryBytes;
+        while (oldestPosition < endPosition) {
+            boolean isFull = getUsedBytes() > maxUsedBytes || index.getRecordCount() >= maxRecordCount;
+            boolean isNearlyFull = getUsedBytes() > maxUsedBytes - capacityBytes / EPOCHS_PER_LAP
+                    || index.getRecordCount() >= maxRecordCount - maxRecordCount / EPOCHS_PER_LAP;
+            if (!isFull && !(isNearlyFull && workBytes > 0)) {
+                return;
+            }
+            workBytes -= removeOldestEntry(!isFull);
+        }
+    }
+
+    /** Returns the size of the entry. */
+    private int removeOldestEntry(boolean mayKeep) {
+        long address = oldestPosition % capacityBytes;
+        ByteBuffer segment = ring.getSegment(address);
+        int offset = ring.getOffset(address);
+        int entryBytes = segment.getInt(offset);
+        if (segment.getInt(offset + REPLICA_ID_OFFSET) != FREE_REPLICA_ID) {
+            int idleLaps = segment.get(offset + IDLE_LAPS_OFFSET);
+            int tagSlot = segment.getInt(offset + TAG_SLOT_OFFSET);
+            boolean isTagActive = tagSlot != NO_TAG_SLOT && ((epoch - tagEpochs[tagSlot]) & 0xFF) < ACTIVE_EPOCHS;
+            if (mayKeep && (idleLaps == 0 || (isTagActive && idleLaps < MAX_IDLE_LAPS))) {
+                long newAddress = reserveBytes(entryBytes);
+                ring.getSegment(newAddress)
+                        .put(ring.getOffset(newAddress), segment, offset, entryBytes)
+                        .put(ring.getOffset(newAddress) + IDLE_LAPS_OFFSET, (byte) (idleLaps + 1));
+                index.addAddress(segment.getLong(offset + HASH_OFFSET), newAddress);
+            }
+            freeEntry(address);
+        }
+        oldestPosition += entryBytes;
+        return entryBytes;
+    }
+
+    private void freeEntry(long address) {
+        ByteBuffer segment = ring.getSegment(address);
+        index.removeAddress(segment.getLong(ring.getOffset(address) + HASH_OFFSET), address);
+        segment.putInt(ring.getOffset(address) + REPLICA_ID_OFFSET, FREE_REPLICA_ID);
+    }
+
+    /** Returns the address of {@code entryBytes} within one segment. */
+    private long reserveBytes(int entryBytes) {
+        int offset = ring.getOffset(endPosition);
+        int remainingBytes = ring.getSegmentBytes() - offset;
+        if (entryBytes > remainingBytes) {
+            ring.getSegment(endPosition % capacityBytes)
+                    .putInt(offset, remainingBytes)
+                    .putInt(offset + REPLICA_ID_OFFSET, FREE_REPLICA_ID);
+            endPosition += remainingBytes;
+        }
+        long address = endPosition % capacityBytes;
+        ring.prepareSegment(address);
+        endPosition += entryBytes;
+        epoch = (byte) (endPosition / (capacityBytes / EPOCHS_PER_LAP));
+        if (getUsedBytes() > capacityBytes) {
+            throw new IllegalStateException("usedBytes=" + getUsedBytes() + " exceeds capacityBytes=" + capacityBytes);
+        }
+        return address;
+    }
+}

@@ -1,0 +1,31 @@
+package io.shardgate.storage.request;
+
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.replication.Primary;
+import io.shardgate.storage.runtime.SpaceGuard;
+import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.state.ShardState;
+import java.util.List;
+
+/** Appends the shard writes that a primary creates to its log and to their replicas. */
+record WriteAppender(Primary primary, WriteMetrics metrics, SpaceGuard space) {
+    void logChanges(ShardState shard, List<RowChange> changes) {
+        ShardReplica replica = shard.getReplica();
+        ShardWrite write = new ShardWrite(shard.getShardId(), replica.getAppendedSequence() + 1, changes);
+        logWrite(replica, write, write.encodePayload());
+    }
+
+    void logWrite(ShardReplica replica, ShardWrite write, byte[] payload) {
+        replica.appendWrite(write, primary.appendEntry(payload));
+        metrics.byteCounter().accept(payload.length);
+        space.recordAppend(payload.length);
+        for (int i = 0; i < write.changes().size(); i++) {
+            RowChange change = write.changes().get(i);
+            if (change.kind() == RowChange.Kind.PUT_UNCACHED && RowTables.isRequestRecord(change.key())) {
+                metrics.countRequestRecord(change);
+            }
+        }
+    }
+}

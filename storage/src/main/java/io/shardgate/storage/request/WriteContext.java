@@ -1,0 +1,24 @@
+package io.shardgate.storage.request;
+
+import io.shardgate.commands.CommandEngine;
+import io.shardgate.storage.runtime.NodeContext;
+import java.util.function.Consumer;
+
+/**
+ * What the writes of a node share. It outlives the terms in which the node is the primary.
+ *
+ * @param dispatcher repeats every check of a write, and then passes it to the {@link WriteExecutor}
+ */
+record WriteContext(
+        NodeContext node,
+        CommandEngine engine,
+        Responder responder,
+        WriteMetrics metrics,
+        WorkerQueues workers,
+        WriteLocks locks,
+        Consumer<Call> dispatcher) {
+    /** Returns whether {@code call} has too many arguments to execute on the event loop. */
+    boolean isLarge(Call call) {
+        return call.requestBytes >= node.settings().getLargeWriteBytes();
+    }
+}

@@ -1,0 +1,105 @@
+package io.shardgate.storage.request;
+
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes writes wait while another write of their hash tag, or rarely of their whole shard, executes on a worker thread. That
+ * execution then stays valid, and the waiting writes find its records cached. Safety does not depend on these locks.
+ */
+final class WriteLocks {
+    private static final int MAX_WAITING_COUNT = 16_384;
+
+    private record Scope(int shardId, boolean isWholeShard, long tagHash) {
+        // The generated methods would be linked on their first use, which takes milliseconds and may fall in a freeze.
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Scope scope
+                    && shardId == scope.shardId
+                    && isWholeShard == scope.isWholeShard
+                    && tagHash == scope.tagHash;
+        }
+
+        @Override
+        public int hashCode() {
+            return shardId + (int) tagHash;
+        }
+    }
+
+    /** The lock of one scope. */
+    final class Lock {
+        private final Scope scope;
+        private final List<Runnable> waiters = new ArrayList<>();
+        /** A write may start its next execution before it has released the lock of its last. */
+        private int holdCount;
+
+        private Lock(Scope scope) {
+            this.scope = scope;
+        }
+
+        /** Runs {@code waiter} when this lock is released, or refuses {@code call}. */
+        void addWaiter(Call call, Runnable waiter) {
+            if (waitingCount >= MAX_WAITING_COUNT) {
+                responder.sendRefusal(call, RefusalReason.DISK_BUSY);
+            } else {
+                waitingCount++;
+                waiters.add(waiter);
+            }
+        }
+
+        void releaseLock() {
+            if (--holdCount > 0) {
+                return;
+            }
+            locksByScope.remove(scope);
+            waitingCount -= waiters.size();
+            waiters.forEach(Runnable::run);
+        }
+    }
+
+    private final Responder responder;
+    private final Map<Scope, Lock> locksByScope = new HashMap<>();
+    private int waitingCount;
+
+    WriteLocks(Responder responder) {
+        this.responder = responder;
+    }
+
+    /** Returns the lock that covers {@code call}, if there is one. */
+    @Nullable
+    Lock findLock(Call call) {
+        if (locksByScope.isEmpty()) {
+            return null;
+        }
+        Lock shardLock = locksByScope.get(new Scope(call.getShardId(), true, 0));
+        return shardLock != null ? shardLock : locksByScope.get(createTagScope(call));
+    }
+
+    boolean isShardLocked(int shardId) {
+        return locksByScope.containsKey(new Scope(shardId, true, 0));
+    }
+
+    /** No other write may hold that lock. */
+    Lock lockShard(int shardId) {
+        return acquireLock(new Scope(shardId, true, 0));
+    }
+
+    /** No other write may hold that lock. */
+    Lock lockHashTag(Call call) {
+        return acquireLock(createTagScope(call));
+    }
+
+    private Lock acquireLock(Scope scope) {
+        Lock lock = locksByScope.computeIfAbsent(scope, Lock::new);
+        lock.holdCount++;
+        return lock;
+    }
+
+    private static Scope createTagScope(Call call) {
+        return new Scope(call.getShardId(), false, call.getWriteRequest().estimateTagHash());
+    }
+}

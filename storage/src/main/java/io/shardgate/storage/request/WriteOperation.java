@@ -1,0 +1,219 @@
+package io.shardgate.storage.request;
+
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+
+import io.shardgate.commands.WriteRequest;
+import io.shardgate.commands.WriteResult;
+import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.core.row.RowChange;
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.request.WorkerQueues.Permit;
+import io.shardgate.storage.request.WriteLocks.Lock;
+import io.shardgate.storage.shard.CacheMissException;
+import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.shard.StoreView;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write that could not execute at once on the event loop. Each of its waits ends in the dispatcher, which repeats every check:
+ * a write is logged only in the same step as the check of its epoch.
+ */
+final class WriteOperation {
+    /** A fixed interval, unlike a wait for each commit, bounds the duration of a write in a group with slow commits. */
+    private static final long CHUNK_INTERVAL_NANOS = MILLISECOND;
+
+    enum Phase {
+        /** The dispatcher, or one of its queues, has the write. The operation holds nothing. */
+        DISPATCHING,
+        WAITING_FOR_LOCK,
+        /** The operation may hold the lock of its hash tag. */
+        WAITING_FOR_WORKER,
+        /** It also holds a permit and a view of the replica. */
+        EXECUTING_ON_WORKER,
+        /** The dispatcher is running, and can log the worker's result. */
+        READY_TO_LOG,
+        /** The write waits between two chunks of a long value. */
+        LOGGING_CHUNKS,
+        ANSWERED;
+
+        boolean mayFollow(Phase previous) {
+            boolean isInDispatcher = previous == DISPATCHING || previous == READY_TO_LOG;
+            return switch (this) {
+                case DISPATCHING ->
+                    previous == WAITING_FOR_LOCK || previous == READY_TO_LOG || previous == LOGGING_CHUNKS;
+                case WAITING_FOR_LOCK, LOGGING_CHUNKS -> isInDispatcher;
+                case WAITING_FOR_WORKER -> previous == DISPATCHING || previous == EXECUTING_ON_WORKER;
+                case EXECUTING_ON_WORKER -> previous == WAITING_FOR_WORKER || previous == READY_TO_LOG;
+                case READY_TO_LOG -> previous == EXECUTING_ON_WORKER;
+                case ANSWERED -> isInDispatcher || previous == WAITING_FOR_LOCK || previous == WAITING_FOR_WORKER;
+            };
+        }
+    }
+
+    /** One execution on a worker thread. {@code miss} is null if the write is too large for the event loop. */
+    private record Attempt(
+            ShardReplica replica,
+            TimeBounds time,
+            @Nullable CacheMissException miss,
+            @Nullable Lock lock) {
+        void releaseLock() {
+            if (lock != null) {
+                lock.releaseLock();
+            }
+        }
+    }
+
+    private final WriteContext context;
+    private final Call call;
+    private Phase phase = Phase.DISPATCHING;
+    /** The set that lists this operation for as long as its logged chunks are in use. */
+    private @Nullable Set<WriteOperation> chunkOwners;
+
+    // These are set in the phase READY_TO_LOG only.
+    private @Nullable SpeculativeResult result;
+    private @Nullable Lock heldLock;
+    private @Nullable Permit heldPermit;
+
+    WriteOperation(WriteContext context, Call call) {
+        this.context = context;
+        this.call = call;
+    }
+
+    Call getCall() {
+        return call;
+    }
+
+    @Nullable
+    SpeculativeResult getResult() {
+        return result;
+    }
+
+    boolean holdsLock(Lock lock) {
+        return lock.equals(heldLock);
+    }
+
+    void waitForLock(Lock lock) {
+        transitionTo(Phase.WAITING_FOR_LOCK);
+        lock.addWaiter(call, this::dispatchAgain);
+    }
+
+    /** Dispatches the write again when its next chunk or its execution is due. */
+    void waitAfterChunk(Set<WriteOperation> owners) {
+        transitionTo(Phase.LOGGING_CHUNKS);
+        chunkOwners = owners;
+        owners.add(this);
+        context.node().environment().scheduleTask(CHUNK_INTERVAL_NANOS, this::dispatchAgain);
+    }
+
+    /**
+     * Executes the write on a worker thread. If the result of its last execution there has just proved outdated, the whole shard
+     * waits for this one, which therefore succeeds, and takes over the permit so that it starts at once.
+     */
+    void executeOnWorker(ShardReplica replica, TimeBounds time, @Nullable CacheMissException miss) {
+        Permit permit = heldPermit;
+        heldPermit = null;
+        Lock lock = null;
+        if (permit != null) {
+            lock = context.locks().lockShard(call.getShardId());
+        } else if (miss == null || !miss.isRequestRecord()) {
+            // The lookup of a request ID caches nothing for the hash tag's other writes, so those need not wait for it.
+            lock = context.locks().lockHashTag(call);
+        }
+        Attempt attempt = new Attempt(replica, time, miss, lock);
+        if (permit != null) {
+            context.metrics().exclusiveWriteCounter().accept(1);
+            startAttempt(attempt, permit, true);
+        } else {
+            waitForWorker(attempt, SizeClass.findClass(call.requestBytes));
+        }
+    }
+
+    /** Runs when the write is answered or refused. */
+    void markAnswered() {
+        transitionTo(Phase.ANSWERED);
+        if (chunkOwners != null) {
+            chunkOwners.remove(this);
+        }
+    }
+
+    private void dispatchAgain() {
+        transitionTo(Phase.DISPATCHING);
+        context.dispatcher().accept(call);
+    }
+
+    private void waitForWorker(Attempt attempt, SizeClass sizeClass) {
+        transitionTo(Phase.WAITING_FOR_WORKER);
+        attempt.replica().retainStore();
+        context.workers()
+                .submitTask(
+                        call,
+                        sizeClass,
+                        permit -> {
+                            startAttempt(attempt, permit, false);
+                            attempt.replica().releaseStore();
+                        },
+                        reason -> {
+                            context.responder().sendRefusal(call, reason);
+                            attempt.replica().releaseStore();
+                            attempt.releaseLock();
+                        });
+    }
+
+    private void startAttempt(Attempt attempt, Permit permit, boolean isExclusive) {
+        transitionTo(Phase.EXECUTING_ON_WORKER);
+        StoreView view = attempt.replica().openAppendedView(isExclusive ? Long.MAX_VALUE : permit.sizeClass.maxBytes);
+        if (!isExclusive) {
+            view.enablePrefetching(attempt.miss());
+        }
+        WriteRequest request = call.getWriteRequest();
+        view.runTask(
+                isExclusive || attempt.miss() == null ? WorkerLane.WRITE : WorkerLane.READ,
+                () -> speculateWrite(view, request, attempt.time()),
+                outcome -> finishAttempt(attempt, permit, view, outcome.orElse(null)));
+    }
+
+    private SpeculativeResult speculateWrite(StoreView view, WriteRequest request, TimeBounds time) {
+        WriteResult outcome = context.engine().speculateWrite(view, request, time);
+        List<RowChange> changes = outcome == null ? List.of() : outcome.changes();
+        return new SpeculativeResult(
+                view, outcome, new ShardWrite(call.getShardId(), view.getSequence() + 1, changes).encodePayload());
+    }
+
+    /** {@code outcome} is null if the write has exceeded its size class, or met damage, for which the dispatcher refuses it. */
+    private void finishAttempt(Attempt attempt, Permit permit, StoreView view, @Nullable SpeculativeResult outcome) {
+        if (outcome == null && !attempt.replica().isDamaged()) {
+            waitForWorker(attempt, permit.sizeClass.getNextClass());
+            view.closeView();
+            permit.releasePermit(view.getReadBytes());
+            return;
+        }
+        transitionTo(Phase.READY_TO_LOG);
+        result = outcome;
+        heldLock = attempt.lock();
+        heldPermit = permit;
+        context.dispatcher().accept(call);
+        boolean isPermitFree = heldPermit != null;
+        result = null;
+        heldLock = null;
+        heldPermit = null;
+        if (phase == Phase.READY_TO_LOG) {
+            transitionTo(Phase.DISPATCHING);
+        }
+        view.cacheRecordsAndClose(() -> {
+            attempt.releaseLock();
+            if (isPermitFree) {
+                permit.releasePermit(view.getReadBytes() + call.requestBytes);
+            }
+        });
+    }
+
+    private void transitionTo(Phase next) {
+        if (!next.mayFollow(phase)) {
+            throw new IllegalStateException("a write cannot go from phase=" + phase + " to phase=" + next);
+        }
+        phase = next;
+    }
+}

@@ -1,0 +1,205 @@
+package io.shardgate.storage.shard;
+
+import io.shardgate.commands.CommandEngine;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.core.runtime.CoalescedTask;
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.storage.runtime.NodeContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads the players whose writes a node applies without having them cached. So a follower is ready for a failover, and the target
+ * of a move, which applies every write since its copy, is ready for the switch. It also loads a small imported shard whole.
+ */
+final class CachePreloader {
+    /** The other threads of the read lane stay free for commands. */
+    private static final int MAX_RUNNING_TASKS = 2;
+    /** The oldest requests beyond this are dropped. An active player's next write requests it again. */
+    private static final int MAX_WAITING_PLAYERS = 16_384;
+
+    private static final int MAX_PLAYERS_PER_TASK = 64;
+    private static final int TASK_BYTES = 1 << 20;
+    /** The share of the cache that one imported shard may fill whole. */
+    private static final int WHOLE_SHARD_DIVISOR = 4;
+    /** A backlog that lasts longer comes from writes to ever new players, and a move does not wait for it. */
+    private static final long MAX_BACKLOG_NANOS = 10 * NodeContext.SECOND;
+
+    /** What one replica has yet to load. */
+    private static final class Backlog {
+        /** For each tag prefix, the key of one row that was missing. */
+        final LinkedHashMap<Integer, byte[]> rowKeysByTagPrefix = new LinkedHashMap<>();
+
+        byte @Nullable [] nextRangeKey;
+        byte[] rangeEndKey = {};
+        long remainingRangeBytes;
+        boolean isLoadingRange;
+        /** When the backlog was last short. */
+        long shortNanos;
+
+        boolean isLong() {
+            return nextRangeKey != null || isLoadingRange || rowKeysByTagPrefix.size() > MAX_PLAYERS_PER_TASK / 4;
+        }
+    }
+
+    private final ReplicaContext context;
+    private final LongConsumer playerCounter;
+    private final CoalescedTask startTask;
+    /** In the order of their turns. */
+    private final LinkedHashMap<ShardReplica, Backlog> backlogs = new LinkedHashMap<>();
+
+    private int runningTaskCount;
+    private int playersPerTask = 1;
+
+    CachePreloader(ReplicaContext context) {
+        this.context = context;
+        playerCounter = context.node()
+                .getMetrics()
+                .createCounter(
+                        "shardgate_preloaded_hash_tags_total",
+                        "Hash tags loaded because an applied write changed them");
+        startTask = new CoalescedTask(context.node().environment(), this::startTasks);
+    }
+
+    void requestPlayer(ShardReplica replica, byte[] rowKey) {
+        Backlog backlog = getBacklog(replica);
+        backlog.rowKeysByTagPrefix.put(RowTables.getTagPrefix(rowKey), rowKey);
+        if (backlog.rowKeysByTagPrefix.size() > MAX_WAITING_PLAYERS) {
+            backlog.rowKeysByTagPrefix.pollFirstEntry();
+        }
+        requestTasks();
+    }
+
+    /** Loads all keys of {@code replica} if it is small, and otherwise only the rows that its deletions need. */
+    void requestShard(ShardReplica replica) {
+        Backlog backlog = getBacklog(replica);
+        backlog.remainingRangeBytes = context.cache().getCapacityBytes() / WHOLE_SHARD_DIVISOR;
+        backlog.nextRangeKey = RowTables.createStartKey(RowTables.DELETIONS);
+        boolean isSmall = replica.getSizeBytes() <= backlog.remainingRangeBytes;
+        backlog.rangeEndKey = RowTables.createEndKey(isSmall ? RowTables.PAGES : RowTables.DELETIONS);
+        requestTasks();
+    }
+
+    boolean isPreloading(ShardReplica replica) {
+        Backlog backlog = backlogs.get(replica);
+        return backlog != null
+                && backlog.isLong()
+                && context.node().getNanoTime() - backlog.shortNanos < MAX_BACKLOG_NANOS;
+    }
+
+    void cancelRequests(ShardReplica replica) {
+        backlogs.remove(replica);
+    }
+
+    /** The requests of the recovery wait until the node has started. */
+    void requestTasks() {
+        if (runningTaskCount < MAX_RUNNING_TASKS
+                && !backlogs.isEmpty()
+                && context.applyScheduler().isStarted()) {
+            startTask.deferRun();
+        }
+    }
+
+    private Backlog getBacklog(ShardReplica replica) {
+        Backlog backlog = backlogs.computeIfAbsent(replica, _ -> new Backlog());
+        if (!backlog.isLong()) {
+            backlog.shortNanos = context.node().getNanoTime();
+        }
+        return backlog;
+    }
+
+    private void startTasks() {
+        for (int idleCount = 0; runningTaskCount < MAX_RUNNING_TASKS && idleCount < backlogs.size(); ) {
+            Map.Entry<ShardReplica, Backlog> next = backlogs.pollFirstEntry();
+            Backlog backlog = next.getValue();
+            boolean isStarted = startRangeTask(next.getKey(), backlog) || startPlayerTask(next.getKey(), backlog);
+            if (isStarted || backlog.isLoadingRange) {
+                backlogs.put(next.getKey(), backlog);
+                idleCount = isStarted ? 0 : idleCount + 1;
+            }
+        }
+    }
+
+    private boolean startRangeTask(ShardReplica replica, Backlog backlog) {
+        byte[] fromKey = backlog.nextRangeKey;
+        if (fromKey == null) {
+            return false;
+        }
+        byte[] toKey = backlog.rangeEndKey;
+        backlog.nextRangeKey = null;
+        backlog.isLoadingRange = true;
+        runTask(
+                replica,
+                view -> Optional.ofNullable(view.getLoadedRows().loadRange(fromKey, toKey, TASK_BYTES)),
+                (view, nextKey) -> {
+                    backlog.isLoadingRange = false;
+                    backlog.remainingRangeBytes -= view.getReadBytes();
+                    backlog.nextRangeKey = backlog.remainingRangeBytes > 0 ? nextKey.orElse(null) : null;
+                });
+        return true;
+    }
+
+    private boolean startPlayerTask(ShardReplica replica, Backlog backlog) {
+        List<byte[]> rowKeys = new ArrayList<>();
+        while (rowKeys.size() < playersPerTask && !backlog.rowKeysByTagPrefix.isEmpty()) {
+            byte[] rowKey = backlog.rowKeysByTagPrefix.pollFirstEntry().getValue();
+            if (!replica.getRows().cache().isCached(rowKey)) {
+                rowKeys.add(rowKey);
+            }
+        }
+        if (rowKeys.isEmpty()) {
+            return false;
+        }
+        playerCounter.accept(rowKeys.size());
+        runTask(
+                replica,
+                view -> {
+                    rowKeys.forEach(rowKey -> loadPlayer(view, rowKey));
+                    return Optional.empty();
+                },
+                (view, _) -> playersPerTask = Math.clamp(
+                        (long) rowKeys.size() * TASK_BYTES / Math.max(1, view.getReadBytes()),
+                        1,
+                        Math.min(playersPerTask + 1, MAX_PLAYERS_PER_TASK)));
+        return true;
+    }
+
+    private void runTask(
+            ShardReplica replica,
+            Function<StoreView, Optional<byte[]>> task,
+            BiConsumer<StoreView, Optional<byte[]>> callback) {
+        runningTaskCount++;
+        // Every write with an expiring request ID reads this row, and a follower has no other reason to load it.
+        byte[] retentionKey = RowTables.createStartKey(RowTables.RETENTION);
+        boolean needsRetention = !replica.getRows().cache().isCached(retentionKey);
+        StoreView view = replica.openCommittedView(Long.MAX_VALUE);
+        view.runTask(
+                WorkerLane.READ,
+                () -> {
+                    if (needsRetention) {
+                        view.findRecord(retentionKey);
+                    }
+                    return task.apply(view);
+                },
+                result -> view.cacheRecordsAndClose(() -> {
+                    runningTaskCount--;
+                    callback.accept(view, result.orElse(Optional.empty()));
+                    requestTasks();
+                }));
+    }
+
+    /** {@code rowKey} is loaded last, because a huge hash, or a hash tag with very many keys, is not loaded whole. */
+    private static void loadPlayer(StoreView view, byte[] rowKey) {
+        for (byte[] headKey : view.getLoadedRows().loadHeads(RowTables.getTagPrefix(rowKey))) {
+            CommandEngine.prefetchValue(view, headKey);
+        }
+        view.findRecord(rowKey);
+    }
+}

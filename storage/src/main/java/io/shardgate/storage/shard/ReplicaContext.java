@@ -1,0 +1,25 @@
+package io.shardgate.storage.shard;
+
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.storage.cache.RecordCache;
+import io.shardgate.storage.runtime.NodeContext;
+
+/** What the replicas of a node share. */
+record ReplicaContext(
+        NodeContext node,
+        RecordCache cache,
+        TailUsage tailUsage,
+        ApplyScheduler applyScheduler,
+        ViewMemory viewMemory) {
+    ReplicaContext(NodeContext node) {
+        this(
+                node,
+                new RecordCache(
+                        node.settings().rowCacheBytes(),
+                        (allocation, callback) ->
+                                node.environment().runBlocking(WorkerLane.WRITE, allocation::get, callback)),
+                new TailUsage(node),
+                new ApplyScheduler(node),
+                new ViewMemory(node.settings().tailBytes() / 2));
+    }
+}

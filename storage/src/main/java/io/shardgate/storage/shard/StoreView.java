@@ -1,0 +1,216 @@
+package io.shardgate.storage.shard;
+
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.row.LostHistory;
+import io.shardgate.core.row.MergingVisitor;
+import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.core.row.RowVisitor;
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.storage.cache.HeadFilter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a replica at one sequence on a worker thread: a snapshot of its store, and the later changes in its tail. The event loop
+ * opens and closes the view, and does not use it while its task runs.
+ */
+public final class StoreView implements RecordReader {
+    /** A command that reads up to this much is ordinary: it runs on the event loop if its records are cached, and caches them. */
+    public static final int MAX_PLAYER_BYTES = 4 << 20;
+    /** The limit of an ordinary command. Many of those run at once, so they also share a limit. */
+    public static final int MAX_ORDINARY_BYTES = MAX_PLAYER_BYTES + MAX_PLAYER_BYTES / 4;
+
+    private final ShardReplica replica;
+    private final StoreSnapshots.Shared snapshot;
+    private final TailIndex tail;
+    private final LoadedRows loadedRows;
+    private final LostHistory lostHistory;
+    private final long sequence;
+    private final long discardCount;
+    /** 0 for a read. */
+    private final int readerNumber;
+
+    private final boolean mayHaveFormat1Rows;
+    /** The rows that a write has looked up, other than pages and chunks, which change only together with their head. */
+    private final List<RowKey> examinedKeys = new ArrayList<>();
+
+    private boolean hasScannedHeads;
+    private boolean loadsWholeHashes;
+    private boolean loadsNextHashTag;
+    private byte @Nullable [] missingHeadKey;
+
+    StoreView(ShardReplica replica, long sequence, int readerNumber, long maxBytes) {
+        this.replica = replica;
+        this.sequence = sequence;
+        this.readerNumber = readerNumber;
+        replica.retainStore();
+        snapshot = replica.getRows().snapshots().retainNewest();
+        tail = replica.getRows().tail().getIndex().createView();
+        loadedRows = new LoadedRows(
+                snapshot.rows,
+                maxBytes,
+                maxBytes <= MAX_ORDINARY_BYTES ? replica.getContext().viewMemory() : null);
+        lostHistory = replica.getLostHistory();
+        discardCount = replica.getDiscardCount();
+        mayHaveFormat1Rows = replica.mayHaveFormat1Rows();
+    }
+
+    /**
+     * Makes the view also load what the player's next commands probably need. A first read loads the player's other heads, and a
+     * write or a second miss loads a hash whole.
+     *
+     * @param miss null if the command did not run on the event loop
+     */
+    public void enablePrefetching(@Nullable CacheMissException miss) {
+        byte[] key = miss == null ? null : miss.getKey();
+        if (miss == null) {
+            loadsNextHashTag = true;
+            loadsWholeHashes = true;
+        } else if (key != null && key[0] == RowTables.HEADS) {
+            missingHeadKey = key;
+            loadsNextHashTag = !replica.getRows().cache().isCached(HeadFilter.createKey(RowTables.getTagPrefix(key)));
+            loadsWholeHashes = readerNumber > 0;
+        } else {
+            loadsWholeHashes = key != null && key[0] == RowTables.PAGES;
+        }
+    }
+
+    /** Runs {@code task} on a worker thread. The result is empty if it exceeds the view's limit, or the store is damaged. */
+    public <T> void runTask(WorkerLane lane, Supplier<T> task, Consumer<Optional<T>> callback) {
+        Function<ShardStore, Optional<T>> limitedTask = _ -> {
+            try {
+                return Optional.of(task.get());
+            } catch (ReadLimitExceededException e) {
+                return Optional.empty();
+            }
+        };
+        replica.getHandle()
+                .runTask(lane, limitedTask, result -> callback.accept(replica.isDamaged() ? Optional.empty() : result));
+    }
+
+    public long getReadBytes() {
+        return loadedRows.getReadBytes();
+    }
+
+    /** Returns whether the write that ran on this view would read the same records from the appended rows of {@code current}. */
+    public boolean isUnchangedIn(ShardReplica current) {
+        if (current != replica || discardCount != current.getDiscardCount()) {
+            return false;
+        } else if (sequence == current.getAppendedSequence()) {
+            return true;
+        }
+        TailIndex currentTail = current.getRows().tail().getIndex();
+        for (RowKey key : examinedKeys) {
+            if (!currentTail
+                    .listChanges(key.bytes(), key.hash(), sequence, Long.MAX_VALUE, _ -> true)
+                    .isEmpty()) {
+                return false;
+            }
+        }
+        return !hasScannedHeads;
+    }
+
+    /** Moves the loaded records into the cache, in steps if they are large. Then it runs {@code callback} and closes the view. */
+    public void cacheRecordsAndClose(Runnable callback) {
+        cacheNextRecords(loadedRows.listKeys().iterator(), callback);
+    }
+
+    public void closeView() {
+        loadedRows.releaseMemory();
+        replica.getRows().snapshots().releaseSnapshot(snapshot);
+        replica.releaseStore();
+    }
+
+    @Override
+    public long getSequence() {
+        return sequence;
+    }
+
+    @Override
+    public int getReaderNumber() {
+        return readerNumber;
+    }
+
+    @Override
+    public LostHistory getLostHistory() {
+        return lostHistory;
+    }
+
+    @Override
+    public boolean mayHaveFormat1Rows() {
+        return mayHaveFormat1Rows;
+    }
+
+    @Override
+    public @Nullable ByteBuffer findRecord(byte[] key) {
+        RowKey rowKey = new RowKey(key);
+        if (readerNumber > 0 && key[0] != RowTables.PAGES && key[0] != RowTables.CHUNKS) {
+            examinedKeys.add(rowKey);
+        }
+        if (loadsNextHashTag
+                && key[0] == RowTables.HEADS
+                && (missingHeadKey == null || Arrays.equals(key, missingHeadKey))) {
+            loadsNextHashTag = false;
+            loadedRows.loadHeads(RowTables.getTagPrefix(key));
+        }
+        List<TailChange> changes =
+                tail.listChanges(key, rowKey.hash(), snapshot.sequence, sequence, next -> !next.needsBase());
+        boolean needsBase = changes.isEmpty() || changes.getLast().needsBase();
+        return TailChange.applyChanges(needsBase ? loadedRows.loadRecord(rowKey) : null, changes);
+    }
+
+    @Override
+    public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+        hasScannedHeads |= fromKey[0] == RowTables.HEADS;
+        MergingVisitor.mergeRows(
+                tail.listChangesInRange(fromKey, toKey, snapshot.sequence, sequence),
+                merger -> snapshot.rows.scanRows(fromKey, toKey, merger),
+                (key, row) -> {
+                    loadedRows.countRow(row.length);
+                    return visitor.visitRow(key, row);
+                });
+    }
+
+    @Override
+    public void prefetchRows(byte[] prefix, boolean needsAllRows) {
+        if (needsAllRows || loadsWholeHashes) {
+            loadedRows.loadPrefix(prefix);
+        }
+    }
+
+    LoadedRows getLoadedRows() {
+        return loadedRows;
+    }
+
+    boolean belongsTo(ShardReplica other) {
+        return replica == other;
+    }
+
+    private void cacheNextRecords(Iterator<RowKey> keys, Runnable callback) {
+        ReplicaRows rows = replica.getRows();
+        long remainingBytes = replica.getContext().applyScheduler().getStepBytes();
+        while (keys.hasNext() && !replica.isDamaged()) {
+            if (remainingBytes <= 0) {
+                replica.getContext().node().environment().scheduleTask(0, () -> cacheNextRecords(keys, callback));
+                return;
+            }
+            RowKey key = keys.next();
+            ByteBuffer record = loadedRows.getRecord(key);
+            rows.cache()
+                    .installRecord(key, record, snapshot.sequence, rows.tail().getIndex());
+            remainingBytes -= 4 * TailWrite.CHANGE_OVERHEAD_BYTES + (record == null ? 0 : record.limit());
+        }
+        callback.run();
+        closeView();
+    }
+}
