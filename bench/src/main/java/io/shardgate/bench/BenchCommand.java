@@ -4,6 +4,7 @@ import io.shardgate.bench.ClusterControl.Role;
 import io.shardgate.bench.ClusterControl.ServerProcess;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
+import io.shardgate.bench.driver.MultiplexDriver;
 import io.shardgate.bench.history.HistoryHeader;
 import io.shardgate.bench.history.HistoryWriter;
 import io.shardgate.bench.load.LoadContext;
@@ -130,14 +131,26 @@ public abstract class BenchCommand implements Callable<Integer> {
                     listProcesses(routers, cluster != null),
                     listMonitors(),
                     history != null);
-            BenchRun run =
-                    new BenchRun(options, context, cluster, spec.commandLine().getErr());
+            BenchRun run = new BenchRun(
+                    options,
+                    context,
+                    selectPool(cluster, dataset, routers),
+                    spec.commandLine().getErr());
             BenchReport report = run.runScenario(scenarioName, scenario);
             if (history != null) {
                 history.finishHistory();
             }
             return generatorIndex == 0 ? report.withResults(scenario.evaluateChecks(run, report), null) : report;
         }
+    }
+
+    private @Nullable ClusterControl selectPool(@Nullable ClusterControl cluster, Dataset dataset, List<String> routers)
+            throws IOException {
+        String poolName = dataset.getParameters().extractPoolName();
+        return cluster == null || poolName.isEmpty()
+                ? cluster
+                : new PoolControl(
+                        cluster, MultiplexDriver.fetchFirstShardId(connection.createSettings(routers), poolName));
     }
 
     private HistoryWriter createHistory(Path path, Dataset dataset, Driver driver) throws IOException {

@@ -152,6 +152,12 @@ public final class WorkloadOptions {
             description = "Prefix of the keys, to reuse players or share them between generators. Default: random.")
     private @Nullable String datasetName;
 
+    @Option(
+            names = "--pool",
+            paramLabel = "NAME",
+            description = "Keep the players in this pool. Shard numbers then count from its first shard.")
+    private @Nullable String poolName;
+
     @Option(names = "--threads", paramLabel = "N", description = "Pairs of load and I/O threads. Default: by the rate.")
     private @Nullable Integer threadCount;
 
@@ -293,7 +299,11 @@ public final class WorkloadOptions {
         String name = requireNonNullElse(datasetName, HexFormat.of().toHexDigits(new SecureRandom().nextInt()));
         ByteSize size = requireNonNullElse(saveSize, hasRealPlayers() ? REAL_SAVE_SIZE : new ByteSize(0));
         return new Dataset(new Dataset.Parameters(
-                name, profileSize.toSaturatedInt(), itemCount, size.toSaturatedInt(), playerSize.toSaturatedInt()));
+                poolName == null ? name : "@" + poolName + ":" + name,
+                profileSize.toSaturatedInt(),
+                itemCount,
+                size.toSaturatedInt(),
+                playerSize.toSaturatedInt()));
     }
 
     void checkOptions() {

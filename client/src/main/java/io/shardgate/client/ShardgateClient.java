@@ -101,9 +101,9 @@ public final class ShardgateClient implements AutoCloseable {
         return identity.getClusterId();
     }
 
-    /** Returns the number of shards in all pools of {@link #getPools}. */
+    /** Returns the shard count of the default pool, which has all shards in a cluster without pools. */
     public int getShardCount() {
-        return getPools().getShardCount();
+        return getPools().getPool(0).shardCount();
     }
 
     /** Returns the pools that the routers have announced so far. Commands may also name a pool that was added since. */

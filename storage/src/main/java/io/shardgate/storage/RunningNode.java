@@ -17,6 +17,7 @@ import io.shardgate.core.message.ControlMessage.JoinOffer;
 import io.shardgate.core.message.ControlMessage.JoinRefusal;
 import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
+import io.shardgate.core.message.ControlMessage.PoolNotice;
 import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.ControlMessage.StartMove;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
@@ -81,6 +82,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final Scrubber scrubber;
     private final TimingReporter timings;
     private final UnusedStores unusedStores;
+    private final PoolUpdater pools;
     private final RecoveryService recovery;
     private final StatusReporter reporter;
     private final MoveMetrics moveMetrics;
@@ -108,6 +110,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.scrubber = new Scrubber(context, data, repairs.getPeerReports());
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
         this.timings = new TimingReporter(context, data, coordinator);
+        this.pools = new PoolUpdater(data, roles);
         this.recovery = new RecoveryService(context, data, roles);
         this.reporter = new StatusReporter(context, data, roles);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
@@ -239,6 +242,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             }
             case StartMove start when moves != null -> moves.startMove(start.plan());
             case AbortMove abort when moves != null -> moves.abortMove(abort.plan(), abort.reason());
+            case PoolNotice notice -> pools.handleNotice(notice);
             case FormatNotice notice -> adoptFormatLevel(notice.formatLevel());
             default -> {}
         }
@@ -322,6 +326,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                         role instanceof Primary primary ? primary.getRetainedIndex() : Long.MAX_VALUE,
                         repairs.getRetainedIndex());
         unusedStores.handleTick();
+        pools.createProposedStores();
         timings.handleTick();
         coordinator.requestHeartbeat(false);
         if (role == null || !role.isSettled() || !isReady() || isShuttingDown || hasRunningMoves()) {

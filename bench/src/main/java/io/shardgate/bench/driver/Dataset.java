@@ -38,7 +38,7 @@ public final class Dataset {
     /**
      * Everything that determines the keys and their content.
      *
-     * @param name part of every key, so that runs do not share players by accident
+     * @param name part of every key, so that runs do not share players by accident. It may start with {@code @POOL:}
      * @param itemCount the number of counters in each inventory
      * @param saveBytes the size of the saved game that each purchase also writes; 0 for none. Real players
      *     write it only in saves
@@ -46,7 +46,7 @@ public final class Dataset {
      */
     public record Parameters(String name, int profileBytes, int itemCount, int saveBytes, int playerBytes) {
         public Parameters {
-            if (!name.matches("[A-Za-z0-9_.-]{1,40}")) {
+            if (!name.matches("(@[A-Za-z0-9_.-]+:)?[A-Za-z0-9_.-]{1,40}")) {
                 throw new IllegalArgumentException("dataset='" + name + "' must be 1 to 40 letters, digits or _.-");
             }
             checkRange("profile size", profileBytes, 128, MAX_VALUE_BYTES);
@@ -55,6 +55,11 @@ public final class Dataset {
             if (playerBytes != 0) {
                 checkRange("player size", playerBytes, profileBytes + saveBytes, MAX_PLAYER_BYTES);
             }
+        }
+
+        /** Returns an empty string for the default pool. */
+        public String extractPoolName() {
+            return name.startsWith("@") ? name.substring(1, name.indexOf(':')) : "";
         }
 
         private static void checkRange(String name, int value, int min, int max) {

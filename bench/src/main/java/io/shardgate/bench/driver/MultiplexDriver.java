@@ -1,5 +1,6 @@
 package io.shardgate.bench.driver;
 
+import io.shardgate.bench.driver.Driver.DriverSession;
 import io.shardgate.bench.driver.Request.Answer;
 import io.shardgate.client.Callback;
 import io.shardgate.client.ClientSettings;
@@ -10,6 +11,7 @@ import io.shardgate.client.Session;
 import io.shardgate.client.ShardgateClient;
 import io.shardgate.client.ShardgateException;
 import io.shardgate.protocol.RespReplyParser;
+import io.shardgate.protocol.command.PoolTable;
 import java.io.IOException;
 import java.util.Map;
 
@@ -19,6 +21,7 @@ public final class MultiplexDriver implements Driver {
 
     private final ShardgateClient client;
     private final GameCommands commands;
+    private final int shardCount;
 
     public static final class MultiplexFactory implements Factory {
         @Override
@@ -32,11 +35,18 @@ public final class MultiplexDriver implements Driver {
                     connectionCount == 0
                             ? DEFAULT_CONNECTIONS_PER_THREAD
                             : Math.ceilDiv(connectionCount, settings.getThreadCount()));
-            return new MultiplexDriver(connectClient(settings), new GameCommands(dataset));
+            ShardgateClient client = connectClient(settings);
+            try {
+                return new MultiplexDriver(client, new GameCommands(dataset), countShards(client, dataset));
+            } catch (IllegalArgumentException e) {
+                client.close();
+                throw e;
+            }
         }
     }
 
-    private MultiplexDriver(ShardgateClient client, GameCommands commands) {
+    private MultiplexDriver(ShardgateClient client, GameCommands commands, int shardCount) {
+        this.shardCount = shardCount;
         this.client = client;
         this.commands = commands;
     }
@@ -47,6 +57,29 @@ public final class MultiplexDriver implements Driver {
         } catch (ShardgateException e) {
             throw new IOException(e.getMessage(), e);
         }
+    }
+
+    /** Returns the cluster's ID of the first shard of a named pool. */
+    public static int fetchFirstShardId(ClientSettings settings, String poolName) throws IOException {
+        try (ShardgateClient client = connectClient(settings)) {
+            return getPool(client, poolName).firstShardId();
+        }
+    }
+
+    /** The default pool needs only the client of release 0.1.0, so that the benchmark can measure that release too. */
+    static int countShards(ShardgateClient client, Dataset dataset) {
+        String poolName = dataset.getParameters().extractPoolName();
+        return poolName.isEmpty()
+                ? client.getShardCount()
+                : getPool(client, poolName).shardCount();
+    }
+
+    private static PoolTable.Pool getPool(ShardgateClient client, String poolName) {
+        PoolTable.Pool pool = client.getPools().findPoolByName(poolName);
+        if (pool == null) {
+            throw new IllegalArgumentException("the cluster has no pool '" + poolName + "'");
+        }
+        return pool;
     }
 
     public ShardgateClient getClient() {
@@ -68,7 +101,7 @@ public final class MultiplexDriver implements Driver {
 
     @Override
     public int getShardCount() {
-        return client.getShardCount();
+        return shardCount;
     }
 
     @Override

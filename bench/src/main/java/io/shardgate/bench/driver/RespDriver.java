@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.shardgate.bench.driver.Driver.DriverSession;
 import io.shardgate.client.ClientSettings;
 import io.shardgate.client.RetryCounts;
 import io.shardgate.client.ShardgateClient;
@@ -34,7 +35,8 @@ public final class RespDriver implements Driver {
         public Driver openDriver(ClientSettings settings, int connectionCount, Dataset dataset) throws IOException {
             try (ShardgateClient client = MultiplexDriver.connectClient(settings)) {
                 int count = connectionCount == 0 ? DEFAULT_CONNECTION_COUNT : connectionCount;
-                return new RespDriver(settings, count, new GameCommands(dataset), client.getShardCount());
+                return new RespDriver(
+                        settings, count, new GameCommands(dataset), MultiplexDriver.countShards(client, dataset));
             }
         }
     }

@@ -265,7 +265,7 @@ public final class ClusterState {
             if (shardId == shards.size()) {
                 shards.add(new Shard(shardId));
             }
-            if (!groupIds.isEmpty()) {
+            if (!groupIds.isEmpty() && shardId < ClusterIds.getDefaultShardCount(getClusterId())) {
                 applyRoute(new ShardRoute(shardId, 1, groupIds.get(shardId % groupIds.size())));
             }
         }

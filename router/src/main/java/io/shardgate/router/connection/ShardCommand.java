@@ -17,7 +17,10 @@ import java.util.TreeMap;
 record ShardCommand(int shardId, DataCommand command) {
     /** Returns one part for each shard that {@code command} names, each with its keys in their original order. */
     static List<ShardCommand> splitCommand(DataCommand command, PoolTable pools) {
-        if (command.slot() != DataCommand.MULTIPLE_SLOTS) {
+        // A read of several keys may span shards, and so also the equal slots of different pools.
+        boolean maySpanPools =
+                pools.hasPools() && !command.isWrite() && command.type().getLayout() == CommandType.Layout.KEYS;
+        if (command.slot() != DataCommand.MULTIPLE_SLOTS && !maySpanPools) {
             return List.of(new ShardCommand(pools.getPoolOfCommand(command).getShardId(command.slot()), command));
         }
         if (command.type() == CommandType.SCAN) {

@@ -46,11 +46,7 @@ public sealed interface ControlEntry {
     @Tag(1)
     record TermBegin(
             @Tag(1) List<Integer> createdShardIds,
-            @Tag(2) @Nullable PoolCatalog pools) implements ControlEntry {
-        public TermBegin(List<Integer> createdShardIds) {
-            this(createdShardIds, null);
-        }
-    }
+            @Tag(2) @Nullable PoolCatalog pools) implements ControlEntry {}
 
     /**
      * Merges {@code pools} into the group's catalog, as a TermBegin also does. The group creates its shards of a new pool only if

@@ -14,6 +14,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.NoOperation;
 import io.shardgate.storage.log.ControlEntry.TermBegin;
@@ -50,6 +51,7 @@ public final class Primary implements Role {
 
     private final long term;
     private final List<Integer> initialShardIds;
+    private final PoolCatalog initialPools;
     private final CoalescedTask flushTask;
     private final CoalescedTask lagCheckTask;
     private final CommitLatency commitLatency = new CommitLatency();
@@ -85,6 +87,7 @@ public final class Primary implements Role {
         this.groupClock = new GroupClock(context.environment(), context.clock());
         this.term = appointment.term();
         this.initialShardIds = appointment.initialShardIds();
+        this.initialPools = appointment.pools();
         ForcedRecovery recovery = appointment.recovery();
         this.recoveredLog = recovery == null ? null : new RecoveredLog(data, recovery);
 
@@ -322,7 +325,8 @@ public final class Primary implements Role {
             return;
         }
         accountedIndex = log.getLastIndex();
-        termBeginIndex = appendControlEntry(new TermBegin(accountedIndex == 0 ? initialShardIds : List.of()));
+        termBeginIndex =
+                appendControlEntry(new TermBegin(accountedIndex == 0 ? initialShardIds : List.of(), initialPools));
     }
 
     private void flushBatch() {
