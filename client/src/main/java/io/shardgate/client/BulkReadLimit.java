@@ -39,6 +39,10 @@ final class BulkReadLimit {
         return hasCapacity;
     }
 
+    boolean isIdle(long nowNanos) {
+        return bytesInFlight.getBytes(nowNanos) == 0;
+    }
+
     void recordSend(int expectedBytes, long nowNanos) {
         bytesInFlight.addBytes(expectedBytes, nowNanos);
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They are sent oldest first, so a backlog that can be served in time is served completely. Once a read has waited for
  * half of its timeout, the load exceeds the capacity, and that order would make every read wait for nearly its whole timeout.
- * New reads then go first, so their latency is normal as soon as the load is, and the backlog gets the remaining capacity.
+ * New reads then go first, so their latency is normal as soon as the load is.
  */
 final class BulkReadQueue {
     /** While there is a backlog, a new read joins it after this wait. */
@@ -34,6 +34,7 @@ final class BulkReadQueue {
     private final Queue<Call<?>> backlog = new PriorityBlockingQueue<>(1, DEADLINE_ORDER);
 
     private int sendCount;
+    private long lastArrivalNanos;
 
     BulkReadQueue(long callTimeoutNanos, long maxWaitNanos) {
         this.callTimeoutNanos = callTimeoutNanos;
@@ -44,7 +45,14 @@ final class BulkReadQueue {
         return newReads.isEmpty() && backlog.isEmpty();
     }
 
-    void addRead(Call<?> call) {
+    /** Beside new reads, the backlog uses only an idle window, because a full one would double their latency. */
+    boolean hasDueRead(boolean isWindowIdle, long nowNanos) {
+        return !newReads.isEmpty()
+                || (!backlog.isEmpty() && (isWindowIdle || nowNanos - lastArrivalNanos > MAX_NEW_READ_WAIT_NANOS));
+    }
+
+    void addRead(Call<?> call, long nowNanos) {
+        lastArrivalNanos = nowNanos;
         newReads.add(call);
     }
 

@@ -331,7 +331,7 @@ final class CallDispatcher {
         if (!call.isWrite()) {
             call.shape = replySizes.getShape(call.getCommand());
             if (replySizes.estimateBytes(call.shape) >= AdmissionLimits.BULK_BYTES) {
-                bulkReads.addRead(call);
+                bulkReads.addRead(call, nowNanos);
                 return 0;
             }
         }
@@ -341,7 +341,9 @@ final class CallDispatcher {
     private void sendBulkReads(long nowNanos) {
         bulkReads.removeExpired(
                 nowNanos, call -> call.failCall(canSendCall() ? BULK_READ_ERROR : formatUnavailableError()));
-        while (!bulkReads.isEmpty() && canSendCall() && bulkLimit.checkCapacity(nowNanos)) {
+        while (bulkReads.hasDueRead(bulkLimit.isIdle(nowNanos), nowNanos)
+                && canSendCall()
+                && bulkLimit.checkCapacity(nowNanos)) {
             Call<?> call = bulkReads.removeNext(nowNanos);
             RouterConnection connection = Objects.requireNonNull(selectConnectionForCall(call));
             call.bulkBytes = replySizes.estimateBytes(call.shape);

@@ -38,10 +38,8 @@ class BulkReadTest {
         runLoad(600, 2_000);
         assertThat(runLoad(3_500, 10_000)).isGreaterThan(9_500);
         runLoad(600, 500);
-        assertThat(runLoad(600, 2_000))
-                .as("the backlog gets the spare capacity")
-                .isGreaterThan(1_900);
-        assertThat(latenciesMillis).hasSizeGreaterThan(1_190).allMatch(latencyMillis -> latencyMillis <= 10);
+        runLoad(600, 2_000);
+        assertThat(latenciesMillis).hasSizeGreaterThan(1_190).allMatch(latencyMillis -> latencyMillis <= 5);
     }
 
     @Test
@@ -86,7 +84,7 @@ class BulkReadTest {
                 completeLogin(replies.remove().call(), runStartNanos);
             }
             queue.removeExpired(nowNanos, call -> failureCount++);
-            while (!queue.isEmpty() && limit.checkCapacity(nowNanos)) {
+            while (queue.hasDueRead(limit.isIdle(nowNanos), nowNanos) && limit.checkCapacity(nowNanos)) {
                 serverQueue.add(queue.removeNext(nowNanos));
                 serverQueue.getLast().bulkSendNanos = nowNanos;
                 limit.recordSend(LOGIN_BYTES, nowNanos);
@@ -110,12 +108,14 @@ class BulkReadTest {
     }
 
     private void submitLogin() {
-        queue.addRead(new Call<>(
-                new SessionEntries(),
-                Commands.getAllFields("inventory"),
-                null,
-                new ClusterIdentity(),
-                nowNanos + TIMEOUT_NANOS,
-                new AtomicInteger()));
+        queue.addRead(
+                new Call<>(
+                        new SessionEntries(),
+                        Commands.getAllFields("inventory"),
+                        null,
+                        new ClusterIdentity(),
+                        nowNanos + TIMEOUT_NANOS,
+                        new AtomicInteger()),
+                nowNanos);
     }
 }

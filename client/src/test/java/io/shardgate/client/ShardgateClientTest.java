@@ -233,7 +233,7 @@ class ShardgateClientTest extends FakeRouterFixture {
         while (receivedCalls.size() < results.size()) {
             receivedCalls.add(0, calls.take());
         }
-        receivedCalls.forEach(call -> call.sendReply(1, ":" + call.arguments().get(7)));
+        receivedCalls.forEach(call -> call.sendReply(1, ":" + call.arguments().get(8)));
         assertThat(results.stream().map(result -> result.join().intValue()))
                 .containsExactlyElementsOf(IntStream.range(0, 3000).boxed().toList());
         assertThat(session.exportToken().length()).isLessThanOrEqualTo(SessionToken.MAX_TEXT_LENGTH);

@@ -140,6 +140,11 @@ public final class Router implements StateMachine {
         return pipelineWindow;
     }
 
+    /** Returns whether a client has recently sent single small requests beside the many of another. */
+    public boolean hasSparseTraffic() {
+        return dispatcher.hasSparseTraffic();
+    }
+
     public ReplySizeEstimator getReplySizes() {
         return dispatcher.getReplySizes();
     }

@@ -88,6 +88,11 @@ public final class ClientConnection {
         return !hasPendingCommands() && !channel.hasUnparsedInput() && !channel.hasUnsentOutput();
     }
 
+    /** Returns whether the connection should start only a few commands at a time, because other clients wait meanwhile. */
+    public boolean shouldYield() {
+        return router.hasSparseTraffic();
+    }
+
     public boolean isMultiplexed() {
         return multiplexedCalls != null;
     }

@@ -7,6 +7,7 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
+import io.shardgate.protocol.admission.TrafficClass;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RoutedRequest.State;
 import io.shardgate.router.routing.ConcurrencyLimit;
@@ -51,6 +52,8 @@ public final class CallDispatcher {
     final GroupProber prober;
     final ReplySizeEstimator replySizes = new ReplySizeEstimator();
 
+    private int callsSinceSparseCall = AdmissionLimits.MAX_QUEUE_LENGTH;
+
     public CallDispatcher(
             Environment environment,
             RouterSettings settings,
@@ -91,6 +94,11 @@ public final class CallDispatcher {
             return;
         }
         calls.addCall(call);
+        if (call.isInSparseFlow && TrafficClass.INTERACTIVE.includesFlow(call.flowId)) {
+            callsSinceSparseCall = 0;
+        } else if (hasSparseTraffic()) {
+            callsSinceSparseCall++;
+        }
         if (group != null) {
 
             call.admittingGroup = group;
@@ -105,6 +113,10 @@ public final class CallDispatcher {
         } else {
             routeCall(call, nowNanos);
         }
+    }
+
+    public boolean hasSparseTraffic() {
+        return callsSinceSparseCall < AdmissionLimits.MAX_QUEUE_LENGTH;
     }
 
     public ReplySizeEstimator getReplySizes() {

@@ -18,8 +18,8 @@ final class RequestReader {
     /** Input that no limit of the connection slows down, such as one request or MULTI, is parsed in parts of this size. */
     private static final long MAX_PARSED_BYTES_PER_ITERATION = 128 << 10;
 
-    /** Routing a call takes about as long as parsing this many bytes. Counting it shares the event loop between connections. */
-    private static final int CALL_COST_BYTES = 512;
+    /** Each command of a connection that yields counts as this much input, so it starts 32 in one iteration. */
+    private static final long YIELDING_COMMAND_BYTES = MAX_PARSED_BYTES_PER_ITERATION / 32;
 
     private static final String REQUEST_REFUSED_ERROR = "TRYAGAIN the router has no free memory for a large request";
 
@@ -113,7 +113,11 @@ final class RequestReader {
                     parseOnWorker(arguments);
                 } else if (arguments != null) {
                     connection.handleCommand(arguments);
-                    iterationBytes += connection.isMultiplexed() ? CALL_COST_BYTES : 0;
+                    if (connection.shouldYield()) {
+                        iterationBytes += YIELDING_COMMAND_BYTES;
+                    } else if (connection.isMultiplexed()) {
+                        iterationBytes = 0;
+                    }
                 }
             } catch (RespRequestException error) {
                 connection.handleRefusedFrame(error);
