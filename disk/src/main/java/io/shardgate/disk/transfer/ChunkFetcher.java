@@ -37,6 +37,10 @@ final class ChunkFetcher {
 
     private static final int MAX_CONNECTION_COUNT = 16;
 
+    private static final int MAX_PROBED_CONNECTION_COUNT = 8;
+
+    private static final long SENDER_WAIT_NANOS_PER_CONNECTION = TimeUnit.MILLISECONDS.toNanos(200);
+
     private record ChunkPosition(int fileIndex, long offset) {}
 
     private static final class PendingChunk {
@@ -159,6 +163,9 @@ final class ChunkFetcher {
         long bytesPerSecond = copy.getBytesPerSecond();
         // Without a limit, the window suffices for a byte in each nanosecond.
         long inFlightBytes = bytesPerSecond == 0 ? roundTripNanos : (long) (bytesPerSecond / 1e9 * roundTripNanos);
+        // Jitter, loss and limits on each flow make a link slower than its shortest round trip predicts.
+        long probedConnectionCount = Math.min(MAX_PROBED_CONNECTION_COUNT, copy.getSenderWaitNanos() / SENDER_WAIT_NANOS_PER_CONNECTION);
+        inFlightBytes = Math.max(inFlightBytes, probedConnectionCount * IN_FLIGHT_BYTES_PER_CONNECTION);
         int windowChunkCount =
                 Math.clamp(2 * inFlightBytes / ChunkBuffers.CAPACITY_BYTES, MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS);
         int connectionCount = Math.clamp(1 + inFlightBytes / IN_FLIGHT_BYTES_PER_CONNECTION, 1, MAX_CONNECTION_COUNT);
