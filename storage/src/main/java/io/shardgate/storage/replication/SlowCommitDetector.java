@@ -13,17 +13,23 @@ final class SlowCommitDetector {
     private static final int BASELINE_INTERVAL_COUNT = 256;
     private static final int MIN_BASELINE_INTERVAL_COUNT = 10;
     private static final double BASELINE_QUANTILE = 0.9;
-    private static final double TOLERANCE_FACTOR = 1.1;
-    private static final long TOLERANCE_NANOS = MILLISECOND / 4;
+    private static final double TOLERANCE_FACTOR = 1.2;
+    private static final long TOLERANCE_NANOS = MILLISECOND / 2;
 
-    /** One in this many intervals of a copy enters the baseline, which thus follows a lasting change of load within minutes. */
-    private static final int COPY_SAMPLING_PERIOD = 100;
+    /** It takes {@link CopyRateController} this many other intervals to undo a slow one. */
+    private static final int SLOW_INTERVAL_WEIGHT = 4;
+
+    /**
+     * From this score on, a copy has its minimum rate. Commits that are still slow then have another cause, such as a change of load, and
+     * enter the baseline.
+     */
+    private static final int MIN_RATE_SCORE = 20 * SLOW_INTERVAL_WEIGHT;
 
     private static final long COPY_TIMEOUT_NANOS = 200 * MILLISECOND;
 
     private final long[] baselineLatencies = new long[BASELINE_INTERVAL_COUNT];
     private long baselineCount;
-    private long intervalCount;
+    private int slownessScore;
     private long slowIntervalCount;
     private long intervalStartNanos;
     private double latencySum;
@@ -53,14 +59,12 @@ final class SlowCommitDetector {
     }
 
     private void finishInterval(long latencyNanos) {
-        intervalCount++;
-        if (!isCopyRunning
-                || baselineCount < MIN_BASELINE_INTERVAL_COUNT
-                || intervalCount % COPY_SAMPLING_PERIOD == 0) {
+        boolean isSlow = isCopyRunning && baselineCount >= MIN_BASELINE_INTERVAL_COUNT && latencyNanos > TOLERANCE_FACTOR * computeBaselineNanos() + TOLERANCE_NANOS;
+        if (!isCopyRunning || baselineCount < MIN_BASELINE_INTERVAL_COUNT || slownessScore >= MIN_RATE_SCORE) {
             baselineLatencies[(int) (baselineCount++ % BASELINE_INTERVAL_COUNT)] = latencyNanos;
-        } else if (latencyNanos > TOLERANCE_FACTOR * computeBaselineNanos() + TOLERANCE_NANOS) {
-            slowIntervalCount++;
         }
+        slowIntervalCount += isSlow ? 1 : 0;
+        slownessScore = Math.clamp(slownessScore + (isSlow ? SLOW_INTERVAL_WEIGHT : -1L), 0, MIN_RATE_SCORE + SLOW_INTERVAL_WEIGHT);
     }
 
     private long computeBaselineNanos() {

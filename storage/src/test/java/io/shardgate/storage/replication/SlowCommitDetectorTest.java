@@ -1,0 +1,58 @@
+package io.shardgate.storage.replication;
+
+import org.junit.jupiter.api.BeforeEach;
+import io.shardgate.storage.runtime.CopyRateController;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import java.util.Random;
+import java.util.function.LongUnaryOperator;
+
+/** The detector and the rate controller in a closed loop, on a group whose commits have random stalls. */
+class SlowCommitDetectorTest {
+    private final SlowCommitDetector detector = new SlowCommitDetector();
+    private final Random random = new Random(1);
+    private long nowNanos;
+
+    @BeforeEach
+    void recordBaseline() {
+        while (nowNanos < 30 * SECOND) {
+            recordCommit(MILLISECOND);
+        }
+    }
+
+    @Test
+    void stallsThatAlsoOccurWithoutACopyDoNotLimitIt() {
+        assertThat(measureMeanRate(_ -> MILLISECOND)).isGreaterThan(800_000_000);
+    }
+
+    @Test
+    void rateSettlesBelowThePointAtWhichCommitsBecomeSlow() {
+        assertThat(measureMeanRate(rate -> rate > 100_000_000 ? 10 * MILLISECOND : MILLISECOND)).isBetween(70_000_000L, 100_000_000L);
+    }
+
+    @Test
+    void rateRecoversIfItsMinimumDoesNotHelp() {
+        assertThat(measureMeanRate(_ -> 10 * MILLISECOND)).isGreaterThan(500_000_000);
+    }
+
+    private long measureMeanRate(LongUnaryOperator latencyNanosByRate) {
+        CopyRateController controller = new CopyRateController(nowNanos);
+        long copiedBytes = 0;
+        long endNanos = nowNanos + 60 * SECOND;
+        while (nowNanos < endNanos) {
+            controller.updateRate(nowNanos, copiedBytes, detector.pollSlowIntervalCount(nowNanos));
+            long rate = controller.getBytesPerSecond();
+            copiedBytes += rate * recordCommit(latencyNanosByRate.applyAsLong(rate)) / SECOND;
+        }
+        return copiedBytes / 60;
+    }
+
+    private long recordCommit(long typicalLatencyNanos) {
+        long latencyNanos = typicalLatencyNanos + (random.nextInt(200) == 0 ? random.nextLong(20 * MILLISECOND) : 0);
+        nowNanos += latencyNanos;
+        detector.recordCommit(nowNanos, latencyNanos);
+        return latencyNanos;
+    }
+}
