@@ -62,9 +62,13 @@ healthy unless two faults followed the append of its last committed write. A lat
    without stores. That member's acknowledgement commits the write, and the primary's store is then damaged. This remains possible. Both usable
    stores have failed, and the outcome equals that of a disk lost just after the installation. The former rule would not have acknowledged that write.
 
-## Left open
+## Later changes
 
-A partial copy does not survive a restart. Keeping its verified table files would need copies that are named by content.
+A partial copy now survives a restart; see move-copy.md. Names by content proved unnecessary, because each kept file is verified again.
+
+Both relaxations are now decided for each shard, which is what the model checked. Before, one damaged store on a peer made the member copy
+all shards first. Now only that shard's copy must fit into the retained log: 23.5 GB at the minimum rate take 12 minutes, or 15 GB of log at
+20 MB/s. A peer that stays damaged in most of its shards can still make a rebuild repeat.
 
 ## Both followers lose a move's checkpoint
 

@@ -36,7 +36,7 @@ public final class MoveCommand implements Runnable {
             names = "--copy-rate",
             paramLabel = "SIZE",
             converter = Units.SizeConverter.class,
-            description = "Bytes per second that each target member copies; 0 for no limit.")
+            description = "Bytes per second that each target member copies; 0 for no limit. Default: adaptive.")
     private long copyBytesPerSecond = AdminCommand.MoveShard.DEFAULT_COPY_RATE;
 
     @Option(

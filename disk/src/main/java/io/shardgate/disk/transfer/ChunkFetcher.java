@@ -164,7 +164,8 @@ final class ChunkFetcher {
         // Without a limit, the window suffices for a byte in each nanosecond.
         long inFlightBytes = bytesPerSecond == 0 ? roundTripNanos : (long) (bytesPerSecond / 1e9 * roundTripNanos);
         // Jitter, loss and limits on each flow make a link slower than its shortest round trip predicts.
-        long probedConnectionCount = Math.min(MAX_PROBED_CONNECTION_COUNT, copy.getSenderWaitNanos() / SENDER_WAIT_NANOS_PER_CONNECTION);
+        long probedConnectionCount =
+                Math.min(MAX_PROBED_CONNECTION_COUNT, copy.getSenderWaitNanos() / SENDER_WAIT_NANOS_PER_CONNECTION);
         inFlightBytes = Math.max(inFlightBytes, probedConnectionCount * IN_FLIGHT_BYTES_PER_CONNECTION);
         int windowChunkCount =
                 Math.clamp(2 * inFlightBytes / ChunkBuffers.CAPACITY_BYTES, MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS);

@@ -59,12 +59,15 @@ final class SlowCommitDetector {
     }
 
     private void finishInterval(long latencyNanos) {
-        boolean isSlow = isCopyRunning && baselineCount >= MIN_BASELINE_INTERVAL_COUNT && latencyNanos > TOLERANCE_FACTOR * computeBaselineNanos() + TOLERANCE_NANOS;
+        boolean isSlow = isCopyRunning
+                && baselineCount >= MIN_BASELINE_INTERVAL_COUNT
+                && latencyNanos > TOLERANCE_FACTOR * computeBaselineNanos() + TOLERANCE_NANOS;
         if (!isCopyRunning || baselineCount < MIN_BASELINE_INTERVAL_COUNT || slownessScore >= MIN_RATE_SCORE) {
             baselineLatencies[(int) (baselineCount++ % BASELINE_INTERVAL_COUNT)] = latencyNanos;
         }
         slowIntervalCount += isSlow ? 1 : 0;
-        slownessScore = Math.clamp(slownessScore + (isSlow ? SLOW_INTERVAL_WEIGHT : -1L), 0, MIN_RATE_SCORE + SLOW_INTERVAL_WEIGHT);
+        slownessScore = Math.clamp(
+                slownessScore + (isSlow ? SLOW_INTERVAL_WEIGHT : -1L), 0, MIN_RATE_SCORE + SLOW_INTERVAL_WEIGHT);
     }
 
     private long computeBaselineNanos() {

@@ -1,13 +1,14 @@
 package io.shardgate.storage.replication;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.shardgate.storage.runtime.CopyRateController;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.storage.runtime.CopyRateController;
 import java.util.Random;
 import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The detector and the rate controller in a closed loop, on a group whose commits have random stalls. */
 class SlowCommitDetectorTest {
@@ -29,7 +30,8 @@ class SlowCommitDetectorTest {
 
     @Test
     void rateSettlesBelowThePointAtWhichCommitsBecomeSlow() {
-        assertThat(measureMeanRate(rate -> rate > 100_000_000 ? 10 * MILLISECOND : MILLISECOND)).isBetween(70_000_000L, 100_000_000L);
+        assertThat(measureMeanRate(rate -> rate > 100_000_000 ? 10 * MILLISECOND : MILLISECOND))
+                .isBetween(70_000_000L, 100_000_000L);
     }
 
     @Test
