@@ -16,6 +16,7 @@ import io.shardgate.coordinator.admin.TopologyCommands;
 import io.shardgate.coordinator.balance.Balancer;
 import io.shardgate.coordinator.balance.MoveScheduler;
 import io.shardgate.coordinator.health.ReachabilityMonitor;
+import io.shardgate.coordinator.health.SlowPrimaryMonitor;
 import io.shardgate.coordinator.membership.DirectoryAdvice;
 import io.shardgate.coordinator.membership.GroupSupervisor;
 import io.shardgate.coordinator.membership.GroupSupervisors;
@@ -49,6 +50,7 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
 import io.shardgate.core.message.SurveyMessage.SurveyReply;
+import io.shardgate.core.message.TimingMessage.TimingReport;
 import io.shardgate.core.runtime.Peer;
 import java.util.List;
 import java.util.Optional;
@@ -72,6 +74,7 @@ final class ElectedCoordinator {
     private final StatusBuilder statusBuilder;
     private final LinkFaultService linkFaults;
     private final ReachabilityMonitor reachability;
+    private final SlowPrimaryMonitor slowPrimaries;
     private final AdminService adminService;
 
     ElectedCoordinator(
@@ -113,7 +116,8 @@ final class ElectedCoordinator {
                 placement,
                 poolCommands);
 
-        reachability = new ReachabilityMonitor(context, state, supervisors);
+        slowPrimaries = new SlowPrimaryMonitor(context, state, supervisors);
+        reachability = new ReachabilityMonitor(context, state, supervisors, slowPrimaries);
         linkFaults = new LinkFaultService(context);
         adminService = new AdminService(
                 context,
@@ -154,6 +158,9 @@ final class ElectedCoordinator {
                 reachability.addRouter(sender, request.routerId());
             }
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
+            case TimingReport report ->
+                Optional.ofNullable(registry.findNode(sender))
+                        .ifPresent(node -> slowPrimaries.handleReport(node, report));
             case PrimaryAlert alert -> reachability.handleAlert(sender, alert);
             case SurveyReply reply -> reachability.handleReply(sender, reply);
             case AdminRequest request -> adminService.handleRequest(sender, request);

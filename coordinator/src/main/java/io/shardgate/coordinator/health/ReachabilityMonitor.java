@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Changes a primary that works for its followers and for the coordinator, but that routers cannot reach. A router's alert
+ * Changes a primary that works for its followers and for the coordinator, but that routers reach slowly or not at all. A router's alert
  * only starts a {@link RouterSurvey}, whose result decides. See journal/unreachable-primary.md.
  */
 public final class ReachabilityMonitor {
@@ -62,14 +62,20 @@ public final class ReachabilityMonitor {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final GroupSupervisors supervisors;
+    private final SlowPrimaryMonitor slowPrimaries;
     private final Map<Peer, String> routerIdsByPeer = new LinkedHashMap<>();
     private final Map<Integer, GroupHistory> historiesByGroupId = new HashMap<>();
     private final Map<Long, RunningSurvey> surveysById = new HashMap<>();
 
-    public ReachabilityMonitor(CoordinatorContext context, ClusterState state, GroupSupervisors supervisors) {
+    public ReachabilityMonitor(
+            CoordinatorContext context,
+            ClusterState state,
+            GroupSupervisors supervisors,
+            SlowPrimaryMonitor slowPrimaries) {
         this.context = context;
         this.state = state;
         this.supervisors = supervisors;
+        this.slowPrimaries = slowPrimaries;
     }
 
     public void addRouter(Peer router, String routerId) {
@@ -139,8 +145,10 @@ public final class ReachabilityMonitor {
         startSurvey(group, history.alertsByRouterId, survey -> {
             history.nextSurveyMillis = context.getMillis() + SURVEY_INTERVAL_MILLIS;
             long heartbeatDelayMillis = history.probedPrimaryHeartbeatMillis - startMillis;
-            boolean wasResponsive = heartbeatDelayMillis >= HEARTBEAT_MARGIN_MILLIS
-                    && heartbeatDelayMillis <= RouterSurvey.PROBE_TIMEOUT_MILLIS
+            boolean hasNoProbeTimedOut = context.getMillis() - startMillis < RouterSurvey.PROBE_TIMEOUT_MILLIS;
+            boolean wasResponsive = (hasNoProbeTimedOut
+                            || (heartbeatDelayMillis >= HEARTBEAT_MARGIN_MILLIS
+                                    && heartbeatDelayMillis <= RouterSurvey.PROBE_TIMEOUT_MILLIS))
                     && !primary.hasStalledWithin(2 * SURVEY_TIMEOUT_MILLIS);
             if (wasResponsive && term == group.getAllocatedTerm() && group.isServing() && isListed(group)) {
                 evaluateSurvey(group, survey, startMillis);
@@ -164,22 +172,31 @@ public final class ReachabilityMonitor {
         GroupHistory history = getHistory(group);
         GroupSupervisor supervisor = supervisors.getSupervisor(group);
         String primaryId = group.getPrimaryId();
+        boolean isReached =
+                supervisor.listSuccessorIds().stream().noneMatch(nodeId -> survey.isBetter(nodeId, primaryId));
+        if (isReached && areRoundTripsComparable(group)) {
+            survey.dropSlowAnswers();
+        }
         String successorId = supervisor.listSuccessorIds().stream()
                 .filter(nodeId -> canTakeOver(nodeId) && survey.isBetter(nodeId, primaryId))
                 .max(Comparator.comparingInt(
                         nodeId -> survey.countRouters(nodeId, primaryId) - survey.countRouters(primaryId, nodeId)))
                 .orElse(null);
         if (successorId == null || supervisor.isSwitching()) {
+            history.minorityVerdictMillis = CoordinatorContext.NEVER;
             return;
         }
         long nowMillis = context.getMillis();
         int gainCount = survey.countRouters(successorId, primaryId);
-        boolean isConfirmed = 2 * gainCount > survey.getRouterCount()
+        boolean isConfirmed = (!isReached && 2 * gainCount > survey.getRouterCount())
                 || nowMillis - history.minorityVerdictMillis <= ALERT_VALIDITY_MILLIS;
         if (!isConfirmed) {
             history.minorityVerdictMillis = nowMillis;
-            history.nextSurveyMillis = nowMillis;
-            surveyIfDue(group);
+            // Slow answers end a survey early, so their confirmation waits for the next alert.
+            if (!isReached) {
+                history.nextSurveyMillis = nowMillis;
+                surveyIfDue(group);
+            }
         } else if (gainCount > 1 || startMillis >= ROUTER_DISCOVERY_MILLIS) {
             boolean isRepeated = nowMillis - history.switchedAtMillis < 2 * MAX_BACKOFF_MILLIS;
             history.backoffMillis =
@@ -187,11 +204,26 @@ public final class ReachabilityMonitor {
             history.switchedAtMillis = nowMillis;
             history.nextSurveyMillis = nowMillis + history.backoffMillis;
             supervisor.startAutomaticSwitchover(
-                    successorId, gainCount + " of " + survey.getRouterCount() + " routers cannot reach " + primaryId);
+                    successorId,
+                    gainCount + " of " + survey.getRouterCount()
+                            + (isReached
+                                    ? " routers reach " + primaryId + " slowly"
+                                    : " routers cannot reach " + primaryId));
             if (history.recheckedNodeIds.add(primaryId)) {
                 markUnreachable(group, primaryId, new TreeMap<>(history.alertsByRouterId));
             }
         }
+    }
+
+    /** Returns whether neither the primary's load nor its region explains a longer round trip to it. */
+    private boolean areRoundTripsComparable(Group group) {
+        Node primary = group.findServingPrimary();
+        return primary != null
+                && slowPrimaries.hasSpareCapacity(group, primary)
+                && group.listNodes(node -> node.toMember()
+                                .getLocation()
+                                .isInOtherRegion(primary.toMember().getLocation()))
+                        .isEmpty();
     }
 
     private boolean canTakeOver(String nodeId) {
@@ -206,6 +238,9 @@ public final class ReachabilityMonitor {
                 RECHECK_INTERVAL_MILLIS,
                 () -> startSurvey(group, alertsByRouterId, survey -> {
                     boolean isMember = isListed(group) && group.getMembership().hasMember(nodeId);
+                    if (areRoundTripsComparable(group)) {
+                        survey.dropSlowAnswers();
+                    }
                     if (isMember && survey.isBetter(group.getPrimaryId(), nodeId)) {
                         markUnreachable(group, nodeId, alertsByRouterId);
                     } else {

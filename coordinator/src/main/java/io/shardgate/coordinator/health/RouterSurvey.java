@@ -25,6 +25,8 @@ final class RouterSurvey {
     static final int MAX_SMALL_FLEET_SIZE = 2;
 
     private static final int SAMPLE_SIZE = 16;
+    private static final int MIN_SLOW_RATIO = 3;
+    private static final long MIN_SLOW_EXCESS_MICROS = 40_000;
 
     /** The routers that have sent an alert, or the others. Each sampled one represents an equal share of them. */
     private static final class Stratum {
@@ -35,6 +37,20 @@ final class RouterSurvey {
     private record Answer(Stratum stratum, List<MemberLatency> members) {
         boolean hasReached(String nodeId) {
             return members.stream().anyMatch(member -> member.nodeId().equals(nodeId));
+        }
+
+        Answer dropSlowMembers() {
+            long limitMicros = MIN_SLOW_EXCESS_MICROS
+                    + MIN_SLOW_RATIO
+                            * members.stream()
+                                    .mapToLong(MemberLatency::roundTripMicros)
+                                    .min()
+                                    .orElse(0);
+            return new Answer(
+                    stratum,
+                    members.stream()
+                            .filter(member -> member.roundTripMicros() <= limitMicros)
+                            .toList());
         }
     }
 
@@ -71,6 +87,11 @@ final class RouterSurvey {
         if (stratum != null) {
             answers.add(new Answer(stratum, reply.members()));
         }
+    }
+
+    /** From now on, a member that answered a router far more slowly than another member counts as not reached by it. */
+    void dropSlowAnswers() {
+        answers.replaceAll(Answer::dropSlowMembers);
     }
 
     boolean isComplete() {

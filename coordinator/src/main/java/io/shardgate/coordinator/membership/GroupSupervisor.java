@@ -182,6 +182,27 @@ public final class GroupSupervisor {
         startSwitchover(0, nodeId, reason);
     }
 
+    /**
+     * Allocates a term without first asking the primary to finish its writes, which a slow one may not do in time. Returns false
+     * unless both followers could serve without it. {@code reason} is as in {@link #startAutomaticSwitchover}.
+     */
+    public boolean replaceSlowPrimary(String reason) {
+        List<String> successorIds = listSuccessorIds().stream()
+                .filter(nodeId -> !isDamaged(nodeId) && getSpaceLevel(nodeId) == SpaceLevel.NORMAL)
+                .toList();
+        if (successorIds.size() < 2
+                || !group.listNodes(node -> node.lag.isLagHigh()).isEmpty()
+                || isSwitching()
+                || !canAllocateTerm()) {
+            return false;
+        }
+        context.metrics.switchovers.accept(1);
+        allocateTerm(
+                "switchover, because " + reason,
+                new Preference(successorIds.getFirst(), group.getPrimaryId(), PLANNED_WAIT_MILLIS));
+        return true;
+    }
+
     private void startSwitchover(long requestId, String nodeId, String reason) {
         long deadlineMillis = context.getMillis() + SWITCHOVER_TIMEOUT_MILLIS;
         switchover = new Switchover(requestId, group.getAllocatedTerm(), nodeId, deadlineMillis, reason);
