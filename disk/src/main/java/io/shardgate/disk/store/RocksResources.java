@@ -55,7 +55,7 @@ final class RocksResources implements AutoCloseable {
     /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 10 GB. */
     RocksResources(long memoryBytes, long volumeBytes) throws IOException {
         NativeLibrary.loadLibrary();
-        memtableBudgetBytes = Math.min(memoryBytes / 4, Math.max(volumeBytes / 48, 1 << 20));
+        memtableBudgetBytes = Math.min(memoryBytes / 8 * 3, Math.max(volumeBytes / 48, 1 << 20));
         int compactionThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
         Env.getDefault().setBackgroundThreads(compactionThreadCount, Priority.LOW);
         Env.getDefault().setBackgroundThreads(1, Priority.HIGH);
@@ -153,6 +153,8 @@ final class RocksResources implements AutoCloseable {
     private Options createReadOptions(Cache cache, org.rocksdb.Logger logger) {
         BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
                 .setBlockCache(cache)
+// A quarter of the default index size, and fewer device reads for a player's pages.
+.setBlockSize(16 << 10)
                 .setFilterPolicy(registerReference(new BloomFilter(10)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
@@ -190,7 +192,7 @@ final class RocksResources implements AutoCloseable {
 
     private void configureWrites(Options options, Cache cache, long memoryBytes) {
         long memtableBytes = Math.min(MAX_MEMTABLE_BYTES, memtableBudgetBytes);
-        options.setWriteBufferManager(registerReference(new WriteBufferManager(memoryBytes / 2, cache)))
+        options.setWriteBufferManager(registerReference(new WriteBufferManager(memoryBytes / 4 * 3, cache)))
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(4)
                 // One thread writes. Without concurrent inserts, the skip list resumes from the previous position.
@@ -206,7 +208,7 @@ final class RocksResources implements AutoCloseable {
                 .setTargetFileSizeMultiplier(2)
                 // Each compaction of level 0 rewrites the whole next level, so that level holds only a few flushes.
                 .setMaxBytesForLevelBase(
-                        Math.clamp(memtableBudgetBytes / 2, TABLE_FILE_BYTES / 8, 4 * MAX_MEMTABLE_BYTES))
+                        Math.clamp(memtableBudgetBytes, TABLE_FILE_BYTES / 8, 4 * MAX_MEMTABLE_BYTES))
                 // A file below level 0 holds one table, so files of ascending keys change level without a rewrite.
                 .setSstPartitionerFactory(registerReference(new SstPartitionerFixedPrefixFactory(1)))
                 .setMaxBackgroundJobs(3)

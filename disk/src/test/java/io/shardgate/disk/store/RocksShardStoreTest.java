@@ -304,8 +304,8 @@ class RocksShardStoreTest {
 
     @Test
     void flushesLargestMemtableAtBudget() throws IOException {
-        writeRows(store, 3000);
-        writeRows(fixture.catalog().openStore(new StoreId(8, 0)), 1500);
+        writeRows(store, 4500);
+        writeRows(fixture.catalog().openStore(new StoreId(8, 0)), 2250);
         await().until(() -> !listFiles(directory, ".sst").isEmpty());
         assertThat(listFiles(directory, ".sst")).singleElement().asString().contains("shard-7-");
     }
