@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowVisitor;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -52,9 +54,27 @@ public final class DiskFixtures {
         store.applyBatch(changes, store.getAppliedSequence() + 1);
     }
 
+    public static byte[] readRow(ShardStore store, byte[] key) {
+        StoreSnapshot snapshot = store.openSnapshot();
+        try {
+            return snapshot.getRow(key);
+        } finally {
+            snapshot.closeSnapshot();
+        }
+    }
+
+    public static void scanRows(ShardStore store, byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+        StoreSnapshot snapshot = store.openSnapshot();
+        try {
+            snapshot.scanRows(fromKey, toKey, visitor);
+        } finally {
+            snapshot.closeSnapshot();
+        }
+    }
+
     public static List<String> listKeys(ShardStore store) {
         List<String> keys = new ArrayList<>();
-        store.scanRows(new byte[0], new byte[] {-1, -1}, (key, _) -> keys.add(new String(key, UTF_8)));
+        scanRows(store, new byte[0], new byte[] {-1, -1}, (key, _) -> keys.add(new String(key, UTF_8)));
         return keys;
     }
 

@@ -1,6 +1,7 @@
 package io.shardgate.disk;
 
 import static io.shardgate.disk.DiskFixtures.openDisk;
+import static io.shardgate.disk.DiskFixtures.scanRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,7 +77,8 @@ class ReadHangTest {
                 store.applyBatch(List.of(DiskFixtures.createPut(new byte[] {'k'}, new byte[] {1})), 1);
                 store.flushStore();
                 CompletableFuture<Thread> reader = new CompletableFuture<>();
-                readers.execute(() -> store.scanRows(
+                readers.execute(() -> scanRows(
+                        store,
                         new byte[] {'a'},
                         new byte[] {'z'},
                         (_, _) -> reader.complete(Thread.currentThread()) && release.join()));

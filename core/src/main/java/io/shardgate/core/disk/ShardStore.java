@@ -1,7 +1,6 @@
 package io.shardgate.core.disk;
 
 import io.shardgate.core.row.RowChange;
-import io.shardgate.core.row.RowVisitor;
 import io.shardgate.core.topology.CheckpointLocation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,26 +12,11 @@ import org.jspecify.annotations.Nullable;
  * {@link #findDamage} reports some. A damaged store can still be closed.
  */
 public interface ShardStore {
-    /** Returned, and compared by identity, when {@link #getRowIfCached} would, or probably would, need the disk. */
-    @SuppressWarnings("MutablePublicArray")
-    byte[] NOT_CACHED = new byte[0];
-
     /** Returns the sequence of the last applied batch. Does not block. */
     long getAppliedSequence();
 
-    /** Returns the row, null if it is absent, or {@link #NOT_CACHED}. Does not block. */
-    byte @Nullable [] getRowIfCached(byte[] key);
-
-    byte @Nullable [] getRow(byte[] key);
-
-    /** Visits the rows from {@code fromKey}, inclusive, to {@code toKey}, exclusive. */
-    void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor);
-
     /** Applies {@code changes} in order and records {@code sequence}, atomically but not durably. */
     void applyBatch(List<RowChange> changes, long sequence);
-
-    /** Like {@link #applyBatch}, but returns false and applies nothing where that would block. */
-    boolean tryApplyBatch(List<RowChange> changes, long sequence);
 
     /** Makes the batches applied before the call durable. */
     void flushStore();

@@ -153,8 +153,8 @@ final class RocksResources implements AutoCloseable {
     private Options createReadOptions(Cache cache, org.rocksdb.Logger logger) {
         BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
                 .setBlockCache(cache)
-// A quarter of the default index size, and fewer device reads for a player's pages.
-.setBlockSize(16 << 10)
+                // A quarter of the default index size, and fewer device reads for a player's pages.
+                .setBlockSize(16 << 10)
                 .setFilterPolicy(registerReference(new BloomFilter(10)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
@@ -207,8 +207,7 @@ final class RocksResources implements AutoCloseable {
                 .setTargetFileSizeBase(TABLE_FILE_BYTES / 8)
                 .setTargetFileSizeMultiplier(2)
                 // Each compaction of level 0 rewrites the whole next level, so that level holds only a few flushes.
-                .setMaxBytesForLevelBase(
-                        Math.clamp(memtableBudgetBytes, TABLE_FILE_BYTES / 8, 4 * MAX_MEMTABLE_BYTES))
+                .setMaxBytesForLevelBase(Math.clamp(memtableBudgetBytes, TABLE_FILE_BYTES / 8, 4 * MAX_MEMTABLE_BYTES))
                 // A file below level 0 holds one table, so files of ascending keys change level without a rewrite.
                 .setSstPartitionerFactory(registerReference(new SstPartitionerFixedPrefixFactory(1)))
                 .setMaxBackgroundJobs(3)

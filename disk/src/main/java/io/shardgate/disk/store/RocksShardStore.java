@@ -5,12 +5,13 @@ import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.row.RowChange;
-import io.shardgate.core.row.RowVisitor;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -26,8 +27,8 @@ final class RocksShardStore implements ShardStore {
     private final StoreCalls calls;
     private final StoreSizes sizes;
     private final StoreWriter writer;
-    private final StoreReader reader;
     private final StoreCompactor compactor;
+    private final Set<RocksStoreSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
     RocksShardStore(StoreId storeId, Path directory, boolean isNew, StoreContext context, Runnable closeListener)
             throws RocksDBException {
@@ -40,9 +41,7 @@ final class RocksShardStore implements ShardStore {
             integrity = new StoreIntegrity(storeId, directory, database, context);
             calls = new StoreCalls(database, integrity, directory, context.readHangs());
             sizes = new StoreSizes(database, context.maintenance());
-            LargestKeys largestKeys = new LargestKeys(database);
-            writer = new StoreWriter(context, database, sizes, largestKeys);
-            reader = new StoreReader(calls, writer, largestKeys, context.compressor());
+            writer = new StoreWriter(context, database, sizes);
             compactor = new StoreCompactor(resources, calls, writer, sizes);
             sizes.updateSizes();
         } catch (RocksDBException | RuntimeException e) {
@@ -58,22 +57,7 @@ final class RocksShardStore implements ShardStore {
 
     @Override
     public long getSizeBytes() {
-        return sizes.getSizeBytes() + writer.getStagedRows().getUsedBytes();
-    }
-
-    @Override
-    public byte @Nullable [] getRowIfCached(byte[] key) {
-        return reader.findRow(key, true);
-    }
-
-    @Override
-    public byte @Nullable [] getRow(byte[] key) {
-        return reader.findRow(key, false);
-    }
-
-    @Override
-    public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
-        reader.scanRows(fromKey, toKey, visitor);
+        return sizes.getSizeBytes();
     }
 
     @Override
@@ -82,11 +66,6 @@ final class RocksShardStore implements ShardStore {
             calls.throwBackgroundFailure();
             writer.applyBatch(changes, sequence);
         });
-    }
-
-    @Override
-    public boolean tryApplyBatch(List<RowChange> changes, long sequence) {
-        return calls.isWritable() && writer.tryApplyBatch(changes, sequence);
     }
 
     @Override
@@ -101,7 +80,6 @@ final class RocksShardStore implements ShardStore {
     public CheckpointLocation createCheckpoint() {
         return calls.callOperation("create a checkpoint of", () -> {
             integrity.throwIfDamaged();
-            writer.writeStagedRows();
             context.maintenance().provideFlushSpace();
             context.maintenance().getReserve().releaseForMetadata(SpaceReserve.STORE_METADATA_BYTES);
             sizes.markStale();
@@ -119,7 +97,12 @@ final class RocksShardStore implements ShardStore {
 
     @Override
     public StoreSnapshot openSnapshot() {
-        return calls.callOperation("open a snapshot of", () -> writer.openSnapshot(reader));
+        return calls.callOperation("open a snapshot of", () -> {
+            RocksStoreSnapshot snapshot = writer.callBetweenBatches(
+                    sequence -> new RocksStoreSnapshot(calls, context.compressor(), sequence, openSnapshots::remove));
+            openSnapshots.add(snapshot);
+            return snapshot;
+        });
     }
 
     @Override
@@ -137,7 +120,7 @@ final class RocksShardStore implements ShardStore {
         if (calls.getGuard().markClosed()) {
             compactor.abortCompactions();
             calls.getGuard().waitForCalls();
-            reader.releaseSnapshots();
+            openSnapshots.forEach(RocksStoreSnapshot::releaseSnapshot);
             RocksDatabaseCloser.closeDatabase(database);
             sizes.clearUnflushedBytes();
             closeListener.run();
@@ -150,10 +133,6 @@ final class RocksShardStore implements ShardStore {
 
     StoreCompactor getCompactor() {
         return compactor;
-    }
-
-    long getUnflushedBytes() {
-        return sizes.getUnflushedBytes() + writer.getStagedRows().getUsedBytes();
     }
 
     void updateSizesIfStale() {

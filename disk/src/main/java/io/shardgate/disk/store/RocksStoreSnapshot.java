@@ -9,10 +9,16 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
 /** A RocksDB snapshot, which any number of threads may read at once. */
 final class RocksStoreSnapshot implements StoreSnapshot {
+    /** Covers the pages of most players in one read. RocksDB trims it at the end of the scanned range. */
+    private static final int READAHEAD_BYTES = 128 << 10;
+
     private final StoreCalls calls;
     private final ValueCompressor compressor;
     private final long sequence;
@@ -54,17 +60,8 @@ final class RocksStoreSnapshot implements StoreSnapshot {
     @Override
     public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
         guard.beginCall();
-        try (ReadOptions options =
-                new ReadOptions().setSnapshot(snapshot).setFillCache(RowReader.hasCommonPrefix(fromKey, toKey))) {
-            calls.runRead(
-                    "scan",
-                    () -> StoreReader.iterateRows(
-                            calls.getDatabase(),
-                            options,
-                            fromKey,
-                            toKey,
-                            (key, value) -> !Arrays.equals(key, SequenceRow.KEY)
-                                    && visitor.visitRow(key, compressor.decodeValue(key, value))));
+        try {
+            calls.runRead("scan", () -> iterateRows(fromKey, toKey, visitor));
         } finally {
             guard.endCall();
         }
@@ -83,5 +80,26 @@ final class RocksStoreSnapshot implements StoreSnapshot {
         lookupOptions.close();
         calls.getDatabase().releaseSnapshot(snapshot);
         releaseListener.accept(this);
+    }
+
+    private void iterateRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) throws RocksDBException {
+        boolean isPrefixScan = RowReader.hasCommonPrefix(fromKey, toKey);
+        try (Slice upperBound = new Slice(toKey);
+                ReadOptions options = new ReadOptions()
+                        .setSnapshot(snapshot)
+                        .setIterateUpperBound(upperBound)
+                        .setTotalOrderSeek(!isPrefixScan)
+                        .setFillCache(isPrefixScan)
+                        .setReadaheadSize(isPrefixScan ? READAHEAD_BYTES : 0);
+                RocksIterator iterator = calls.getDatabase().newIterator(options)) {
+            for (iterator.seek(fromKey); iterator.isValid(); iterator.next()) {
+                byte[] key = iterator.key();
+                if (Arrays.equals(key, SequenceRow.KEY)
+                        || !visitor.visitRow(key, compressor.decodeValue(key, iterator.value()))) {
+                    return;
+                }
+            }
+            iterator.status();
+        }
     }
 }

@@ -43,14 +43,6 @@ final class StoreCalls {
         return guard;
     }
 
-    StoreIntegrity getIntegrity() {
-        return integrity;
-    }
-
-    boolean isWritable() {
-        return !guard.isClosed() && backgroundFailure == null;
-    }
-
     void throwBackgroundFailure() throws RocksDBException {
         RocksDBException failure = backgroundFailure;
         if (failure != null) {
@@ -78,16 +70,6 @@ final class StoreCalls {
             operation.runOperation();
             return true;
         });
-    }
-
-    /** Reads a row that may need the disk. The caller keeps the database open. */
-    byte @Nullable [] readRow(byte[] key) throws RocksDBException {
-        readHangs.beginRead(directory);
-        try {
-            return database.get(key);
-        } finally {
-            readHangs.endRead();
-        }
     }
 
     void runRead(String name, Operation operation) {

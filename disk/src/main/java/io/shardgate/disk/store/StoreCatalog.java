@@ -100,7 +100,7 @@ public final class StoreCatalog implements AutoCloseable {
         int backlog = 0;
         for (RocksShardStore store : openStoresById.values()) {
             sizeBytes += store.getSizeBytes();
-            unflushedBytes += store.getUnflushedBytes();
+            unflushedBytes += store.getSizes().getUnflushedBytes();
             backlog = Math.max(backlog, store.getSizes().getBacklog());
         }
         return new Usage(openStoresById.size(), sizeBytes, unflushedBytes, backlog);

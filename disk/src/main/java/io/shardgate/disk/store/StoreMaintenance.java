@@ -43,11 +43,6 @@ final class StoreMaintenance implements AutoCloseable {
         resources.setErrorListener(diagnosisThread::requestRun);
     }
 
-    /** Returns one store's equal share of the node's memory for {@link StagedRows}. */
-    long getStagingLimitBytes() {
-        return Math.min(StagedRows.MAX_CAPACITY_BYTES, memtableBudgetBytes / 2 / Math.max(1, openStores.size()));
-    }
-
     void recordWrite(long byteCount) {
         if (uncheckedBytes.addAndGet(byteCount) > memtableBudgetBytes / CHECKS_PER_BUDGET) {
             memoryThread.requestRun();

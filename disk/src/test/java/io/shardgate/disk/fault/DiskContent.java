@@ -1,5 +1,7 @@
 package io.shardgate.disk.fault;
 
+import static io.shardgate.disk.DiskFixtures.readRow;
+import static io.shardgate.disk.DiskFixtures.scanRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,8 +58,8 @@ record DiskContent(Map<String, Optional<Integer>> stateFiles, LogContent log, Ma
         /** Lookups use the filters, which a scan does not, so this does both. */
         static RowSet readRows(ShardStore store) {
             Map<String, Integer> values = new TreeMap<>();
-            store.scanRows(new byte[0], new byte[] {-1}, (key, value) -> {
-                assertThat(store.getRow(key)).isEqualTo(value);
+            scanRows(store, new byte[0], new byte[] {-1}, (key, value) -> {
+                assertThat(readRow(store, key)).isEqualTo(value);
                 values.put(new String(key, UTF_8), Arrays.hashCode(value));
                 return true;
             });

@@ -3,6 +3,7 @@ package io.shardgate.disk.fault;
 import static io.shardgate.disk.DiskFixtures.createKey;
 import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.listKeys;
+import static io.shardgate.disk.DiskFixtures.readRow;
 import static io.shardgate.disk.DiskFixtures.waitForState;
 import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,7 +63,7 @@ class PersistentErrorTest extends InterceptorTestBase {
     @Test
     void reportsUnreadableStoreAsDamagedAndQuarantinesIt() {
         interceptor.failCalls(STORE_PATH_PART, FileInterceptor.EIO, READS);
-        assertThatThrownBy(() -> store.getRow(createKey(50))).isInstanceOf(StoreDamageException.class);
+        assertThatThrownBy(() -> readRow(store, createKey(50))).isInstanceOf(StoreDamageException.class);
         store.closeStore();
         assertThatThrownBy(() -> node.disk.openStore(STORE_ID)).isInstanceOf(StoreDamageException.class);
         assertThat(listKeys(node.disk.openStore(OTHER_STORE_ID))).hasSize(ROW_COUNT);
@@ -82,7 +83,7 @@ class PersistentErrorTest extends InterceptorTestBase {
     @Test
     void reportsNoDamageIfWholeDeviceFails() {
         interceptor.failCalls("", FileInterceptor.EIO, READS);
-        assertThatThrownBy(() -> store.getRow(createKey(50))).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> readRow(store, createKey(50))).isInstanceOf(UncheckedIOException.class);
         assertFailsWithoutDamage();
     }
 

@@ -10,6 +10,8 @@ import static io.shardgate.disk.DiskFixtures.getTotalBytes;
 import static io.shardgate.disk.DiskFixtures.invertByte;
 import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.listKeys;
+import static io.shardgate.disk.DiskFixtures.readRow;
+import static io.shardgate.disk.DiskFixtures.scanRows;
 import static io.shardgate.disk.DiskFixtures.writeRows;
 import static io.shardgate.disk.store.FieldKeys.createFieldKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -20,6 +22,7 @@ import static org.awaitility.Awaitility.await;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowChange.Kind;
 import io.shardgate.core.topology.CheckpointLocation;
@@ -91,22 +94,19 @@ class RocksShardStoreTest {
             assertThat(store.getAppliedSequence()).isEqualTo(sequence);
             for (int i = 0; i < 30; i++) {
                 byte[] key = createShortKey(random);
-                assertCachedRow(key, model.get(key));
-                assertThat(store.getRow(key)).isEqualTo(model.get(key));
+                assertThat(readRow(store, key)).isEqualTo(model.get(key));
             }
         }
         List<byte[]> scannedKeys = new ArrayList<>();
-        store.scanRows(new byte[0], new byte[] {-1}, (key, _) -> scannedKeys.add(key));
+        scanRows(store, new byte[0], new byte[] {-1}, (key, _) -> scannedKeys.add(key));
         assertThat(scannedKeys)
                 .containsExactlyElementsOf(model.headMap(new byte[] {-1}).keySet());
     }
 
-    /** Small rows stay staged for many batches, so lookups and scans merge them with those in RocksDB. */
     @Test
-    void matchesSortedMapModelWithStagedRows() {
+    void matchesSortedMapModelInRangeScans() {
         Random random = new Random(2);
         TreeMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
-        int directCount = 0;
         for (int sequence = 1; sequence <= 3_000; sequence++) {
             List<RowChange> changes = new ArrayList<>();
             for (int i = 0; i < 10; i++) {
@@ -115,25 +115,19 @@ class RocksShardStoreTest {
                 changes.add(RowChange.createChange(key, value));
                 model.compute(key, (_, _) -> value);
             }
-            if (store.tryApplyBatch(changes, sequence)) {
-                directCount++;
-            } else {
-                assertThat(store.getAppliedSequence()).isEqualTo(sequence - 1);
-                store.applyBatch(changes, sequence);
-            }
+            store.applyBatch(changes, sequence);
             int objectId = random.nextInt(40);
             byte[] fromKey = createFieldKey(objectId, random.nextInt(50));
             byte[] toKey = createFieldKey(objectId + random.nextInt(2), 50 + random.nextInt(50));
             List<byte[]> scannedKeys = new ArrayList<>();
             List<byte[]> scannedValues = new ArrayList<>();
-            store.scanRows(fromKey, toKey, (key, value) -> scannedKeys.add(key) && scannedValues.add(value));
+            scanRows(store, fromKey, toKey, (key, value) -> scannedKeys.add(key) && scannedValues.add(value));
             assertThat(scannedKeys.toArray())
                     .isEqualTo(model.subMap(fromKey, toKey).keySet().toArray());
             assertThat(scannedValues.toArray())
                     .isEqualTo(model.subMap(fromKey, toKey).values().toArray());
-            assertThat(store.getRow(fromKey)).isEqualTo(model.get(fromKey));
+            assertThat(readRow(store, fromKey)).isEqualTo(model.get(fromKey));
         }
-        assertThat(directCount).isBetween(2_900, 2_998);
     }
 
     private static byte[] createShortKey(Random random) {
@@ -142,14 +136,6 @@ class RocksShardStoreTest {
             key[i] = (byte) (random.nextInt(6) - 3);
         }
         return key;
-    }
-
-    @SuppressWarnings("ReferenceEquality") // NOT_CACHED is compared by identity.
-    private void assertCachedRow(byte[] key, byte[] expected) {
-        byte[] value = store.getRowIfCached(key);
-        if (value != ShardStore.NOT_CACHED) {
-            assertThat(value).isEqualTo(expected);
-        }
     }
 
     /** Each file has rows of one prefix only, so a scan that wrongly used the prefix filters would skip the others. */
@@ -170,7 +156,7 @@ class RocksShardStoreTest {
 
     private List<String> scanKeys(String fromKey, String toKey) {
         List<String> keys = new ArrayList<>();
-        store.scanRows(encodeText(fromKey), encodeText(toKey), (key, _) -> keys.add(new String(key, UTF_8)));
+        scanRows(store, encodeText(fromKey), encodeText(toKey), (key, _) -> keys.add(new String(key, UTF_8)));
         return keys;
     }
 
@@ -178,7 +164,7 @@ class RocksShardStoreTest {
     void endsScanWhenVisitorReturnsFalse() {
         writeRows(store, 10);
         List<byte[]> keys = new ArrayList<>();
-        store.scanRows(createKey(3), createKey(9), (key, _) -> keys.add(key) && keys.size() < 2);
+        scanRows(store, createKey(3), createKey(9), (key, _) -> keys.add(key) && keys.size() < 2);
         assertThat(keys).containsExactly(createKey(3), createKey(4));
     }
 
@@ -188,28 +174,15 @@ class RocksShardStoreTest {
         writeRows(store, 30_000);
         store.flushStore();
         store.applyBatch(List.of(new RowChange(Kind.DISCARD_RANGE, createKey(100), createKey(5000))), 2);
-        assertCachedRow(createKey(100), null);
+        assertThat(readRow(store, createKey(100))).isNull();
         store.flushStore();
         ((RocksShardStore) store).getCompactor().reclaimSpace(Duration.ZERO);
         reopenStore();
-        assertThat(store.getRowIfCached(createKey(15_000))).isSameAs(ShardStore.NOT_CACHED);
-        assertThat(store.getRowIfCached(createKey(30_000))).isNull();
+        assertThat(readRow(store, createKey(30_000))).isNull();
         for (int i = 0; i < 30_000; i += 7) {
             byte[] expected = i >= 100 && i < 5000 ? null : createRandomBytes(i, VALUE_BYTES);
-            assertCachedRow(createKey(i), expected);
-            assertThat(store.getRow(createKey(i))).isEqualTo(expected);
-            assertThat(probeUntilCached(createKey(i))).isEqualTo(expected);
+            assertThat(readRow(store, createKey(i))).isEqualTo(expected);
         }
-    }
-
-    /** After many misses, the store searches its cache for only a sample of the lookups. */
-    @SuppressWarnings("ReferenceEquality")
-    private byte[] probeUntilCached(byte[] key) {
-        byte[] value = ShardStore.NOT_CACHED;
-        for (int i = 0; i < CacheProbePolicy.SAMPLE_INTERVAL && value == ShardStore.NOT_CACHED; i++) {
-            value = store.getRowIfCached(key);
-        }
-        return value;
     }
 
     @Test
@@ -299,7 +272,7 @@ class RocksShardStoreTest {
                                 .toList(),
                 2);
         await().untilAsserted(() -> assertThat(getTotalBytes(directory)).isLessThan(300L * VALUE_BYTES));
-        assertThat(store.getRow(createKey(2900))).isEqualTo(createRandomBytes(2900, VALUE_BYTES));
+        assertThat(readRow(store, createKey(2900))).isEqualTo(createRandomBytes(2900, VALUE_BYTES));
     }
 
     @Test
@@ -316,14 +289,16 @@ class RocksShardStoreTest {
         store.flushStore();
         invertByte(listFiles(directory, ".sst").getFirst(), 500_000);
         assertThatThrownBy(() -> listKeys(store)).isInstanceOf(StoreDamageException.class);
-        assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(i -> store.getRow(createKey(i))))
+        assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(i -> readRow(store, createKey(i))))
                 .isInstanceOf(StoreDamageException.class);
     }
 
     @Test
     void refusesCallsAfterClose() {
         writeRows(store, 1);
+        StoreSnapshot snapshot = store.openSnapshot();
         store.closeStore();
-        assertThatThrownBy(() -> store.getRowIfCached(createKey(0))).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(store::openSnapshot).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(() -> snapshot.getRow(createKey(0))).isInstanceOf(IllegalStateException.class);
     }
 }

@@ -6,6 +6,7 @@ import static io.shardgate.disk.DiskFixtures.encodeText;
 import static io.shardgate.disk.DiskFixtures.findFile;
 import static io.shardgate.disk.DiskFixtures.flipBits;
 import static io.shardgate.disk.DiskFixtures.listKeys;
+import static io.shardgate.disk.DiskFixtures.readRow;
 import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,10 +77,12 @@ class StoreIntegrityTest {
     @ValueSource(strings = {".sst", "MANIFEST-", "CURRENT"})
     void findsDamageThatCachesHide(String namePart) throws IOException {
         writeTable(100);
-        assertThat(listKeys(store)).hasSize(100);
+        IntStream.range(0, 100)
+                .forEach(i -> assertThat(readRow(store, createKey(i))).isNotNull());
         Path path = findFile(directory, namePart);
         flipBits(path, Files.size(path) / 2, 1);
-        assertThat(listKeys(store)).hasSize(100);
+        IntStream.range(0, 100)
+                .forEach(i -> assertThat(readRow(store, createKey(i))).isNotNull());
         assertThatThrownBy(() -> store.verifyNextFiles(Long.MAX_VALUE)).isInstanceOf(StoreDamageException.class);
         assertThat(store.findDamage()).contains(namePart);
     }

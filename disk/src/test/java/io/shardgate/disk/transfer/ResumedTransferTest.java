@@ -6,6 +6,7 @@ import static io.shardgate.disk.DiskFixtures.createRandomBytes;
 import static io.shardgate.disk.DiskFixtures.invertByte;
 import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.listKeys;
+import static io.shardgate.disk.DiskFixtures.readRow;
 import static io.shardgate.disk.DiskFixtures.waitForState;
 import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -189,7 +190,7 @@ class ResumedTransferTest {
         waitForState(copy, State.COMPLETED);
         ShardStore store = target.disk.installCopy(copy, STORE_ID);
         assertThat(listKeys(store)).hasSize(expectedRowCount);
-        assertThat(store.getRow(createKey(77))).isEqualTo(createRandomBytes(77, VALUE_BYTES));
+        assertThat(readRow(store, createKey(77))).isEqualTo(createRandomBytes(77, VALUE_BYTES));
     }
 
     private static Path findLargestTable(TransferNode node) throws IOException {

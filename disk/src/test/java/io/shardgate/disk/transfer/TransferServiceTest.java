@@ -8,6 +8,7 @@ import static io.shardgate.disk.DiskFixtures.encodeText;
 import static io.shardgate.disk.DiskFixtures.getTotalBytes;
 import static io.shardgate.disk.DiskFixtures.listFiles;
 import static io.shardgate.disk.DiskFixtures.listKeys;
+import static io.shardgate.disk.DiskFixtures.readRow;
 import static io.shardgate.disk.DiskFixtures.waitForState;
 import static io.shardgate.disk.DiskFixtures.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,16 +18,18 @@ import static org.awaitility.Awaitility.await;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.CheckpointCopy.State;
 import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.message.TransferMessage.ChunkReply;
 import io.shardgate.core.message.TransferMessage.ChunkRequest;
 import io.shardgate.core.message.TransferMessage.FileListReply;
 import io.shardgate.core.topology.CheckpointLocation;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,7 +80,7 @@ class TransferServiceTest {
                 ShardStore store = nodes.get(i).disk.installCopy(copies.get(i), STORE_ID);
                 assertThat(store.getAppliedSequence()).isEqualTo(2);
                 assertThat(listKeys(store)).hasSize(ROW_COUNT);
-                assertThat(store.getRow(createKey(77))).isEqualTo(createRandomBytes(77, VALUE_BYTES));
+                assertThat(readRow(store, createKey(77))).isEqualTo(createRandomBytes(77, VALUE_BYTES));
             }
         }
     }
@@ -112,19 +115,34 @@ class TransferServiceTest {
 
     /** An absent key is answered from the cache only if its filter partition is there. */
     @Test
-    void loadsFiltersIntoCache() {
+    void loadsFiltersIntoCache() throws IOException {
         ShardStore sourceStore = source.disk.openStore(STORE_ID);
-        writeRows(sourceStore, ROW_COUNT);
-        sourceStore.flushStore();
-        // RocksDB itself loads the filters of level 0, which now exceeds its size limit. Wait until its three files are
-        // compacted into one of rows and one with the sequence.
+        for (int i = 0; i < 2; i++) {
+            writeRows(sourceStore, 1);
+            sourceStore.flushStore();
+        }
+        // RocksDB itself loads the filters of level 0. Wait until its four files are compacted into one of rows and one
+        // with the sequence.
         await().until(() ->
                 listFiles(source.directory.resolve("live/stores"), ".sst").size() == 2);
         location = source.resolveLocation(sourceStore.createCheckpoint());
         ShardStore store = copyAndInstall();
-        Stream<byte[]> results =
-                IntStream.range(0, 600).mapToObj(i -> store.getRowIfCached(encodeText(String.format("row-%07dx", i))));
-        assertThat(results.filter(value -> value == null).count()).isGreaterThan(570);
+        // A lookup that needs the disk now fails.
+        for (Path table : listFiles(target.directory.resolve("live/stores"), ".sst")) {
+            Files.write(table, new byte[0]);
+        }
+        assertThat(IntStream.range(0, 600)
+                        .filter(i -> isAbsent(store, encodeText(String.format("row-%07dx", i))))
+                        .count())
+                .isGreaterThan(570);
+    }
+
+    private static boolean isAbsent(ShardStore store, byte[] key) {
+        try {
+            return readRow(store, key) == null;
+        } catch (StoreDamageException e) {
+            return false;
+        }
     }
 
     @Test

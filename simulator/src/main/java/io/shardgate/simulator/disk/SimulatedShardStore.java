@@ -13,7 +13,6 @@ import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An open shard store. A crash or a close keeps a random prefix of the batches since the last flush. */
@@ -29,7 +28,6 @@ final class SimulatedShardStore implements ShardStore {
     private final Rows durableRows;
     private final Rows rows;
     private final ArrayDeque<Batch> unflushedBatches = new ArrayDeque<>();
-    private final double directApplyProbability;
     private long batchCount;
     private int snapshotCount;
     private boolean isDamageFound;
@@ -41,8 +39,6 @@ final class SimulatedShardStore implements ShardStore {
         this.random = disk.context.random();
         this.durableRows = requireNonNull(disk.image.stores.get(storeId));
         this.rows = new Rows(durableRows);
-        // Some stores apply nothing on the event loop, so that long tails occur too.
-        this.directApplyProbability = random.nextInt(3) * 0.45;
         reportState();
     }
 
@@ -53,46 +49,9 @@ final class SimulatedShardStore implements ShardStore {
     }
 
     @Override
-    public byte @Nullable [] getRowIfCached(byte[] key) {
-        disk.process.interleaveThreads();
-        checkOpen();
-        checkFiles(DAMAGE_DETECTION_PROBABILITY);
-        return random.nextBoolean(disk.host.diskSettings.cacheMissProbability()) ? NOT_CACHED : rows.getRow(key);
-    }
-
-    @Override
-    public byte @Nullable [] getRow(byte[] key) {
-        disk.beginRead();
-        checkFiles(DAMAGE_DETECTION_PROBABILITY);
-        byte[] value = rows.getRow(key);
-        disk.process.interleaveThreads();
-        checkOpen();
-        return value;
-    }
-
-    @Override
-    public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
-        disk.beginRead();
-        List<Map.Entry<byte[], byte[]>> scannedRows = rows.listRows(fromKey, toKey);
-        disk.process.interleaveThreads();
-        checkOpen();
-        Rows.visitRows(scannedRows, visitor);
-        checkFiles(DAMAGE_DETECTION_PROBABILITY);
-    }
-
-    @Override
     public void applyBatch(List<RowChange> changes, long sequence) {
         checkFiles(DAMAGE_DETECTION_PROBABILITY);
         disk.performWrite(DiskOperation.APPLY_BATCH, () -> addBatch(changes, sequence));
-    }
-
-    @Override
-    public boolean tryApplyBatch(List<RowChange> changes, long sequence) {
-        boolean isApplied = random.nextBoolean(directApplyProbability);
-        if (isApplied) {
-            addBatch(changes, sequence);
-        }
-        return isApplied;
     }
 
     private void addBatch(List<RowChange> changes, long sequence) {
