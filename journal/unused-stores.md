@@ -35,3 +35,9 @@ recovered group's shards. That change came from reading; no seed is known to nee
 Seeds 35,000,000 to 35,100,799 pass. Four scripted tests had assumed that the source's copy is gone as soon as the move ends. Two now wait
 for the deletion before they destroy the target. One expects the deletion after the coordinators return. One had expected the loss of
 the shard, and now requires that it is kept.
+
+## Review
+
+A later reading found a gap, and `UnusedStoreTest` reproduced it. A coordinator that had missed the handoff's shard reports still took the
+source for the owner. The source's members report no damage of a shard that they have released, so the check passed, and they deleted the last
+copies. A grant now names the owner and generation that were checked, and a member ignores it if it knows a later generation.

@@ -1,5 +1,7 @@
 package io.shardgate.simulator;
 
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.simulator.runtime.Fault;
 import static io.shardgate.simulator.DamageScenario.findStoreId;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,6 +44,19 @@ class UnusedStoreTest {
         deleteTargetStores();
         scenario.runForMillis(2_000);
         sourceHosts.forEach(host -> host.setPaused(false));
+
+        checkShardIsRecoverable();
+    }
+
+    /** The coordinator takes the source for the owner, whose members report no damage of a shard that they have released. */
+    @Test
+    void grantOfACoordinatorThatMissedTheHandoffDeletesNothing() {
+        Fault reportLoss = scenario.network.dropMessages(
+                envelope -> envelope.message() instanceof Heartbeat heartbeat && heartbeat.shards() != null);
+        scenario.runUntilSent(hasType(ActivationNotice.class));
+        deleteTargetStores();
+        scenario.runForMillis(2_000);
+        reportLoss.endFault();
 
         checkShardIsRecoverable();
     }

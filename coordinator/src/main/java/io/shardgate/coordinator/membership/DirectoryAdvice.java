@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.membership;
 
+import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -42,11 +43,12 @@ public final class DirectoryAdvice {
 
     /** Sends no reply if nothing may be deleted, because the node repeats its request. */
     public static void handleDeletionRequest(ClusterState state, Peer sender, DeletionRequest request) {
-        List<Integer> shardIds = request.shardIds().stream()
+        List<ShardRoute> owners = request.shardIds().stream()
                 .filter(shardId -> hasLiveOwner(state, shardId))
+.map(shardId -> state.getShards().get(shardId).getRoute())
                 .toList();
-        if (request.clusterId() == state.getClusterId() && !shardIds.isEmpty()) {
-            sender.sendMessage(new DeletionGrant(request.incarnation(), request.requestNanos(), shardIds));
+        if (request.clusterId() == state.getClusterId() && !owners.isEmpty()) {
+            sender.sendMessage(new DeletionGrant(request.incarnation(), request.requestNanos(), owners));
         }
     }
 

@@ -261,12 +261,12 @@ public sealed interface ControlMessage extends Message {
             @Tag(3) long requestNanos,
             @Tag(4) List<Integer> shardIds) implements ControlMessage {}
 
-    /** Names those shards of a {@link DeletionRequest} that are intact on two members of their owner. */
+    /** Names the owner of each shard of a {@link DeletionRequest} that is intact on two of that group's members. */
     @Tag(317)
     record DeletionGrant(
             @Tag(1) long incarnation,
             @Tag(2) long requestNanos,
-            @Tag(3) List<Integer> shardIds) implements ControlMessage {}
+            @Tag(4) List<ShardRoute> owners) implements ControlMessage {}
 
     /** Sets injected delays; 0 clears one. The node answers with {@link FaultReply}. */
     @Tag(84)

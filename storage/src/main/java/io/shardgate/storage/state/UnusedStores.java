@@ -61,10 +61,17 @@ public final class UnusedStores {
             return;
         }
         for (ShardReplica replica : listUnusedReplicas()) {
-            if (grant.shardIds().contains(replica.getStoreId().shardId()) && !hasLostWrites(replica)) {
+            if (isGranted(grant, replica.getStoreId().shardId()) && !hasLostWrites(replica)) {
                 data.replicas().deleteReplica(replica.getStoreId());
             }
         }
+    }
+
+    /** A coordinator that has yet to learn of a handoff has checked the former owner, which reports no damage of a released shard. */
+    private boolean isGranted(DeletionGrant grant, int shardId) {
+        ShardState shard = data.state().findShard(shardId);
+        long knownGeneration = shard == null ? 0 : shard.getRoute().generation();
+        return grant.owners().stream().anyMatch(owner -> owner.shardId() == shardId && owner.generation() >= knownGeneration);
     }
 
     private boolean isBlocked() {
