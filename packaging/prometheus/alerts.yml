@@ -101,12 +101,10 @@ groups:
   - name: shardgate-moves
     rules:
       - alert: ShardgateLongFreeze
-        expr: |
-          increase(shardgate_freeze_seconds_count[15m])
-          - ignoring (le) increase(shardgate_freeze_seconds_bucket{le="0.05"}[15m]) > 0
+        expr: increase(shardgate_freeze_budget_misses_total[15m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: 'A move out of {{ $labels.instance }} paused writes for more than 50 ms.'
+          summary: 'A move out of {{ $labels.instance }} paused writes for longer than its budget.'
 
       - alert: ShardgateMovesAborted
         expr: sum(increase(shardgate_coordinator_moves_total{outcome="aborted"}[30m])) > 2

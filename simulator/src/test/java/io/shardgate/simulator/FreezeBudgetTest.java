@@ -124,6 +124,33 @@ class FreezeBudgetTest {
     }
 
     @Test
+    void drainSwitchesAfter20SecondsAndReportsTheMiss() {
+        delaySyncs(1, 70);
+        HotShardLoad load = new HotShardLoad(scenario, 0, 100);
+
+        MoveStatus move = scenario.awaitMove(startMove(new DrainGroup(0)).moveId());
+
+        load.stopLoad();
+        assertThat(move.phase()).isEqualTo(Phase.COMPLETED);
+        assertThat(move.durationMillis()).isBetween(20_000L, 22_000L);
+        assertThat(move.reason()).endsWith("exceeded its budget of 50.0 ms");
+    }
+
+    @Test
+    void drainTriesAnotherTargetAfterAFailure() {
+        scenario = createScenario(3, 1);
+        scenario.network.dropMessages(envelope ->
+                envelope.message() instanceof CopyReply reply && reply.move().targetGroupId() == 1);
+
+        MoveStatus firstMove = scenario.awaitMove(startMove(new DrainGroup(0)).moveId());
+        scenario.runForMillis(5_000);
+
+        assertThat(firstMove.targetGroupId()).isEqualTo(1);
+        assertThat(firstMove.phase()).isEqualTo(Phase.ABORTED);
+        assertThat(scenario.fetchGroup(2).shardCount()).isEqualTo(1);
+    }
+
+    @Test
     void operatorsMoveAbortsAfter20SecondsWithItsReason() {
         delaySyncs(1, 70);
         HotShardLoad load = new HotShardLoad(scenario, 0, 100);

@@ -1,5 +1,6 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.core.topology.MoveProgress;
 import static io.shardgate.cli.text.Units.formatDuration;
 import static io.shardgate.cli.text.Units.formatSize;
 
@@ -96,7 +97,7 @@ final class MoveReport {
         return "Move " + move.moveId() + " " + formatName(move.phase()) + ": " + detail;
     }
 
-    static String formatOutcome(MoveStatus move) {
+    static String formatOutcome(MoveStatus move) { boolean isBudgetMissed = move.phase() == MoveProgress.Phase.COMPLETED && !move.reason().isEmpty();
         return "Move %d of shard %d from group %d to group %d %s after %s; copied %s; freezes: %s"
                 .formatted(
                         move.moveId(),
@@ -105,8 +106,7 @@ final class MoveReport {
                         move.targetGroupId(),
                         formatName(move.phase()),
                         formatMillis(move.durationMillis()),
-                        formatSize(move.copiedBytes()),
-                        formatFreezes(move));
+                        formatSize(move.copiedBytes()), formatFreezes(move) + (isBudgetMissed ? "; " + move.reason() : ""));
     }
 
     private static String formatCopiedBytes(MoveStatus move) {

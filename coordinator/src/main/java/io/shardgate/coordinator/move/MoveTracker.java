@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.move;
 
+import io.shardgate.coordinator.state.CapacityCheck;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -127,7 +128,7 @@ public final class MoveTracker {
                 command.copyBytesPerSecond() == MoveShard.DEFAULT_COPY_RATE
                         ? context.settings.copyBytesPerSecond()
                         : command.copyBytesPerSecond(),
-                command.catchUpBytesPerSecond());
+                command.catchUpBytesPerSecond(), isMandatory(initiator, source));
         LOGGER.info(
                 "moveId={}: shardId={} from groupId={} to groupId={}, initiator={}",
                 plan.moveId(),
@@ -140,6 +141,25 @@ public final class MoveTracker {
                 MoveRecord.Summary.fromProgress(progress), requestId, initiator, context.getWallClockMillis(), 0, ""));
         saveAndSend(move);
         return move;
+    }
+
+    /** Returns how many recent moves of {@code shard} to {@code target} have ended without changing its generation. */
+    public long countAbortedMoves(Shard shard, Group target) {
+        return endedMoves.stream()
+                .map(Move::getPlan)
+                .filter(plan -> plan.shardId() == shard.id
+                        && plan.generation() == shard.getRoute().generation()
+                        && plan.target().groupId() == target.id)
+                .count();
+    }
+
+    /** One long freeze costs less than a shard that cannot leave its group, or a disk that fills up. */
+    private static boolean isMandatory(Initiator initiator, Group source) {
+        return switch (initiator) {
+            case DRAIN, POOL -> true;
+            case BALANCER -> !CapacityCheck.findLowSpace(source).isEmpty();
+            case OPERATOR, UNKNOWN -> false;
+        };
     }
 
     public void abortMove(Move move, String reason) {
@@ -237,7 +257,7 @@ public final class MoveTracker {
         }
         move.setBegun(true);
         if (Move.isFinal(progress.phase())) {
-            endMove(move, progress, progress.phase(), progress.phase() == Phase.ABORTED ? progress.reason() : "");
+            endMove(move, progress, progress.phase(), progress.reason());
         } else if (move.getProgress().phase() != Phase.SWITCHED || progress.phase() == Phase.SWITCHED) {
             move.setProgress(progress);
         }

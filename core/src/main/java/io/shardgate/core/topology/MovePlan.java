@@ -24,28 +24,6 @@ public record MovePlan(
     /** The limit follows the commit latency of both groups. */
     public static final long ADAPTIVE_COPY_RATE = -1;
 
-    /** Creates the plan of a move that is not mandatory. */
-    public MovePlan(
-            long moveId,
-            int shardId,
-            long generation,
-            GroupRoute source,
-            GroupRoute target,
-            long maxFreezeNanos,
-            long copyBytesPerSecond,
-            long catchUpBytesPerSecond) {
-        this(
-                moveId,
-                shardId,
-                generation,
-                source,
-                target,
-                maxFreezeNanos,
-                copyBytesPerSecond,
-                catchUpBytesPerSecond,
-                false);
-    }
-
     public MoveIdentity getIdentity() {
         return new MoveIdentity(
                 shardId,

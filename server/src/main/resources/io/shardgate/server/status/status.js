@@ -199,7 +199,7 @@ function renderFreezes({ moves }) {
   const median = durations[Math.floor(durations.length / 2)];
   setContent(
     "freeze-summary",
-    `Last ${freezes.length}: median ${formatMillis(median)}, maximum ${formatMillis(durations.at(-1))}. Dashed: the limit.`,
+    `Last ${freezes.length}: median ${formatMillis(median)}, maximum ${formatMillis(durations.at(-1))}. Dashed: the limit, without the round trip.`,
   );
 
   const [left, right, top, bottom] = [56, 632, 10, 176];
@@ -223,7 +223,7 @@ function renderFreezes({ moves }) {
   const points = freezes.map(({ move, millis, limitMillis }, index) =>
     createSvgElement(
       "circle",
-      { cx: getX(index + 0.5), cy: getY(millis), r: 3, class: millis > limitMillis ? "warning" : "" },
+      { cx: getX(index + 0.5), cy: getY(millis), r: 3, class: millis > limitMillis && move.reason ? "warning" : "" },
       createSvgElement("title", {}, `Move ${move.moveId} of shard ${move.shardId}: ${formatMillis(millis)}`),
     ),
   );

@@ -73,14 +73,15 @@ final class OutgoingMove {
     private final CheckpointSelector checkpointSelector;
     private final FreezePolicy freezePolicy;
     private final ProgressTimer progress;
-    private final WriteGate gate;
+    private final HandoffAnnouncer announcer;
+private final WriteGate gate;
     private final ConvergenceController convergence;
     private final List<Long> freezeDurations = new ArrayList<>();
     private @Nullable ImportStatus status;
     private @Nullable ChangeStream stream;
     private @Nullable MoveProgress finalProgress;
     private long importedSequence = -1;
-    private long nextNoticeNanos;
+    
     private long targetUnblockedNanos;
     private long freezeStartNanos;
 
@@ -92,11 +93,12 @@ final class OutgoingMove {
         this.target = new RemoteGroup(context, isHandedOff() ? requireNonNull(shard.getOwner()) : plan.target());
         this.checkpointSelector = new CheckpointSelector(context, shard, plan);
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
-        this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos());
+        this.announcer = new HandoffAnnouncer(context, shard, plan);
+this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos());
         this.convergence = new ConvergenceController(gate::setWritesPerSecond);
         long nowNanos = context.getNanoTime();
         this.progress = new ProgressTimer(nowNanos);
-        this.nextNoticeNanos = nowNanos;
+        
         this.targetUnblockedNanos = nowNanos;
         this.freezeStartNanos = nowNanos;
     }
@@ -127,8 +129,7 @@ final class OutgoingMove {
                     importedSequence,
                     stream.isSaturated() || isSwitchOverdue());
         }
-        if (isHandedOff() && context.getNanoTime() - nextNoticeNanos >= 0) {
-            target.sendMessage(prepareNotice(-1));
+        if (isHandedOff()) { announcer.repeatNotice(target);
         } else if (isUndecided()) {
             if (importedSequence < 0) {
                 sendOffer();
@@ -154,9 +155,7 @@ final class OutgoingMove {
         }
         freezeStartNanos = gate.getFreezeStartNanos();
         if (stream != null) {
-            // Over a long distance, repeating the writes that are in flight would take further round trips of the
-            // congestion control.
-            stream.sendMessage(prepareNotice(stream.getSentSequence()));
+announcer.sendFirstNotice(stream);
         }
         gate.openGate();
     }
@@ -290,31 +289,6 @@ final class OutgoingMove {
     private void sendOffer() {
         checkpointSelector.requestCheckpoint();
         target.sendMessage(checkpointSelector.createOffer());
-    }
-
-    /**
-     * The notice includes the uncommitted writes, which this group may still acknowledge. A later primary's notice has a
-     * prefix of them, with every one that committed, so the target may activate on either. It omits the committed writes up
-     * to {@code sentSequence}; a target that lacks one of those waits for the next notice, which omits none.
-     */
-    private HandoffNotice prepareNotice(long sentSequence) {
-        nextNoticeNanos = context.getNanoTime()
-                + (stream == null ? 0 : stream.getRoundTripNanos())
-                + MoveContext.TICK_INTERVAL_NANOS / 2;
-        List<byte[]> finalWrites = new ArrayList<>();
-        for (byte[] payload : shard.getFinalWrites()) {
-            if (ShardWrite.readSequence(payload) > sentSequence) {
-                finalWrites.add(payload);
-            }
-        }
-        ReplicatedLog log = context.data().log();
-        for (long index = context.data().state().getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
-            byte[] payload = log.getEntry(index).payload();
-            if (ShardWrite.isWriteOf(plan.shardId(), payload)) {
-                finalWrites.add(payload);
-            }
-        }
-        return new HandoffNotice(plan.getIdentity(), shard.getFinalSequence(), finalWrites);
     }
 
     private void recordProgress(ImportStatus newStatus) {
