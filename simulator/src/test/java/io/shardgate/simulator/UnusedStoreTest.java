@@ -1,7 +1,5 @@
 package io.shardgate.simulator;
 
-import io.shardgate.core.message.ControlMessage.Heartbeat;
-import io.shardgate.simulator.runtime.Fault;
 import static io.shardgate.simulator.DamageScenario.findStoreId;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.MoveMessage.ActivationNotice;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,12 +1,12 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.core.topology.MoveProgress;
 import static io.shardgate.cli.text.Units.formatDuration;
 import static io.shardgate.cli.text.Units.formatSize;
 
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
 import io.shardgate.core.admin.MoveStatus;
+import io.shardgate.core.topology.MoveProgress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -97,7 +97,9 @@ final class MoveReport {
         return "Move " + move.moveId() + " " + formatName(move.phase()) + ": " + detail;
     }
 
-    static String formatOutcome(MoveStatus move) { boolean isBudgetMissed = move.phase() == MoveProgress.Phase.COMPLETED && !move.reason().isEmpty();
+    static String formatOutcome(MoveStatus move) {
+        boolean isBudgetMissed =
+                move.phase() == MoveProgress.Phase.COMPLETED && !move.reason().isEmpty();
         return "Move %d of shard %d from group %d to group %d %s after %s; copied %s; freezes: %s"
                 .formatted(
                         move.moveId(),
@@ -106,7 +108,8 @@ final class MoveReport {
                         move.targetGroupId(),
                         formatName(move.phase()),
                         formatMillis(move.durationMillis()),
-                        formatSize(move.copiedBytes()), formatFreezes(move) + (isBudgetMissed ? "; " + move.reason() : ""));
+                        formatSize(move.copiedBytes()),
+                        formatFreezes(move) + (isBudgetMissed ? "; " + move.reason() : ""));
     }
 
     private static String formatCopiedBytes(MoveStatus move) {

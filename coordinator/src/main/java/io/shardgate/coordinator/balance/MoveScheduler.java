@@ -118,7 +118,8 @@ public final class MoveScheduler {
                     .filter(group -> group.getMoves().size() < maxMoveCount && group.isHealthy())
                     .filter(group ->
                             MoveTargets.findRefusal(state, shard, group).isEmpty())
-                    .min(Comparator.comparingLong((Group group) -> tracker.countAbortedMoves(shard, group)).thenComparingLong(MoveScheduler::countExpectedShards))
+                    .min(Comparator.comparingLong((Group group) -> tracker.countAbortedMoves(shard, group))
+                            .thenComparingLong(MoveScheduler::countExpectedShards))
                     .orElse(null);
             if (target == null) {
                 continue;

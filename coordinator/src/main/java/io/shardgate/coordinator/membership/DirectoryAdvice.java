@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.membership;
 
-import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -8,6 +7,7 @@ import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
 import java.util.Objects;
@@ -45,7 +45,7 @@ public final class DirectoryAdvice {
     public static void handleDeletionRequest(ClusterState state, Peer sender, DeletionRequest request) {
         List<ShardRoute> owners = request.shardIds().stream()
                 .filter(shardId -> hasLiveOwner(state, shardId))
-.map(shardId -> state.getShards().get(shardId).getRoute())
+                .map(shardId -> state.getShards().get(shardId).getRoute())
                 .toList();
         if (request.clusterId() == state.getClusterId() && !owners.isEmpty()) {
             sender.sendMessage(new DeletionGrant(request.incarnation(), request.requestNanos(), owners));

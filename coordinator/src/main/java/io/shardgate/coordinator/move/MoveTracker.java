@@ -1,11 +1,11 @@
 package io.shardgate.coordinator.move;
 
-import io.shardgate.coordinator.state.CapacityCheck;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.coordinator.metadata.MoveRecord;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
@@ -128,7 +128,8 @@ public final class MoveTracker {
                 command.copyBytesPerSecond() == MoveShard.DEFAULT_COPY_RATE
                         ? context.settings.copyBytesPerSecond()
                         : command.copyBytesPerSecond(),
-                command.catchUpBytesPerSecond(), isMandatory(initiator, source));
+                command.catchUpBytesPerSecond(),
+                isMandatory(initiator, source));
         LOGGER.info(
                 "moveId={}: shardId={} from groupId={} to groupId={}, initiator={}",
                 plan.moveId(),

@@ -194,7 +194,7 @@ final class IncomingMove {
                 blockingReason,
                 context.primary().getMedianCommitLatencyNanos(),
                 probeNanos,
-                false));
+                isImporting() && context.data().replicas().isPreloading(shard.getReplica())));
     }
 
     private boolean isImporting() {

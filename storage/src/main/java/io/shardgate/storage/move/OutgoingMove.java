@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
-import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.CheckpointLocation;
@@ -17,8 +16,6 @@ import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import io.shardgate.storage.log.LogBudget;
-import io.shardgate.storage.log.ReplicatedLog;
-import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.move.FreezePolicy.Latencies;
 import io.shardgate.storage.request.WriteGate;
 import io.shardgate.storage.state.ShardPhase;
@@ -74,14 +71,14 @@ final class OutgoingMove {
     private final FreezePolicy freezePolicy;
     private final ProgressTimer progress;
     private final HandoffAnnouncer announcer;
-private final WriteGate gate;
+    private final WriteGate gate;
     private final ConvergenceController convergence;
     private final List<Long> freezeDurations = new ArrayList<>();
     private @Nullable ImportStatus status;
     private @Nullable ChangeStream stream;
     private @Nullable MoveProgress finalProgress;
     private long importedSequence = -1;
-    
+
     private long targetUnblockedNanos;
     private long freezeStartNanos;
 
@@ -94,11 +91,11 @@ private final WriteGate gate;
         this.checkpointSelector = new CheckpointSelector(context, shard, plan);
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.announcer = new HandoffAnnouncer(context, shard, plan);
-this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos());
+        this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos());
         this.convergence = new ConvergenceController(gate::setWritesPerSecond);
         long nowNanos = context.getNanoTime();
         this.progress = new ProgressTimer(nowNanos);
-        
+
         this.targetUnblockedNanos = nowNanos;
         this.freezeStartNanos = nowNanos;
     }
@@ -129,7 +126,8 @@ this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos()
                     importedSequence,
                     stream.isSaturated() || isSwitchOverdue());
         }
-        if (isHandedOff()) { announcer.repeatNotice(target);
+        if (isHandedOff()) {
+            announcer.repeatNotice(target);
         } else if (isUndecided()) {
             if (importedSequence < 0) {
                 sendOffer();
@@ -155,7 +153,7 @@ this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos()
         }
         freezeStartNanos = gate.getFreezeStartNanos();
         if (stream != null) {
-announcer.sendFirstNotice(stream);
+            announcer.sendFirstNotice(stream);
         }
         gate.openGate();
     }

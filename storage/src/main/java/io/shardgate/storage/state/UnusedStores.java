@@ -71,7 +71,8 @@ public final class UnusedStores {
     private boolean isGranted(DeletionGrant grant, int shardId) {
         ShardState shard = data.state().findShard(shardId);
         long knownGeneration = shard == null ? 0 : shard.getRoute().generation();
-        return grant.owners().stream().anyMatch(owner -> owner.shardId() == shardId && owner.generation() >= knownGeneration);
+        return grant.owners().stream()
+                .anyMatch(owner -> owner.shardId() == shardId && owner.generation() >= knownGeneration);
     }
 
     private boolean isBlocked() {
