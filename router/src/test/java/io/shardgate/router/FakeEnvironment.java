@@ -39,7 +39,8 @@ public final class FakeEnvironment implements Environment, Metrics {
     private final RandomGenerator random;
     Location location = Location.UNKNOWN;
 
-    private long nowNanos = -TimeUnit.SECONDS.toNanos(1);
+    long requestBatchNumber;
+private long nowNanos = -TimeUnit.SECONDS.toNanos(1);
     private long lastTimerId;
     private boolean arePeersWritable = true;
 
@@ -138,6 +139,11 @@ public final class FakeEnvironment implements Environment, Metrics {
         scheduleTask(
                 TimeUnit.MILLISECONDS.toNanos(1),
                 () -> assertThatCode(() -> callback.accept(task.call())).doesNotThrowAnyException());
+    }
+
+    @Override
+    public long getRequestBatchNumber() {
+        return requestBatchNumber;
     }
 
     @Override

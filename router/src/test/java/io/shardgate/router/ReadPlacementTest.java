@@ -35,6 +35,16 @@ class ReadPlacementTest {
     }
 
     @Test
+    void sendsEachBatchToOneFollowerUnlessThatIsBusy() {
+        fixture.environment.requestBatchNumber = 7;
+        assertThat(runReads(50, 5, Map.of())).containsOnlyKeys("a2");
+        fixture.environment.requestBatchNumber = 8;
+        assertThat(runReads(50, 5, Map.of())).containsOnlyKeys("a1");
+        var readCounts = runReads(400, 5, Map.of("a1", new RoutingHints(1, 0, 5, false, 95, -1)));
+        assertThat(readCounts.get("a1")).isBetween(10, 100);
+    }
+
+    @Test
     void prefersTheLessUtilizedFollower() {
         var readCounts = runReads(400, 5, Map.of("a1", new RoutingHints(1, 0, 5, false, 95, -1)));
         assertThat(readCounts.get("a1")).isBetween(10, 100);

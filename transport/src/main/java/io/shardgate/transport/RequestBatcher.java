@@ -22,7 +22,8 @@ final class RequestBatcher {
 
     private int heldCount;
     private int unansweredCount;
-    private boolean isTickScheduled;
+    private long tickNumber;
+private boolean isTickScheduled;
     private boolean isReleaseDue;
 
     RequestBatcher(EventExecutor eventLoop) {
@@ -33,8 +34,14 @@ final class RequestBatcher {
         policy.setIntervalNanos(intervalNanos);
     }
 
-    boolean isBatching() {
-        return policy.isBatching();
+    /** Returns the number of the tick at which a new request will leave, or 0 if it will not be held. */
+    long openBatch() {
+        if (!policy.isBatching()) {
+            return 0;
+        } else if (!isTickScheduled) {
+            scheduleTick();
+        }
+        return tickNumber;
     }
 
     /** Calls {@link Connection#releaseRequests} when the batch leaves. */
@@ -68,8 +75,8 @@ final class RequestBatcher {
         }
         heldCount += newCount;
         newCount = 0;
-        if (heldCount > 0 && policy.isBatching() && !isTickScheduled) {
-            scheduleTick();
+        if (heldCount > 0) {
+openBatch();
         }
         if (isReleaseDue || !policy.isBatching() || heldCount >= BatchingPolicy.FULL_BATCH_COUNT) {
             isReleaseDue = false;
@@ -84,8 +91,9 @@ final class RequestBatcher {
     private void scheduleTick() {
         isTickScheduled = true;
         long intervalNanos = policy.getIntervalNanos();
-        long phaseNanos = Math.floorMod(ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()), intervalNanos);
-        var _ = eventLoop.schedule(tickTask, intervalNanos - phaseNanos, TimeUnit.NANOSECONDS);
+        long wallNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+tickNumber = wallNanos / intervalNanos + 1;
+        var _ = eventLoop.schedule(tickTask, tickNumber * intervalNanos - wallNanos, TimeUnit.NANOSECONDS);
     }
 
     private void handleTick() {

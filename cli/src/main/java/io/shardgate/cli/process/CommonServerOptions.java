@@ -58,8 +58,8 @@ public final class CommonServerOptions {
     @Option(
             names = "--batch-interval",
             paramLabel = "DURATION",
-            description = "A router collects requests for up to this long, to save CPU time. Default: 0.")
-    Duration batchInterval = Duration.ZERO;
+            description = "A router collects requests for up to this long, to save CPU time. Default: 1400us.")
+    Duration batchInterval = Duration.ofNanos(1_400_000);
 
     @Option(
             names = "--log-level",

@@ -56,6 +56,14 @@ public interface Environment {
 
     Metrics getMetrics();
 
+    /**
+     * Returns the number of the batch in which a request that is sent now will leave, or 0 if it leaves at once. Routers with
+     * equal clocks use the same consecutive numbers.
+     */
+    default long getRequestBatchNumber() {
+        return 0;
+    }
+
     /** Returns the newest format level that this process supports. The simulator varies it to model other releases. */
     default int getMaxFormatLevel() {
         return FormatLevels.MAX_SUPPORTED;

@@ -65,7 +65,7 @@ public final class CallDispatcher {
         this.settings = settings;
         this.routes = routes;
         calls = new CallTable(environment.getRandom());
-        placement = new ReadPlacement(settings, environment.getRandom());
+        placement = new ReadPlacement(settings, environment);
         metrics = new RouterMetrics(environment.getMetrics(), calls);
         requestIds = new RequestIdGenerator(environment);
         deferredCalls = new DeferredCalls(environment, routes, this::routeCall, this::admitCall);

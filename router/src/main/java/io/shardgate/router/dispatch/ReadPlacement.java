@@ -1,5 +1,6 @@
 package io.shardgate.router.dispatch;
 
+import io.shardgate.core.runtime.Environment;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
@@ -41,14 +42,16 @@ final class ReadPlacement {
     private static final int MAX_NEAR_EXCESS_READ_COUNT = 16;
 
     private final RouterSettings settings;
-    private final RandomGenerator random;
+    private final Environment environment;
+private final RandomGenerator random;
 
     /** The token reads, of all groups, that a lagging follower had not reached since the last sample. */
     private long unsampledReadCount;
 
-    ReadPlacement(RouterSettings settings, RandomGenerator random) {
+    ReadPlacement(RouterSettings settings, Environment environment) {
         this.settings = settings;
-        this.random = random;
+        this.environment = environment;
+this.random = environment.getRandom();
     }
 
     /** Returns the member for the next send of {@code call}, or null if none can take it now. */
@@ -152,7 +155,7 @@ final class ReadPlacement {
             return prompt;
         }
         if (first.distance == second.distance) {
-            return selectByLoad(first, second);
+            return selectByBatch(first, second);
         }
         boolean isFirstNearer = first.distance.compareTo(second.distance) < 0;
         Node near = isFirstNearer ? first : second;
@@ -162,6 +165,16 @@ final class ReadPlacement {
                 far.distance != Distance.OTHER_REGION && near.readCount > far.readCount + MAX_NEAR_EXCESS_READ_COUNT;
         return !isQueued && drawPreference(near, MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT)
                 ? near
+                : selectByLoad(first, second);
+    }
+
+    /** The followers take alternate batches, so that each batch wakes only one of them. */
+    private Node selectByBatch(Node first, Node second) {
+        long batchNumber = environment.getRequestBatchNumber();
+        Node due = batchNumber % 2 == 0 ? first : second;
+        boolean isQueued = due.readCount > Math.min(first.readCount, second.readCount) + MAX_NEAR_EXCESS_READ_COUNT;
+        return batchNumber != 0 && !isQueued && drawPreference(due, MAX_NEAR_FOLLOWER_UTILIZATION_PERCENT)
+                ? due
                 : selectByLoad(first, second);
     }
 
