@@ -39,6 +39,8 @@ run_build() (
     exit_with_error "the Maven build of $1 failed; its output is above"
   mv "$output_directory/lib" "$2"
   cp "$output_directory/shardgate.jar" "$2"
+  "$JAVA_HOME/bin/java" -cp "$2/shardgate.jar" io.shardgate.cli.CallSiteRewriter "$2" ||
+    exit_with_error "rewriting the call sites of $2 failed; its output is above"
   create_class_archives "$2" "$2"
   touch "$2/complete"
   delete_unused_builds "${2%/*}"

@@ -1,5 +1,8 @@
 package io.shardgate.cli;
 
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.CodeModel;
+import java.util.List;
 import io.shardgate.cli.local.ClusterLayout;
 import io.shardgate.cli.process.JvmOptions;
 import io.shardgate.server.ServerProcess;
@@ -72,13 +75,22 @@ public final class ClassArchiveTrainer {
         }
     }
 
+    /** Lists a constant pool entry once for each instruction that uses it, because each gets a class of its own. */
+    private static List<InvokeDynamicEntry> listCallSites(byte[] classBytes) {
+        return ClassFile.of().parse(classBytes).methods().stream()
+                .flatMap(method -> method.code().stream())
+                .flatMap(CodeModel::elementStream)
+                .filter(InvokeDynamicInstruction.class::isInstance)
+                .map(element -> ((InvokeDynamicInstruction) element).invokedynamic())
+                .toList();
+    }
+
     /** Generates the class of each lambda, which takes 2 ms on first use unless the archive has it. */
     private static void linkCallSites(Class<?> type, String entryName) {
         try (InputStream input = type.getResourceAsStream("/" + entryName)) {
             MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
-            for (PoolEntry entry : ClassFile.of().parse(input.readAllBytes()).constantPool()) {
-                if (entry instanceof InvokeDynamicEntry callSite
-                        && callSite.bootstrap()
+            for (InvokeDynamicEntry callSite : listCallSites(input.readAllBytes())) {
+                if (callSite.bootstrap()
                                 .bootstrapMethod()
                                 .reference()
                                 .name()
