@@ -1,8 +1,5 @@
 package io.shardgate.cli;
 
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.CodeModel;
-import java.util.List;
 import io.shardgate.cli.local.ClusterLayout;
 import io.shardgate.cli.process.JvmOptions;
 import io.shardgate.server.ServerProcess;
@@ -13,8 +10,9 @@ import io.shardgate.transport.security.SecuritySettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.constantpool.InvokeDynamicEntry;
-import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.constant.ConstantDesc;
 import java.lang.invoke.LambdaConversionException;
 import java.lang.invoke.LambdaMetafactory;
@@ -24,6 +22,7 @@ import java.lang.invoke.MethodType;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.slf4j.event.Level;
@@ -90,11 +89,7 @@ public final class ClassArchiveTrainer {
         try (InputStream input = type.getResourceAsStream("/" + entryName)) {
             MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
             for (InvokeDynamicEntry callSite : listCallSites(input.readAllBytes())) {
-                if (callSite.bootstrap()
-                                .bootstrapMethod()
-                                .reference()
-                                .name()
-                                .equalsString("metafactory")) {
+                if (callSite.bootstrap().bootstrapMethod().reference().name().equalsString("metafactory")) {
                     ConstantDesc[] arguments = callSite.asSymbol().bootstrapArgs();
                     LambdaMetafactory.metafactory(
                             lookup,

@@ -18,6 +18,16 @@ public final class SequenceFloors {
         return slot >= floors.length ? 0 : floors[slot];
     }
 
+    /** Raises each floor to that of {@code other}. */
+    public void addFloors(SequenceFloors other) {
+        if (floors.length < other.floors.length) {
+            floors = Arrays.copyOf(floors, other.floors.length);
+        }
+        for (int slot = 0; slot < other.floors.length; slot++) {
+            floors[slot] = Math.max(floors[slot], other.floors[slot]);
+        }
+    }
+
     public void recordResult(int slot, CallResult result) {
         if (slot >= floors.length) {
             floors = Arrays.copyOf(floors, (slot / Slots.SLOT_COUNT + 1) * Slots.SLOT_COUNT);

@@ -40,7 +40,7 @@ public final class FakeEnvironment implements Environment, Metrics {
     Location location = Location.UNKNOWN;
 
     long requestBatchNumber;
-private long nowNanos = -TimeUnit.SECONDS.toNanos(1);
+    private long nowNanos = -TimeUnit.SECONDS.toNanos(1);
     private long lastTimerId;
     private boolean arePeersWritable = true;
 

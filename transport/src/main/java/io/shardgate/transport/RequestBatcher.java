@@ -23,7 +23,7 @@ final class RequestBatcher {
     private int heldCount;
     private int unansweredCount;
     private long tickNumber;
-private boolean isTickScheduled;
+    private boolean isTickScheduled;
     private boolean isReleaseDue;
 
     RequestBatcher(EventExecutor eventLoop) {
@@ -76,7 +76,7 @@ private boolean isTickScheduled;
         heldCount += newCount;
         newCount = 0;
         if (heldCount > 0) {
-openBatch();
+            openBatch();
         }
         if (isReleaseDue || !policy.isBatching() || heldCount >= BatchingPolicy.FULL_BATCH_COUNT) {
             isReleaseDue = false;
@@ -92,7 +92,7 @@ openBatch();
         isTickScheduled = true;
         long intervalNanos = policy.getIntervalNanos();
         long wallNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
-tickNumber = wallNanos / intervalNanos + 1;
+        tickNumber = wallNanos / intervalNanos + 1;
         var _ = eventLoop.schedule(tickTask, tickNumber * intervalNanos - wallNanos, TimeUnit.NANOSECONDS);
     }
 

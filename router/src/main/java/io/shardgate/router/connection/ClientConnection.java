@@ -9,9 +9,11 @@ import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.UnknownPoolException;
 import io.shardgate.router.PoolRefresher;
 import io.shardgate.router.Router;
+import io.shardgate.router.SequenceFloors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +42,33 @@ public final class ClientConnection {
 
     /** {@code clientId} is what {@code CLIENT ID} and {@code HELLO} report. */
     public ClientConnection(Router router, ClientChannel channel, long clientId) {
+        this(router, channel, new ClientState(router.getSettings().clientPassword(), clientId, channel.getHostHash()));
+    }
+
+    private ClientConnection(Router router, ClientChannel channel, ClientState state) {
         this.router = router;
         this.channel = channel;
         memory = new ConnectionMemory(channel);
-        state = new ClientState(router.getSettings().clientPassword(), clientId, channel.getHostHash());
+        this.state = state;
         pipeline = new CommandPipeline(router, channel, memory, this::handleProgress);
         dataCommands = new DataCommands(router, pipeline, memory, state);
         transaction = new TransactionCommands(router, pipeline, dataCommands);
+    }
+
+    /**
+     * Returns a function that continues this connection on another router, and runs on that router's thread. The connection
+     * must be idle and not multiplexed, and is not used again.
+     */
+    public BiFunction<Router, ClientChannel, ClientConnection> prepareSuccessor() {
+        SequenceFloors floors = new SequenceFloors();
+        floors.addFloors(router.getSequenceFloors());
+        return (newRouter, newChannel) -> {
+            newRouter.getSequenceFloors().addFloors(floors);
+            ClientConnection successor = new ClientConnection(newRouter, newChannel, state);
+            successor.dataCommands.requireFloors();
+            successor.transaction.inheritTransaction(transaction);
+            return successor;
+        };
     }
 
     public boolean isAuthenticated() {

@@ -128,8 +128,12 @@ final class DataCommands {
         }
     }
 
-    private void recordFloor(int slot, CallResult result) {
+    void requireFloors() {
         needsFloors = true;
+    }
+
+    private void recordFloor(int slot, CallResult result) {
+        requireFloors();
         floors.recordResult(slot, result);
     }
 

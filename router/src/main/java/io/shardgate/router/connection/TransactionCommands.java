@@ -73,6 +73,11 @@ final class TransactionCommands {
         return transaction.isQueuing;
     }
 
+    /** Takes over the state of {@code predecessor}, in which a failed {@code WATCH} may have aborted the next {@code EXEC}. */
+    void inheritTransaction(TransactionCommands predecessor) {
+        transaction = predecessor.transaction;
+    }
+
     long getBufferedBytes() {
         return transaction.byteCount;
     }

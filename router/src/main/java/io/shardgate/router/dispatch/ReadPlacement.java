@@ -1,10 +1,10 @@
 package io.shardgate.router.dispatch;
 
-import io.shardgate.core.runtime.Environment;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RoutingHints;
+import io.shardgate.core.runtime.Environment;
 import io.shardgate.router.routing.Distance;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.Node;
@@ -43,7 +43,7 @@ final class ReadPlacement {
 
     private final RouterSettings settings;
     private final Environment environment;
-private final RandomGenerator random;
+    private final RandomGenerator random;
 
     /** The token reads, of all groups, that a lagging follower had not reached since the last sample. */
     private long unsampledReadCount;
@@ -51,7 +51,7 @@ private final RandomGenerator random;
     ReadPlacement(RouterSettings settings, Environment environment) {
         this.settings = settings;
         this.environment = environment;
-this.random = environment.getRandom();
+        this.random = environment.getRandom();
     }
 
     /** Returns the member for the next send of {@code call}, or null if none can take it now. */

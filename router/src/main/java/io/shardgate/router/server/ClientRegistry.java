@@ -31,6 +31,13 @@ final class ClientRegistry {
         }
     }
 
+    /** Replaces the handler of a connection that has migrated. Returns false if the server is draining. */
+    synchronized boolean replaceClient(RespChannelHandler previous, RespChannelHandler next) {
+        handlers.remove(previous);
+        handlers.add(next);
+        return !isDraining;
+    }
+
     int getConnectionCount() {
         return handlers.size();
     }

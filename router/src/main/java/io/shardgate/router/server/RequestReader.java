@@ -32,6 +32,7 @@ final class RequestReader {
     private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
     private long queuedBytes;
     private long receivedBytes;
+    private long commandCount;
     private long iterationBytes;
 
     /** The size of the request that a worker thread is parsing, or 0. */
@@ -53,6 +54,13 @@ final class RequestReader {
     /** Returns the memory of the input that the parser has not seen. */
     long getQueuedBytes() {
         return queuedBytes;
+    }
+
+    /** Returns the number of commands that were parsed since the previous call. */
+    long takeCommandCount() {
+        long count = commandCount;
+        commandCount = 0;
+        return count;
     }
 
     long getReceivedBytes() {
@@ -109,6 +117,7 @@ final class RequestReader {
         while (iterationBytes < MAX_PARSED_BYTES_PER_ITERATION && canParseInput()) {
             try {
                 byte[][] arguments = parseRequest(buffers.element());
+                commandCount += arguments == null ? 0 : 1;
                 if (arguments != null && arguments.length > MAX_INLINE_ARGUMENT_COUNT) {
                     parseOnWorker(arguments);
                 } else if (arguments != null) {

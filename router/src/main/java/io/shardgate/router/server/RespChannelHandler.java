@@ -8,12 +8,15 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.ChannelOutputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
+import io.shardgate.router.Router;
 import io.shardgate.router.connection.ClientChannel;
 import io.shardgate.router.connection.ClientConnection;
 import io.shardgate.transport.NettyEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,12 +51,14 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private final ClientRegistry registry;
     private final NettyEnvironment environment;
     private final Channel channel;
+    private final ConnectionMigration migration;
     private final ClientConnection connection;
     private final RequestReader input;
     private final ReplyBuffer output;
     private final FlowControl flowControl;
     private final ConnectionTimer closeTimer;
     private final Runnable readTask = this::handleInput;
+    private final Predicate<RouterLoop> migrator = this::migrateConnection;
     private final Runnable serviceTask = this::serviceConnection;
     private Phase phase = Phase.OPEN;
     private boolean isWaitingForOutput;
@@ -64,13 +69,20 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     /** Whether the socket takes no more output, so that replies are dropped. */
     private boolean isOutputClosed;
 
-    RespChannelHandler(RespServer server, ClientRegistry registry, RouterLoop loop, Channel channel) {
+    RespChannelHandler(
+            RespServer server,
+            ClientRegistry registry,
+            RouterLoop loop,
+            Channel channel,
+            ConnectionMigration migration,
+            BiFunction<Router, ClientChannel, ClientConnection> connectionFactory) {
+        this.migration = migration;
         this.server = server;
         this.registry = registry;
         this.channel = channel;
         environment = loop.environment();
         output = new ReplyBuffer(channel);
-        connection = new ClientConnection(loop.router(), this, registry.generateClientId());
+        connection = connectionFactory.apply(loop.router(), this);
         input = new RequestReader(environment, server.getBudget(), connection, output, this::deferService);
         flowControl = new FlowControl(server, environment, channel, connection, input, output, this::deferService);
         closeTimer = new ConnectionTimer(environment, this::deferService);
@@ -305,6 +317,44 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         if (!isPeerOutputShutDown && isReading == isInputPaused()) {
             channel.config().setAutoRead(isReading);
         }
+        if (canMigrate()) {
+            migration.handleIdle(input.takeCommandCount(), migrator);
+        }
+    }
+
+    private boolean canMigrate() {
+        return connection.isIdle()
+                && phase == Phase.OPEN
+                && connection.isAuthenticated()
+                && !connection.isMultiplexed()
+                && !connection.hasOpenTransaction()
+                && !connection.isCheckingForClose()
+                && !isOutputClosed;
+    }
+
+    /** Passes the deregistered channel to a new handler on {@code target}. Returns false if it is no longer idle. */
+    private boolean migrateConnection(RouterLoop target) {
+        if (!canMigrate()) {
+            return false;
+        }
+        phase = Phase.RELEASED;
+        closeTimer.cancelTask();
+        flowControl.releaseResources();
+        channel.pipeline().remove(this);
+        var connectionFactory = connection.prepareSuccessor();
+        target.environment().execute(() -> {
+            if (!target.environment().getEventLoop().register(channel).isSuccess()) {
+                registry.removeClient(this);
+                return;
+            }
+            RespChannelHandler successor =
+                    new RespChannelHandler(server, registry, target, channel, migration, connectionFactory);
+            channel.pipeline().addLast(successor);
+            if (!registry.replaceClient(this, successor)) {
+                successor.advancePhase(Phase.DRAINING);
+            }
+        });
+        return true;
     }
 
     private void advanceCommands() {

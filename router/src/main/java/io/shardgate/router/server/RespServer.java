@@ -7,6 +7,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.shardgate.core.runtime.Metrics;
+import io.shardgate.router.connection.ClientConnection;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.Listeners;
 import io.shardgate.transport.NettyEnvironment;
@@ -15,15 +16,25 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Serves RESP clients on one port. Connections are spread round-robin over the event loops, and each stays with the
- * router of its loop, so a request never changes threads. The caller owns the loops, and closes them after this server.
+ * Serves RESP clients on one port. Connections are spread round-robin over the event loops. An idle one may migrate
+ * to a loop that the {@link LoopScaler} keeps active, but a request never changes threads.
+ * The caller owns the loops, and closes them after this server.
  */
 public final class RespServer implements AutoCloseable {
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
+    private static final long SCALING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Each migration copies the floors of every slot, which takes tens of microseconds. */
+    private static final int MAX_MIGRATIONS_PER_INTERVAL = 128;
+
     private final List<RouterLoop> loops;
+    private final LoopScaler scaler;
+    private final AtomicInteger migrationCount = new AtomicInteger();
     private final RespServerSettings settings;
     private final ClientRegistry registry;
     private final MemoryBudget budget;
@@ -34,6 +45,7 @@ public final class RespServer implements AutoCloseable {
     public RespServer(List<RouterLoop> loops, HostPort address, RespServerSettings settings) {
         this.loops = List.copyOf(loops);
         this.settings = settings;
+        scaler = new LoopScaler(loops.size());
         registry = new ClientRegistry(settings);
         budget = new MemoryBudget(settings.maxBufferedBytes());
         NettyEnvironment firstEnvironment = loops.getFirst().environment();
@@ -42,10 +54,17 @@ public final class RespServer implements AutoCloseable {
             metrics.registerGauge(
                     "shardgate_router_client_connections", "Open client connections.", registry::getConnectionCount);
             metrics.registerGauge(
+                    "shardgate_router_active_event_loops",
+                    "Event loops that serve unpipelined connections.",
+                    scaler::getActiveLoopCount);
+            metrics.registerGauge(
                     "shardgate_router_client_buffer_bytes",
                     "Requests and replies that are buffered for clients.",
                     budget::getUsedBytes);
         });
+        if (loops.size() > 1) {
+            firstEnvironment.execute(this::scaleLoops);
+        }
         serverChannel = Listeners.bindAddress(
                 address, createLoopGroup(loops), firstEnvironment.getSettings(), this::initializeChannel);
         this.address = new HostPort(address.host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
@@ -81,6 +100,30 @@ public final class RespServer implements AutoCloseable {
         return budget;
     }
 
+    /** Returns the loop for a connection that may migrate. One that {@code isSequential} sends one command at a time. */
+    RouterLoop selectLoop(long clientId, boolean isSequential) {
+        return loops.get(Math.floorMod(clientId, isSequential ? scaler.getActiveLoopCount() : loops.size()));
+    }
+
+    /** Returns false once the migrations of this scaling interval have reached their limit. Callable from any thread. */
+    boolean admitMigration() {
+        return migrationCount.incrementAndGet() <= MAX_MIGRATIONS_PER_INTERVAL;
+    }
+
+    boolean hasInactiveLoops() {
+        return scaler.getActiveLoopCount() < loops.size();
+    }
+
+    private void scaleLoops() {
+        migrationCount.set(0);
+        scaler.updateLoopCount(
+                loops.stream()
+                        .mapToDouble(loop -> loop.environment().getUtilization())
+                        .toArray(),
+                registry.getConnectionCount());
+        loops.getFirst().environment().scheduleTask(SCALING_INTERVAL_NANOS, this::scaleLoops);
+    }
+
     void broadcastIgnoringMapUpdates(NettyEnvironment origin, boolean isIgnoring) {
         for (RouterLoop loop : loops) {
             if (!loop.environment().equals(origin)) {
@@ -101,7 +144,15 @@ public final class RespServer implements AutoCloseable {
                 .filter(loop -> loop.environment().getEventLoop().inEventLoop())
                 .findFirst()
                 .orElseThrow();
-        channel.pipeline().addLast(new RespChannelHandler(this, registry, owner, channel));
+        long clientId = registry.generateClientId();
+        channel.pipeline()
+                .addLast(new RespChannelHandler(
+                        this,
+                        registry,
+                        owner,
+                        channel,
+                        new ConnectionMigration(this, channel, clientId),
+                        (router, handler) -> new ClientConnection(router, handler, clientId)));
     }
 
     /** Returns a group that consists of the existing loops and starts no thread. */

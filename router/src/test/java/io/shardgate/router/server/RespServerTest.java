@@ -21,6 +21,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -217,6 +218,51 @@ class RespServerTest {
     }
 
     @Test
+    void movesUnpipelinedConnectionsToOneLoopWithTheirState() throws Exception {
+        startServer(RespServerSettings.createDefault(), "secret-1");
+        List<Socket> clients = new ArrayList<>();
+        for (int index = 0; index < LoopScaler.MIN_CONNECTION_COUNT; index++) {
+            clients.add(connectClient());
+            assertReply(clients.getLast(), "AUTH secret-1", "+OK");
+            assertReply(clients.getLast(), "CLIENT SETNAME game", "+OK");
+            assertReply(clients.getLast(), "WATCH key", "-TRYAGAIN the router has not received the shard map yet");
+        }
+        while (!server.hasInactiveLoops()) {
+            Thread.sleep(10);
+        }
+        for (int round = 0; round < 4 * ConnectionMigration.MIN_SEQUENTIAL_COMMAND_COUNT; round++) {
+            for (Socket client : clients) {
+                assertPingSucceeds(client);
+            }
+            // The pause keeps the first loop's utilization low.
+            Thread.sleep(20);
+        }
+        CompletableFuture<Boolean> secondLoopRelease = new CompletableFuture<>();
+        resources.add(() -> secondLoopRelease.complete(true));
+        server.selectLoop(1, false).environment().execute(secondLoopRelease::join);
+        for (Socket client : clients) {
+            assertReply(client, "CLIENT GETNAME", "$4\r\ngame");
+            assertReply(client, "MULTI", "+OK");
+            assertReply(client, "EXEC", "-EXECABORT Transaction discarded because of previous errors.");
+        }
+        secondLoopRelease.complete(true);
+
+        // With one connection fewer, the next reply starts a migration back, which overlaps the following input and its
+        // end.
+        clients.removeLast().close();
+        while (server.hasInactiveLoops()) {
+            Thread.sleep(10);
+        }
+        for (Socket client : clients) {
+            assertPingSucceeds(client);
+            writeText(client, "PING\r\n");
+            client.shutdownOutput();
+            assertThat(readUntilClosed(client)).isEqualTo("+PONG\r\n");
+        }
+        assertThat(server.drainConnections(Duration.ofSeconds(30))).isTrue();
+    }
+
+    @Test
     void drainClosesIdleConnections() throws Exception {
         startServer(RespServerSettings.createDefault(), null);
         Socket client = connectClient();
@@ -280,8 +326,14 @@ class RespServerTest {
     }
 
     private static void assertPingSucceeds(Socket client) throws IOException {
-        writeText(client, "PING\r\n");
-        assertThat(client.getInputStream().readNBytes(7)).asString(ISO_8859_1).isEqualTo("+PONG\r\n");
+        assertReply(client, "PING", "+PONG");
+    }
+
+    private static void assertReply(Socket client, String command, String expectedReply) throws IOException {
+        writeText(client, command + "\r\n");
+        assertThat(client.getInputStream().readNBytes(expectedReply.length() + 2))
+                .asString(ISO_8859_1)
+                .isEqualTo(expectedReply + "\r\n");
     }
 
     private static void writeText(Socket client, String text) throws IOException {
