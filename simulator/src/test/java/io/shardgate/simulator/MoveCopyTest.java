@@ -117,11 +117,11 @@ class MoveCopyTest {
         submitDeposits(groupId, 100);
         assertThat(getRequest(copyRequests.getLast()).bytesPerSecond()).isGreaterThan(100_000_000);
 
-        scenario.getPrimary(groupId).injectLag(0, 0, 10 * MILLISECOND);
+        scenario.cluster.getGroupHosts(groupId).forEach(host -> host.injectLag(0, 0, 10 * MILLISECOND));
         submitDeposits(groupId, 100);
 
         assertThat(getRequest(copyRequests.getLast()).bytesPerSecond()).isEqualTo(32_000_000);
-        scenario.getPrimary(groupId).injectLag(0, 0, 0);
+        scenario.cluster.getGroupHosts(groupId).forEach(host -> host.injectLag(0, 0, 0));
         copyStall.endFault();
         assertCompletesWithin(moveId, 5_000);
     }

@@ -29,16 +29,10 @@ public final class CheckpointExport {
         replica.runWhenApplied(() -> {
             hasAppliedWrites = true;
             notifier.run();
+            if (!isClosed) {
+                replica.getHandle().createCheckpoint(created -> { checkpoint = created; notifier.run(); }, reason -> { failure = reason; notifier.run(); });
+            }
         });
-        replica.createCheckpoint(
-                created -> {
-                    checkpoint = created;
-                    notifier.run();
-                },
-                reason -> {
-                    failure = reason;
-                    notifier.run();
-                });
     }
 
     /** Returns false while the creation waits for the replica's apply step. */

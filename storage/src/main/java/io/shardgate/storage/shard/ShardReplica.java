@@ -191,11 +191,6 @@ public final class ShardReplica {
         return new StoreView(this, appendedSequence, ++appendedViewCount, maxBytes);
     }
 
-    /** Creates a checkpoint of at least the writes that are committed now, or gives {@code failureCallback} the reason. */
-    public void createCheckpoint(Consumer<CheckpointLocation> callback, Consumer<String> failureCallback) {
-        runWhenApplied(() -> handle.createCheckpoint(callback, failureCallback));
-    }
-
     /** Stores and flushes the writes that are committed now, unless {@code callback} finds the store damaged. */
     public void persistWrites(Runnable callback) {
         runWhenApplied(() -> handle.runAction(WorkerLane.MAINTENANCE, ShardStore::flushStore, callback));
