@@ -39,7 +39,7 @@ public sealed interface MoveMessage extends Message {
     @Tag(40)
     record ExportRequest(@Tag(15) MoveIdentity move) implements MoveMessage {}
 
-    /** The member has applied the writes that precede the move, and is creating the checkpoint. */
+    /** The member does not lag, and is creating the checkpoint. */
     @Tag(146)
     record ExportStart(@Tag(15) MoveIdentity move, @Tag(3) String nodeId) implements MoveMessage {}
 

@@ -94,7 +94,7 @@ public final class CheckpointExports {
             export.requester.sendMessage(new ExportFailure(export.move, nodeId, failure));
         } else if (checkpoint != null) {
             export.requester.sendMessage(new ExportReply(export.move, nodeId, checkpoint));
-        } else if (source.hasAppliedWrites()) {
+        } else if (source.hasStarted()) {
             export.requester.sendMessage(new ExportStart(export.move, nodeId));
         }
     }

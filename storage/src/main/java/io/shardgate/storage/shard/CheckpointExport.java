@@ -9,7 +9,7 @@ public final class CheckpointExport {
     private final ShardReplica replica;
     private @Nullable CheckpointLocation checkpoint;
     private @Nullable String failure;
-    private boolean hasAppliedWrites;
+    private boolean hasStarted;
     private boolean isClosed;
 
     public CheckpointExport(ReplicaSet replicas, ShardReplica replica) {
@@ -26,18 +26,31 @@ public final class CheckpointExport {
                 changeListener.run();
             }
         };
+        if (!replica.isDamaged() && !replica.getRows().writeBack().isLagging()) {
+            hasStarted = true;
+            notifier.run();
+        }
         replica.runWhenApplied(() -> {
-            hasAppliedWrites = true;
+            hasStarted = true;
             notifier.run();
             if (!isClosed) {
-                replica.getHandle().createCheckpoint(created -> { checkpoint = created; notifier.run(); }, reason -> { failure = reason; notifier.run(); });
+                replica.getHandle()
+                        .createCheckpoint(
+                                created -> {
+                                    checkpoint = created;
+                                    notifier.run();
+                                },
+                                reason -> {
+                                    failure = reason;
+                                    notifier.run();
+                                });
             }
         });
     }
 
-    /** Returns false while the creation waits for the replica's apply step. */
-    public boolean hasAppliedWrites() {
-        return hasAppliedWrites;
+    /** Returns false while the creation waits for a store that lags behind the log. */
+    public boolean hasStarted() {
+        return hasStarted;
     }
 
     /** Returns null before the creation and after the close. */

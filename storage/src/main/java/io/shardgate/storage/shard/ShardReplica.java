@@ -10,7 +10,6 @@ import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.LostHistory;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.Optional;
 import java.util.function.Consumer;
