@@ -8,11 +8,13 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.simulator.check.Checkers;
 import io.shardgate.simulator.check.ConvergenceChecker;
 import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.PoolSettings;
 import io.shardgate.simulator.cluster.RandomPlacement;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.fault.FaultInjector;
 import io.shardgate.simulator.fault.RandomBalancing;
 import io.shardgate.simulator.fault.RandomMoves;
+import io.shardgate.simulator.fault.RandomPools;
 import io.shardgate.simulator.recovery.RecoverySimulation;
 import io.shardgate.simulator.runtime.Scheduler;
 import io.shardgate.simulator.runtime.SeededRandom;
@@ -20,6 +22,7 @@ import io.shardgate.simulator.runtime.SimulationContext;
 import io.shardgate.simulator.workload.Players;
 import io.shardgate.simulator.workload.StaleRouter;
 import io.shardgate.simulator.workload.Workload;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -71,15 +74,20 @@ public final class Simulation {
     private static void runPhases(SimulationContext context, long seed) {
         SeededRandom random = context.random();
         ClusterSettings settings = ClusterSettings.createRandom(random);
-        RandomPlacement placement =
-                hasForcedRecoveries(seed) ? RandomPlacement.NONE : RandomPlacement.choosePlacement(random);
-        SimulatedCluster cluster =
-                new SimulatedCluster(context, settings.withPlacement(placement.createSettings(random)));
+        RandomPlacement placement = hasForcedRecoveries(seed)
+                ? random.chooseElement(List.of(RandomPlacement.NONE, RandomPlacement.REGIONS))
+                : RandomPlacement.choosePlacement(random);
+        List<String> regions = placement.listRegions(settings.groupCount());
+        PoolSettings pools = PoolSettings.createRandom(random, settings.shardCount(), regions);
+        SimulatedCluster cluster = new SimulatedCluster(
+                context,
+                settings.withPlacement(placement.createSettings(random)).withPools(pools));
         placement.assignLocations(cluster);
         context.writeTrace(cluster.getSettings()::toString);
         Checkers checkers = Checkers.attachTo(cluster);
         cluster.getNetwork().addObserver(new MessageCoverage(context.coverage()));
         if (hasForcedRecoveries(seed)) {
+            RandomPools.scheduleCommands(cluster, regions);
             new RecoverySimulation(cluster).runPhases();
             return;
         }
@@ -91,6 +99,7 @@ public final class Simulation {
 
         cluster.createCluster();
         if (Math.floorMod(seed, 10) == 7
+                && pools.initialPools().stream().allMatch(pool -> pool.region().isEmpty())
                 && settings.groupCount() > 1
                 && settings.shardCount() >= settings.groupCount()) {
             RandomBalancing.startBalancing(cluster);
@@ -103,6 +112,7 @@ public final class Simulation {
         staleRouter.startProcess();
         faults.startInjection();
         moves.startMoves();
+        RandomPools.scheduleCommands(cluster, regions);
         context.scheduler().runFor(durationNanos);
 
         context.writeTrace(() -> "* recovery phase");
@@ -114,6 +124,7 @@ public final class Simulation {
                 ? Optional.of("an administrative command has not ended")
                 : Optional.empty());
         cluster.runCommand(new AdminCommand.SetBalancer(false), AdminResult.Balancer.class);
+        RandomPools.waitUntilAdded(cluster);
         cluster.waitUntilHealthy();
         workload.checkFinalState();
         ConvergenceChecker.waitUntilConverged(cluster);

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * A named pool. Only its binding to a region ever changes.
  *
  * @param identity distinguishes the pools that coordinators have proposed for one index, of which the highest wins
- * @param initialGroupIds the groups that create the shards, in turn
+ * @param initialGroupIds the groups that create the shards, in turn; empty until a new cluster has a group
  * @param region the only region that may hold the shards, or empty
  * @param bindingVersion increases with each change of {@code region}
  */
@@ -23,9 +23,13 @@ public record PoolDefinition(
         @Tag(7) long bindingVersion) {
     static final Comparator<PoolDefinition> VERSION_ORDER = Comparator.comparingLong(PoolDefinition::identity)
             .thenComparingLong(PoolDefinition::bindingVersion)
-            .thenComparing(PoolDefinition::region);
+            .thenComparing(PoolDefinition::region)
+            .thenComparingInt(pool -> pool.initialGroupIds().size());
 
     public List<ShardRoute> listInitialRoutes() {
+        if (initialGroupIds.isEmpty()) {
+            return List.of();
+        }
         return IntStream.range(firstShardId, firstShardId + shardCount)
                 .mapToObj(shardId -> new ShardRoute(shardId, 1, initialGroupIds.get(shardId % initialGroupIds.size())))
                 .toList();

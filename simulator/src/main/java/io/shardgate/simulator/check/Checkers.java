@@ -15,6 +15,9 @@ public record Checkers(ReplicationChecker replication, ShardChecker shards, Move
         network.addObserver(checkers.shards);
         network.addObserver(checkers.moves);
         cluster.addDiskObserver(checkers.shards);
+        PoolChecker pools = new PoolChecker();
+        network.addObserver(pools);
+        cluster.addDiskObserver(pools);
         return checkers;
     }
 }

@@ -15,7 +15,8 @@ public record ClusterSettings(
         TimingSettings timing,
         DiskSettings disk,
         StorageLimits limits,
-        PlacementSettings placement) {
+        PlacementSettings placement,
+        PoolSettings pools) {
     public static ClusterSettings createDefault(int groupCount, int routerCount, int shardCount) {
         return new ClusterSettings(
                 groupCount,
@@ -25,12 +26,21 @@ public record ClusterSettings(
                 TimingSettings.DEFAULT,
                 DiskSettings.DEFAULT,
                 StorageLimits.DEFAULT,
-                PlacementSettings.DEFAULT);
+                PlacementSettings.DEFAULT,
+                PoolSettings.NONE);
     }
 
     public ClusterSettings withBehavior(TimingSettings newTiming, DiskSettings newDisk, StorageLimits newLimits) {
         return new ClusterSettings(
-                groupCount, routerCount, shardCount, primarySilenceMillis, newTiming, newDisk, newLimits, placement);
+                groupCount,
+                routerCount,
+                shardCount,
+                primarySilenceMillis,
+                newTiming,
+                newDisk,
+                newLimits,
+                placement,
+                pools);
     }
 
     /** Returns whether a spare replaces a member within the duration of a simulation. */
@@ -40,7 +50,16 @@ public record ClusterSettings(
 
     public ClusterSettings withPlacement(PlacementSettings newPlacement) {
         return new ClusterSettings(
-                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, newPlacement);
+                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, newPlacement, pools);
+    }
+
+    public ClusterSettings withPools(PoolSettings newPools) {
+        return new ClusterSettings(
+                groupCount, routerCount, shardCount, primarySilenceMillis, timing, disk, limits, placement, newPools);
+    }
+
+    public int getDefaultShardCount() {
+        return shardCount - pools.countInitialShards();
     }
 
     public static ClusterSettings createRandom(SeededRandom random) {
@@ -52,6 +71,7 @@ public record ClusterSettings(
                 TimingSettings.createRandom(random),
                 DiskSettings.createRandom(random),
                 StorageLimits.createRandom(random),
-                PlacementSettings.DEFAULT);
+                PlacementSettings.DEFAULT,
+                PoolSettings.NONE);
     }
 }

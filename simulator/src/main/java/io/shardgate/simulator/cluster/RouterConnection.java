@@ -110,6 +110,11 @@ public final class RouterConnection {
         }
         parser.appendBytes(Unpooled.wrappedBuffer(bytes));
         while (parser.parseNextReply()) {
+            if (parser.isPush()) {
+                // The workload does not need the announcement of a pool.
+                parser.skipValue();
+                continue;
+            }
             Reply reply = Reply.convertValue(parser.readValue());
             if (callbacks.isEmpty()) {
                 throw new InvariantViolation("SingleAnswerPerRequest", host + " sent the extra reply " + reply);

@@ -98,7 +98,10 @@ public final class SimulatedCluster {
             List<String> nodeIds = members.stream().map(Host::getNodeId).toList();
             runCommand(new AdminCommand.AddGroup(nodeIds, false), AdminResult.GroupAdded.class);
         }
-        runCommand(new AdminCommand.InitCluster(settings.shardCount()), AdminResult.Done.class);
+        runCommand(
+                new AdminCommand.InitCluster(
+                        settings.getDefaultShardCount(), settings.pools().initialPools()),
+                AdminResult.Done.class);
     }
 
     /** Runs {@code command} and returns its result, which must be a {@code resultType}. */

@@ -58,7 +58,8 @@ public final class RandomMoves implements NetworkObserver {
         context.scheduler().scheduleAction(random.nextLong(2 * meanIntervalNanos), () -> {
             if (!isStopped) {
                 startMove(
-                        random.nextInt(cluster.getSettings().shardCount()),
+                        random.nextInt(cluster.getSettings().shardCount()
+                                + cluster.getSettings().pools().countAddedShards()),
                         random.nextInt(cluster.getSettings().groupCount()));
                 scheduleMove();
             }

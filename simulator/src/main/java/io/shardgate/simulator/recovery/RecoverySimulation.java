@@ -103,11 +103,13 @@ public final class RecoverySimulation {
                 cluster.listStorageHosts().stream().filter(Host::isRunning).toList()));
         Map<Integer, Long> absentSequences = survivingData.findHeldSequences(absentHosts);
         // The member also deletes, as in any move, a shard that its group has handed off.
+        // The empty stores of a proposed pool belong to no shard yet.
         List<ShardStatus> shards = cluster.fetchStatus().shards();
         absentSequences
                 .keySet()
-                .removeIf(shardId ->
-                        shards.get(shardId).groupId() != absentHosts.getFirst().getGroupId());
+                .removeIf(shardId -> shardId >= shards.size()
+                        || shards.get(shardId).groupId()
+                                != absentHosts.getFirst().getGroupId());
         Map<Integer, BooleanSupplier> lossDetectorsByShardId = new HashMap<>();
         absentSequences.forEach((shardId, sequence) ->
                 lossDetectorsByShardId.put(shardId, workload.createLossDetector(Map.of(shardId, sequence))));

@@ -1,6 +1,7 @@
 package io.shardgate.simulator.workload;
 
 import io.shardgate.protocol.Slots;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import java.nio.charset.StandardCharsets;
@@ -35,9 +36,9 @@ public final class Player {
     private final BitSet confirmedWrites = new BitSet();
     private final TreeMap<Integer, BitSet> observedStatesBySize = new TreeMap<>();
 
-    Player(int number, int shardCount) {
-        hashTag = "{p" + number + "}";
-        shardId = Slots.getShardId(Slots.computeSlot(hashTag.getBytes(StandardCharsets.US_ASCII)), shardCount);
+    Player(int number, PoolTable.Pool pool) {
+        hashTag = (pool.index() == 0 ? "{p" : "{@" + pool.name() + ":p") + number + "}";
+        shardId = pool.getShardId(Slots.computeSlot(hashTag.getBytes(StandardCharsets.US_ASCII)));
         profileKey = hashTag + ":profile";
         inventoryKey = hashTag + ":inventory";
         bagKey = hashTag + ":bag";

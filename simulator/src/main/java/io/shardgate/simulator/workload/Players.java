@@ -1,6 +1,10 @@
 package io.shardgate.simulator.workload;
 
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.PoolNotice;
+import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
@@ -11,23 +15,44 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The players of a simulation: the same number in each shard. */
 public final class Players {
     private final SimulationContext context;
     private final long retentionMillis;
     private final List<List<Player>> playersByShardId = new ArrayList<>();
-    private final List<Player> allPlayers = new ArrayList<>();
+    private final List<Player> allPlayers = new CopyOnWriteArrayList<>();
+    private final int playersPerShard;
+    private int poolCount;
 
     public Players(SimulatedCluster cluster, int playersPerShard) {
         context = cluster.getContext();
         retentionMillis = cluster.getSettings().limits().requestIdRetentionMillis();
-        int shardCount = cluster.getSettings().shardCount();
-        for (int shardId = 0; shardId < shardCount; shardId++) {
+        this.playersPerShard = playersPerShard;
+        addPool(PoolTable.DEFAULT_POOL_NAME, cluster.getSettings().getDefaultShardCount());
+        cluster.getSettings().pools().initialPools().forEach(pool -> addPool(pool.name(), pool.shardCount()));
+        cluster.getNetwork().addObserver(envelope -> {
+            // Clients use a new pool as early as any can, which is before its shards exist and before routers know it.
+            if (envelope.message() instanceof PoolNotice notice) {
+                addPools(notice.pools());
+            } else if (envelope.message() instanceof Appoint appointment) {
+                addPools(appointment.pools());
+            }
+        });
+    }
+
+    private void addPools(PoolCatalog catalog) {
+        catalog.pools().stream().skip(poolCount - 1L).forEach(pool -> addPool(pool.name(), pool.shardCount()));
+    }
+
+    private void addPool(String name, int shardCount) {
+        PoolTable.Pool pool = new PoolTable.Pool(poolCount++, name, playersByShardId.size(), shardCount);
+        for (int index = 0; index < shardCount; index++) {
             playersByShardId.add(new ArrayList<>());
         }
-        for (int number = 0; allPlayers.size() < shardCount * playersPerShard; number++) {
-            Player player = new Player(number, shardCount);
+        for (int number = 0; allPlayers.size() < playersByShardId.size() * playersPerShard; number++) {
+            Player player = new Player(number, pool);
             if (getShardPlayers(player.shardId).size() < playersPerShard) {
                 getShardPlayers(player.shardId).add(player);
                 allPlayers.add(player);

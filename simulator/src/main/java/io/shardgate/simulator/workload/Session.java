@@ -167,7 +167,7 @@ public final class Session {
             callback.accept(reply);
         };
         connection.sendUnlessFailed(
-                List.of("MULTIPLEX"),
+                List.of("MULTIPLEX", "POOLS"),
                 finish,
                 _ -> connection.sendUnlessFailed(arguments, finish, reply -> {
                     token = entries.raiseEntry(
