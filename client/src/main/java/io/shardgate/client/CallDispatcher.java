@@ -103,7 +103,8 @@ final class CallDispatcher {
                 timeoutNanos,
                 settings.isRefusalRetried()
                         ? maxWaitNanos
-                        : Math.min(maxWaitNanos, AdmissionLimits.MAX_QUEUE_WAIT_NANOS));
+                        : Math.min(maxWaitNanos, AdmissionLimits.MAX_QUEUE_WAIT_NANOS),
+                settings.getMaxInFlightCount());
         List<InetSocketAddress> routers = new ArrayList<>(settings.getRouters());
         Collections.shuffle(routers);
         unusedRouters = new ArrayDeque<>(routers);
@@ -119,6 +120,11 @@ final class CallDispatcher {
                 isClosed = true;
             }
         }
+    }
+
+    /** These have a limit of their own, so that a burst of logins cannot make a purchase fail. Callable from any thread. */
+    int getWaitingBulkReadCount() {
+        return Math.min(bulkReads.getSize(), settings.getMaxInFlightCount());
     }
 
     void submitCall(Call<?> call) {

@@ -135,7 +135,8 @@ public final class ShardgateClient implements AutoCloseable {
         if (command.isLarge) {
             dispatcher.startTimer();
         }
-        boolean isOverloaded = dispatcher.inFlightCount.incrementAndGet() > maxInFlightCount;
+        boolean isOverloaded =
+                dispatcher.inFlightCount.incrementAndGet() - dispatcher.getWaitingBulkReadCount() > maxInFlightCount;
 
         long deadlineNanos = System.nanoTime() + callTimeoutNanos;
         Call<T> call = new Call<>(entries, command, callback, identity, deadlineNanos, dispatcher.inFlightCount);

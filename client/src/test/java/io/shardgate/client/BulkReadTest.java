@@ -20,7 +20,7 @@ class BulkReadTest {
 
     private record Reply(Call<?> call, long arrivalNanos) {}
 
-    private final BulkReadQueue queue = new BulkReadQueue(TIMEOUT_NANOS, TIMEOUT_NANOS * 15 / 16);
+    private final BulkReadQueue queue = new BulkReadQueue(TIMEOUT_NANOS, TIMEOUT_NANOS * 15 / 16, 20_000);
     private final BulkReadLimit limit = new BulkReadLimit(0);
     private final ArrayDeque<Call<?>> serverQueue = new ArrayDeque<>();
     private final ArrayDeque<Reply> replies = new ArrayDeque<>();
@@ -45,7 +45,7 @@ class BulkReadTest {
     @Test
     void failsNoReadOfAClosedLoopThatFitsItsTimeout() {
         isClosedLoop = true;
-        for (int index = 0; index < 4_096; index++) {
+        for (int index = 0; index < 8_192; index++) {
             submitLogin();
         }
         assertThat(runLoad(0, 30_000)).isGreaterThan(29_000);
@@ -58,6 +58,15 @@ class BulkReadTest {
             submitLogin();
         }
         assertThat(runLoad(0, 10_000)).isEqualTo(9_000);
+    }
+
+    @Test
+    void dropsTheOldestReadsOfAFullQueueAndRecovers() {
+        runLoad(50_000, 500);
+        assertThat(queue.getSize()).isLessThanOrEqualTo(20_000);
+        runLoad(600, 500);
+        runLoad(600, 1_000);
+        assertThat(latenciesMillis).hasSizeGreaterThan(590).allMatch(latencyMillis -> latencyMillis <= 5);
     }
 
     @ParameterizedTest

@@ -90,6 +90,18 @@ public final class InternalCommands {
         return new DataCommand(CommandType.SHARDSCAN, arguments, getScanSlot(scan), false, List.of());
     }
 
+    /** Returns the {@code arguments} of a {@link #createScan} with a {@code COUNT} of at most {@code maxCount}. */
+    public static byte[][] limitScanCount(byte[][] arguments, long maxCount) {
+        if (ScanOptions.parseKeyScanOptions(arguments, 3).count() <= maxCount) {
+            return arguments;
+        }
+        // The last COUNT applies.
+        byte[][] limited = Arrays.copyOf(arguments, arguments.length + 2);
+        limited[arguments.length] = "COUNT".getBytes(US_ASCII);
+        limited[arguments.length + 1] = Arguments.formatInteger(maxCount);
+        return limited;
+    }
+
     public static boolean isPoolRead(byte[][] arguments) {
         return arguments.length == 1 && Arrays.equals(arguments[0], READ_POOLS.arguments()[0]);
     }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Shares the event loop between flows, by the time that their requests take. One event batch dispatches a limited number of
@@ -34,6 +35,8 @@ final class AdmissionQueue {
     private final long maxWaitNanos;
     private final Consumer<List<Call>> dispatcher;
     private final BiConsumer<Call, RefusalReason> refuser;
+    private final IntPredicate isFlowPaused;
+    private final CoalescedTask pauseEndTask;
     private final CoalescedTask batchTask;
     private final CoalescedTask nextBatchTask;
 
@@ -53,7 +56,9 @@ final class AdmissionQueue {
             int batchSize,
             long maxWaitNanos,
             Consumer<List<Call>> dispatcher,
-            BiConsumer<Call, RefusalReason> refuser) {
+            BiConsumer<Call, RefusalReason> refuser,
+            IntPredicate isFlowPaused) {
+        this.isFlowPaused = isFlowPaused;
         this.environment = environment;
         this.batchSize = batchSize;
         this.maxWaitNanos = maxWaitNanos;
@@ -61,6 +66,7 @@ final class AdmissionQueue {
         this.refuser = refuser;
         this.batchTask = new CoalescedTask(environment, this::dispatchBatch);
         this.nextBatchTask = new CoalescedTask(environment, batchTask::deferRun);
+        this.pauseEndTask = new CoalescedTask(environment, batchTask::deferRun);
     }
 
     /** Passes {@code call} to the refuser, or to the dispatcher at the end of an event batch. */
@@ -73,6 +79,13 @@ final class AdmissionQueue {
         arrivals.add(call);
     }
 
+    /** Reports that a paused flow may have become ready. */
+    void resumeFlows() {
+        if (!backlog.isEmpty()) {
+            batchTask.deferRun();
+        }
+    }
+
     private void dispatchBatch() {
         long nowNanos = environment.getNanoTime();
         // A short batch lowers the other flows' latency, unless the rest of the iteration takes longer anyway.
@@ -82,7 +95,7 @@ final class AdmissionQueue {
             moveArrivalsToBacklog();
         }
         int remainingCount = batchSize;
-        while (remainingCount > 0 && nowNanos - endNanos < 0 && !isEmpty()) {
+        while (remainingCount > 0 && nowNanos - endNanos < 0 && hasReadyCall()) {
             collectGroup(Math.min(remainingCount, MAX_GROUP_SIZE), nowNanos);
             dispatcher.accept(group);
             long elapsedNanos = environment.getNanoTime() - nowNanos;
@@ -94,20 +107,34 @@ final class AdmissionQueue {
             group.clear();
         }
         moveArrivalsToBacklog();
-        if (!backlog.isEmpty()) {
-            waitStartNanos = nowNanos;
+        waitStartNanos = nowNanos;
+        if (hasReadyCall()) {
             // Unlike a deferred task, a timer runs after the replies are flushed and the sockets are read again.
             nextBatchTask.scheduleRun(0);
+        } else if (!backlog.isEmpty()) {
+            pauseEndTask.scheduleRun(TIME_SLICE_NANOS);
         }
     }
 
-    private boolean isEmpty() {
-        return arrivals.isEmpty() && backlog.isEmpty();
+    /** A paused flow is charged for its turn, so that the flows behind it become first. */
+    private boolean hasReadyCall() {
+        if (!arrivals.isEmpty() && isFlowPaused.test(arrivals.element().request.flowId())) {
+            moveArrivalsToBacklog();
+        }
+        if (backlog.isEmpty()) {
+            return !arrivals.isEmpty();
+        }
+        int flowId = backlog.getNext().request.flowId();
+        if (!isFlowPaused.test(flowId)) {
+            return true;
+        }
+        backlog.chargeFlow(flowId, TIME_SLICE_NANOS / 4);
+        return backlog.getNext().request.flowId() != flowId;
     }
 
     /** A bulk request is a group by itself, so that no other flow is charged for it. */
     private void collectGroup(int maxCount, long nowNanos) {
-        while (group.size() < maxCount && !isEmpty()) {
+        while (group.size() < maxCount && hasReadyCall()) {
             boolean isFromBacklog = !backlog.isEmpty();
             Call next = isFromBacklog ? backlog.getNext() : arrivals.element();
             boolean isBulk = TrafficClass.BULK.includesFlow(next.request.flowId());

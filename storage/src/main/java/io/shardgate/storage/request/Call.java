@@ -25,6 +25,8 @@ public final class Call {
     /** The read has its read index, and waits for the event loop. */
     boolean isConfirmed;
 
+    LargeWriteWindow.Step largeWriteStep = LargeWriteWindow.Step.NONE;
+
     /** When the node first made the request wait; meaningful if {@code hasWaited}. */
     long waitingSinceNanos;
 

@@ -23,6 +23,10 @@ final class PendingReplies {
         this.maxBytes = maxBytes;
     }
 
+    int getReplyCount() {
+        return replies.size();
+    }
+
     boolean isFull() {
         return usedBytes >= maxBytes;
     }

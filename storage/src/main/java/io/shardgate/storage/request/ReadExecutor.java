@@ -6,6 +6,7 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.protocol.command.Arguments;
+import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
@@ -25,6 +26,9 @@ final class ReadExecutor {
     private static final int MAX_DECODED_READ_BYTES = StoreView.MAX_PLAYER_BYTES / 8;
     /** A larger reply waits until the router has received the earlier ones. */
     private static final int MAX_UNWRITABLE_READ_BYTES = 96 << 10;
+
+    /** The waiting scans divide this many keys among them, so more connections get shorter pages instead of timeouts. */
+    private static final int SCAN_ROUND_KEY_COUNT = 80_000;
 
     private final CommandEngine engine;
     private final Responder responder;
@@ -106,7 +110,10 @@ final class ReadExecutor {
             WorkerQueues.Permit permit,
             @Nullable CacheMissException miss) {
         workerReadCounter.accept(1);
-        byte[][] arguments = call.request.arguments();
+        byte[][] arguments = permit.sizeClass == SizeClass.SCAN
+                ? InternalCommands.limitScanCount(
+                        call.request.arguments(), SCAN_ROUND_KEY_COUNT / (1L + workers.getWaitingCount(SizeClass.SCAN)))
+                : call.request.arguments();
         // A job that pages through hashes reads each page once, so caching them would only evict other records.
         boolean isCaching = !isCommand(arguments, "HSCAN");
         StoreView view = replica.openCommittedView(permit.sizeClass.maxBytes);

@@ -15,6 +15,7 @@ import io.shardgate.storage.replication.Follower;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
+import io.shardgate.storage.request.LargeWriteWindow.Backlog;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.runtime.StorageSettings;
 import io.shardgate.storage.state.MemberData;
@@ -31,6 +32,13 @@ public final class RequestHandler {
     // Each batch takes about 1 ms. A commit spans several, and a move waits for commits of less than 7.5 ms.
     private static final int READ_BATCH_SIZE = 256;
     private static final int WRITE_BATCH_SIZE = 64;
+
+    /** About what a small write costs the members between its append and its commit. */
+    private static final long WRITE_COST_NANOS = 12_000;
+
+    /** Below this utilization, commits are not slow because of their size. */
+    private static final double MIN_PACING_UTILIZATION = 0.25;
+
     private static final long SWITCHOVER_HOLD_NANOS = 250 * MILLISECOND;
 
     /** The parts that exist while this node is a serving primary. */
@@ -43,6 +51,8 @@ public final class RequestHandler {
     private final AdmissionQueue readQueue;
     private final AdmissionQueue writeQueue;
     private final HeldCalls heldCalls;
+    private final LargeWriteWindow largeWrites;
+    private final DominantFlow writeFlows = new DominantFlow();
     private final ReadConfirmations confirmations;
     private final WriteContext writeContext;
     private final PendingReplies pendingReplies;
@@ -62,19 +72,23 @@ public final class RequestHandler {
         CommandEngine engine = new CommandEngine(
                 settings.requestIdRetentionMillis(),
                 new LayoutLimits(settings.getPageBytes(), settings.getChunkBytes()));
-        this.responder = new Responder(context, data, roles);
+        this.largeWrites =
+                new LargeWriteWindow(context.environment(), this::measureBacklog, this::dispatchCall, this::refuseCall);
+        this.responder = new Responder(context, data, roles, largeWrites::endStep);
         this.readQueue = new AdmissionQueue(
                 context.environment(),
                 READ_BATCH_SIZE,
                 AdmissionLimits.MAX_READ_WAIT_NANOS,
                 this::dispatchCalls,
-                responder::sendRefusal);
+                responder::sendRefusal,
+                _ -> false);
         this.writeQueue = new AdmissionQueue(
                 context.environment(),
                 WRITE_BATCH_SIZE,
                 AdmissionLimits.MAX_QUEUE_WAIT_NANOS,
                 this::dispatchCalls,
-                responder::sendRefusal);
+                responder::sendRefusal,
+                this::isWriteFlowPaused);
         this.heldCalls = new HeldCalls(context, responder, this::dispatchCall);
         this.confirmations = new ReadConfirmations(context, data.state(), roles, responder, this::queueConfirmed);
         WorkerQueues workers = new WorkerQueues(context.environment());
@@ -97,11 +111,17 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (!responder.reserveMemory(call)) {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
-        } else if (!call.isWrite() && call.isFresh()) {
+        } else if (call.isWrite()) {
+            writeFlows.recordRequest(request.flowId());
+            if (!writeContext.isLarge(call)) {
+                largeWrites.recordSmallWrite(call.readNanos);
+            }
+            writeQueue.submitCall(call, call.readNanos);
+        } else if (call.isFresh()) {
             // It enters the queue once it has a read index, because only then does it cost anything.
             dispatchRead(call);
         } else {
-            (call.isWrite() ? writeQueue : readQueue).submitCall(call, call.readNanos);
+            readQueue.submitCall(call, call.readNanos);
         }
     }
 
@@ -163,6 +183,8 @@ public final class RequestHandler {
     }
 
     public void handleCommit() {
+        largeWrites.scheduleRelease();
+        writeQueue.resumeFlows();
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
     }
 
@@ -207,6 +229,7 @@ public final class RequestHandler {
 
     /** Checks the epoch and the shard's state, and logs the write, without an intervening wait. */
     private void dispatchWrite(Call call) {
+        largeWrites.endStep(call);
         DataRequest request = call.request;
         ShardState shard = data.state().findShard(request.shardId());
         if (isMovedAway(shard, request)) {
@@ -244,6 +267,8 @@ public final class RequestHandler {
             heldCalls.holdCall(call, RefusalReason.DAMAGED);
         } else if (serving.primary().isLogFull() || data.replicas().isTailAbove(1) || pendingReplies.isFull()) {
             heldCalls.holdCall(call, RefusalReason.OVERLOADED);
+        } else if (isLargeStepDue(call) && !largeWrites.beginStep(call)) {
+            return;
         } else if (gate == null
                 || gate.admitCall(
                         call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
@@ -253,6 +278,36 @@ public final class RequestHandler {
                 serving.primary().expediteFlush();
             }
         }
+    }
+
+    /** A result from a worker thread ends a step. It is valid only in this event, so it cannot wait. */
+    private boolean isLargeStepDue(Call call) {
+        return writeContext.isLarge(call) && (call.operation == null || call.operation.getResult() == null);
+    }
+
+    /** A job with a thousand uncommitted writes would make each commit, and so each player's write, several times slower. */
+    private boolean isWriteFlowPaused(int flowId) {
+        return writeFlows.isDominant(flowId)
+                && serving != null
+                && pendingReplies.getReplyCount()
+                        >= Math.max(WRITE_BATCH_SIZE, serving.primary().getCommitLatencyNanos() / WRITE_COST_NANOS)
+                && context.environment().getUtilization() > MIN_PACING_UTILIZATION;
+    }
+
+    private Backlog measureBacklog() {
+        if (serving == null) {
+            return Backlog.NONE;
+        } else if (data.replicas().isTailAbove(0.5)) {
+            return Backlog.UNAPPLIED;
+        }
+        return serving.primary().getUncommittedBytes()
+                        >= 2L * context.settings().getChunkBytes()
+                ? Backlog.UNCOMMITTED
+                : Backlog.NONE;
+    }
+
+    private void refuseCall(Call call, RefusalReason reason) {
+        responder.sendRefusal(call, reason);
     }
 
     /** A follower names its primary, unless that primary is gone or older than the router's; then a new one is near. */

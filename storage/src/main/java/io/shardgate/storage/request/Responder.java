@@ -8,6 +8,7 @@ import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
@@ -16,22 +17,25 @@ import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends replies and refusals to routers, with this node's routes and hints, and bounds the unanswered bytes. */
 final class Responder {
-    private static final int LARGE_REQUEST_BYTES = 16 << 10;
+    private static final int LARGE_REQUEST_BYTES = AdmissionLimits.BULK_BYTES / 2;
     private static final int ARGUMENT_OVERHEAD_BYTES = 24;
 
     private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
+    private final Consumer<Call> answerListener;
     private final List<LongConsumer> refusalCounters = new ArrayList<>();
     private final LongConsumer staleEpochCounter;
     private long reservedBytes;
 
-    Responder(NodeContext context, MemberData data, RoleManager roles) {
+    Responder(NodeContext context, MemberData data, RoleManager roles, Consumer<Call> answerListener) {
+        this.answerListener = answerListener;
         this.context = context;
         this.data = data;
         this.roles = roles;
@@ -94,6 +98,7 @@ final class Responder {
 
     private void releaseCall(Call call) {
         reservedBytes -= call.reservedBytes;
+        answerListener.accept(call);
         if (call.operation != null) {
             call.operation.markAnswered();
         }

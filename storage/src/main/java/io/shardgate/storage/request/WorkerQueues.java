@@ -6,6 +6,7 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.FairQueue;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,13 +23,13 @@ final class WorkerQueues {
     // A client's whole pipeline of 1,024 commands should only wait: on the primary, or on the two followers together.
     static final int MIN_WRITE_SHEDDING_COUNT = 1024 - SizeClass.ORDINARY.maxRunningCount;
     static final int MIN_READ_SHEDDING_COUNT = 512 - SizeClass.ORDINARY.maxRunningCount;
-    static final long MAX_BURST_NANOS = 100 * MILLISECOND;
+    static final long MAX_BURST_NANOS = AdmissionLimits.MAX_BURST_NANOS / 3;
     /** With the running commands, this is below a router's limit on its reads of one node. */
-    static final int MAX_WAITING_COUNT = 3072;
+    static final int MAX_WAITING_COUNT = AdmissionLimits.MAX_QUEUE_LENGTH * 3 / 16;
 
-    private static final long MAX_WAIT_NANOS = 500 * MILLISECOND;
+    private static final long MAX_WAIT_NANOS = AdmissionLimits.REQUEST_TIMEOUT_NANOS / 3;
     /** What a command costs its flow besides the bytes that it reads. */
-    private static final long TASK_COST_BYTES = 32 << 10;
+    private static final long TASK_COST_BYTES = AdmissionLimits.BULK_BYTES;
 
     /** Lets one command use a worker thread. */
     final class Permit {
@@ -87,6 +88,10 @@ final class WorkerQueues {
             queue.tasks.removeExcess().refusal.accept(RefusalReason.DISK_BUSY);
         }
         startWaitingTasks(queue);
+    }
+
+    int getWaitingCount(SizeClass sizeClass) {
+        return queues.get(sizeClass.ordinal()).tasks.getSize();
     }
 
     /** Returns whether a task of {@code sizeClass} would have to wait for another. */

@@ -1,6 +1,7 @@
 package io.shardgate.storage.request;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * execution then stays valid, and the waiting writes find its records cached. Safety does not depend on these locks.
  */
 final class WriteLocks {
-    private static final int MAX_WAITING_COUNT = 16_384;
+    private static final int MAX_WAITING_COUNT = AdmissionLimits.MAX_QUEUE_LENGTH;
 
     private record Scope(int shardId, boolean isWholeShard, long tagHash) {
         // The generated methods would be linked on their first use, which takes milliseconds and may fall in a freeze.

@@ -4,14 +4,10 @@ import static io.shardgate.protocol.admission.AdmissionLimits.MAX_BURST_NANOS;
 import static io.shardgate.protocol.admission.AdmissionLimits.MAX_QUEUE_LENGTH;
 import static io.shardgate.protocol.admission.AdmissionLimits.MIN_SHEDDING_LENGTH;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
-import io.shardgate.core.runtime.Environment;
 import io.shardgate.protocol.admission.TrafficClass;
-import java.lang.reflect.Proxy;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,18 +20,18 @@ class AdmissionQueueTest {
     private static final int OTHER_FLOW_ID = TrafficClass.INTERACTIVE.createFlowId(1);
     private static final int BULK_FLOW_ID = TrafficClass.BULK.createFlowId(0);
 
-    private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+    private final ManualEventLoop loop = new ManualEventLoop();
     private final List<Integer> dispatchedIds = new ArrayList<>();
     private final List<Integer> refusedIds = new ArrayList<>();
     private final AdmissionQueue queue = new AdmissionQueue(
-            createEnvironment(),
+            loop.createEnvironment(),
             BATCH_SIZE,
             MAX_WAIT_MILLIS * MILLISECOND,
             calls -> calls.forEach(this::executeCall),
-            (call, _) -> refusedIds.add((int) call.request.callId()));
-    private long nowNanos;
+            (call, _) -> refusedIds.add((int) call.request.callId()),
+            flowId -> flowId == this.pausedFlowId);
     private int submittedCount;
+    private int pausedFlowId = -1;
 
     @Test
     void dispatchesABurstInOrderAndInLimitedBatches() {
@@ -45,7 +41,7 @@ class AdmissionQueueTest {
         }
         assertThat(dispatchedIds)
                 .isEqualTo(IntStream.range(0, submittedCount).boxed().toList());
-        assertThat(timers).isEmpty();
+        assertThat(loop.timers).isEmpty();
     }
 
     @Test
@@ -74,6 +70,20 @@ class AdmissionQueueTest {
         runBatch(0, 0);
         assertThat(dispatchedIds).filteredOn(id -> id >= 0).hasSize(200);
         assertThat(dispatchedIds).filteredOn(id -> id < 0).containsExactly(-1, -2, -3);
+    }
+
+    @Test
+    void servesOtherFlowsWhileOneIsPaused() {
+        pausedFlowId = 0;
+        runBatch(10, 1);
+        submitCall(-1, OTHER_FLOW_ID, 0);
+        submitCall(-2, OTHER_FLOW_ID, 0);
+        runBatch(0, 1);
+        assertThat(dispatchedIds).containsExactly(-1, -2);
+
+        pausedFlowId = -1;
+        runBatch(0, 1);
+        assertThat(dispatchedIds).hasSize(12);
     }
 
     @Test
@@ -125,37 +135,19 @@ class AdmissionQueueTest {
         for (int i = 0; i < requestCount; i++) {
             submitCall(submittedCount++, 0, 0);
         }
-        for (int remainingCount = timers.size(); remainingCount > 0; remainingCount--) {
-            timers.remove().run();
-        }
-        while (!deferredTasks.isEmpty()) {
-            deferredTasks.remove().run();
-        }
-        nowNanos += durationMillis * MILLISECOND;
+        loop.runIteration(durationMillis);
     }
 
     private void submitCall(int id, int flowId, int timeoutMillis) {
         Call call = new Call(
                 null,
                 new DataRequest(id, 1, 0, 1, 1, 0, false, null, new byte[0][], 0, 0, false, flowId, timeoutMillis));
-        call.recordArrival(nowNanos);
-        queue.submitCall(call, nowNanos);
+        call.recordArrival(loop.nowNanos);
+        queue.submitCall(call, loop.nowNanos);
     }
 
     private void executeCall(Call call) {
         dispatchedIds.add((int) call.request.callId());
-        nowNanos += call.request.flowId() == BULK_FLOW_ID ? MILLISECOND / 2 : 0;
-    }
-
-    private Environment createEnvironment() {
-        return (Environment) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Environment.class},
-                (_, method, arguments) -> switch (method.getName()) {
-                    case "getNanoTime" -> nowNanos;
-                    case "deferTask" -> deferredTasks.add((Runnable) requireNonNull(arguments)[0]);
-                    case "scheduleTask" -> timers.add((Runnable) requireNonNull(arguments)[1]);
-                    default -> throw new AssertionError("unexpected call of method=" + method.getName());
-                });
+        loop.nowNanos += call.request.flowId() == BULK_FLOW_ID ? MILLISECOND / 2 : 0;
     }
 }
