@@ -116,23 +116,24 @@ final class CopyReceiver {
                 WorkerLane.LOG,
                 () -> preparedFiles.addAll(writer.prepareFiles(location.checkpointId(), listedFiles)),
                 this::failCopy,
-                () -> receiveFiles(listedFiles, preparedFiles));
+                () -> { files = preparedFiles; verifyKeptFiles(); });
     }
 
-    private void receiveFiles(List<CheckpointFile> listedFiles, List<ReceivedFile> preparedFiles) {
-        files = preparedFiles;
-        servedFiles = new ServedFiles(
-                writer.getDirectory(),
-                listedFiles,
-                index -> files.get(index).isRejected ? 0 : files.get(index).writtenBytes);
+    /** A kept file that fails may be another store's, or may have lost data in a crash, so it is received again. */
+    private void verifyKeptFiles() {
         copy.setCopiedBytes(files.stream().mapToLong(file -> file.writtenBytes).sum());
-        fetcher.startFetching(files);
-        progressListener.run();
-        for (int index = 0; index < files.size(); index++) {
-            if (files.get(index).isWritten() && !files.get(index).isVerified) {
-                queueVerification(index);
+        for (ReceivedFile file : files) {
+            if (file.isWritten() && !file.isVerified) {
+                runStep(WorkerLane.WRITE, () -> verifyFile(file.description),
+                        _ -> { file.writtenBytes = 0; verifyKeptFiles(); },
+                        () -> { file.isVerified = true; verifyKeptFiles(); });
+                return;
             }
         }
+        servedFiles = new ServedFiles(writer.getDirectory(), files.stream().map(file -> file.description).toList(),
+                index -> files.get(index).isRejected ? 0 : files.get(index).writtenBytes);
+        fetcher.startFetching(files);
+        progressListener.run();
     }
 
     private void writeChunk(ChunkReply chunk) {

@@ -1,5 +1,6 @@
 package io.shardgate.disk.transfer;
 
+import java.io.RandomAccessFile;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.file.DurableFiles;
@@ -97,8 +98,10 @@ final class CopyWriter {
         Path path = directory.resolve(file.description.name());
         if (file.writtenBytes == 0) {
             Files.deleteIfExists(path);
-            Files.createFile(path);
+            try (RandomAccessFile newFile = new RandomAccessFile(path.toFile(), "rw")) {
             // The further byte marks the file as incomplete for a restart.
+newFile.setLength(file.description.byteCount() + 1);
+}
             // If the allocation fails, the writes extend the file or report the cause.
             boolean _ = FileAllocator.allocateBlocks(path, file.description.byteCount() + 1);
         }

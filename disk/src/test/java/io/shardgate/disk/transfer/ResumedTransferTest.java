@@ -146,10 +146,20 @@ class ResumedTransferTest {
         invertByte(findLargestTable(target), PREFIX_BYTES);
         restartTarget();
 
-        CheckpointCopy copy = target.disk.startCopy(location, 0);
+        assertInstalls(target.disk.startCopy(location, 0), ROW_COUNT);
+
+        assertThat(receivedTableBytes).hasValue(Files.size(findLargestTable(source)));
+    }
+
+    @Test
+    void repeatsTableThatRelayDamaged() throws IOException {
+        waitForState(relay.disk.startCopy(location, 0), State.COMPLETED);
+        invertByte(findLargestTable(relay), PREFIX_BYTES);
+        CheckpointCopy copy = target.disk.startCopy(relay.resolveLocation(location), 0);
         waitForState(copy, State.FAILED);
 
         assertInstalls(copy.resumeCopy(location, 0), ROW_COUNT);
+
         assertThat(sourceStore.findDamage()).isNull();
     }
 
