@@ -111,7 +111,8 @@ public final class FileDisk implements Disk, AutoCloseable {
         TransferService service = new TransferService(
                 environment,
                 executor,
-                new TransferFiles(temporaryDirectory, stores.getCheckpoints(), deleter, interruptedCopies));
+                new TransferFiles(
+                        temporaryDirectory, stores.getCheckpoints(), deleter, interruptedCopies, capacity::getSpace));
         transferService = service;
         return service;
     }

@@ -116,7 +116,10 @@ final class CopyReceiver {
                 WorkerLane.LOG,
                 () -> preparedFiles.addAll(writer.prepareFiles(location.checkpointId(), listedFiles)),
                 this::failCopy,
-                () -> { files = preparedFiles; verifyKeptFiles(); });
+                () -> {
+                    files = preparedFiles;
+                    verifyKeptFiles();
+                });
     }
 
     /** A kept file that fails may be another store's, or may have lost data in a crash, so it is received again. */
@@ -124,13 +127,23 @@ final class CopyReceiver {
         copy.setCopiedBytes(files.stream().mapToLong(file -> file.writtenBytes).sum());
         for (ReceivedFile file : files) {
             if (file.isWritten() && !file.isVerified) {
-                runStep(WorkerLane.WRITE, () -> verifyFile(file.description),
-                        _ -> { file.writtenBytes = 0; verifyKeptFiles(); },
-                        () -> { file.isVerified = true; verifyKeptFiles(); });
+                runStep(
+                        WorkerLane.WRITE,
+                        () -> verifyFile(file.description),
+                        _ -> {
+                            file.writtenBytes = 0;
+                            verifyKeptFiles();
+                        },
+                        () -> {
+                            file.isVerified = true;
+                            verifyKeptFiles();
+                        });
                 return;
             }
         }
-        servedFiles = new ServedFiles(writer.getDirectory(), files.stream().map(file -> file.description).toList(),
+        servedFiles = new ServedFiles(
+                writer.getDirectory(),
+                files.stream().map(file -> file.description).toList(),
                 index -> files.get(index).isRejected ? 0 : files.get(index).writtenBytes);
         fetcher.startFetching(files);
         progressListener.run();

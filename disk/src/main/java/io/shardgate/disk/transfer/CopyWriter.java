@@ -1,6 +1,5 @@
 package io.shardgate.disk.transfer;
 
-import java.io.RandomAccessFile;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.file.DurableFiles;
@@ -8,6 +7,7 @@ import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.disk.file.DirectIo;
 import io.shardgate.disk.file.FileAllocator;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -99,9 +99,9 @@ final class CopyWriter {
         if (file.writtenBytes == 0) {
             Files.deleteIfExists(path);
             try (RandomAccessFile newFile = new RandomAccessFile(path.toFile(), "rw")) {
-            // The further byte marks the file as incomplete for a restart.
-newFile.setLength(file.description.byteCount() + 1);
-}
+                // The further byte marks the file as incomplete for a restart.
+                newFile.setLength(file.description.byteCount() + 1);
+            }
             // If the allocation fails, the writes extend the file or report the cause.
             boolean _ = FileAllocator.allocateBlocks(path, file.description.byteCount() + 1);
         }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,16 +29,18 @@ public final class InterruptedCopies {
     /** Allows for the node's recovery and its rejoining. */
     private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-    private final Path temporaryDirectory;
     private final FileDeleter deleter;
     private final long startNanos = System.nanoTime();
     private final List<Path> directories = new ArrayList<>();
 
     /** Deletes all other content of {@code temporaryDirectory}. */
     public InterruptedCopies(Path temporaryDirectory, FileDeleter deleter) throws IOException {
-        this.temporaryDirectory = temporaryDirectory;
+
         this.deleter = deleter;
-        if (!DurableFiles.isPresent(temporaryDirectory) || isSpaceLow()) {
+        VolumeSpace space = new VolumeSpace(
+                temporaryDirectory.toFile().getUsableSpace(),
+                temporaryDirectory.toFile().getTotalSpace());
+        if (!DurableFiles.isPresent(temporaryDirectory) || isSpaceLow(space)) {
             deleter.deleteIfExists(temporaryDirectory);
             return;
         }
@@ -85,17 +88,15 @@ public final class InterruptedCopies {
     }
 
     /** Deletes the directories once they are old or the volume needs their space. Returns whether any remains. */
-    synchronized boolean deleteExpiredDirectories() throws IOException {
-        while (!directories.isEmpty() && (System.nanoTime() - startNanos > RETENTION_NANOS || isSpaceLow())) {
+    synchronized boolean deleteExpiredDirectories(Supplier<VolumeSpace> volumeSpace) throws IOException {
+        while (!directories.isEmpty()
+                && (System.nanoTime() - startNanos > RETENTION_NANOS || isSpaceLow(volumeSpace.get()))) {
             deleter.deleteIfExists(directories.removeLast());
         }
         return !directories.isEmpty();
     }
 
-    /** Compares with the margin of a volume that is full of stores. */
-    private boolean isSpaceLow() {
-        long totalBytes = temporaryDirectory.toFile().getTotalSpace();
-        VolumeSpace space = new VolumeSpace(temporaryDirectory.toFile().getUsableSpace(), totalBytes, 0, totalBytes, 0);
+    private static boolean isSpaceLow(VolumeSpace space) {
         return space.freeBytes() < space.getMinFreeBytes() * 3 / 2;
     }
 }

@@ -112,10 +112,13 @@ public final class TransferService implements StateMachine {
     }
 
     private void expireInterruptedCopies() {
-        environment.runBlocking(WorkerLane.LOG, storage.interruptedCopies()::deleteExpiredDirectories, hasRemaining -> {
-            if (hasRemaining) {
-                environment.scheduleTask(CHECK_INTERVAL_NANOS, this::expireInterruptedCopies);
-            }
-        });
+        environment.runBlocking(
+                WorkerLane.LOG,
+                () -> storage.interruptedCopies().deleteExpiredDirectories(storage.volumeSpace()),
+                hasRemaining -> {
+                    if (hasRemaining) {
+                        environment.scheduleTask(CHECK_INTERVAL_NANOS, this::expireInterruptedCopies);
+                    }
+                });
     }
 }
