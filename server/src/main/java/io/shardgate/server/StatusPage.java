@@ -28,7 +28,7 @@ public final class StatusPage {
                                 ? new HttpPage(
                                         200,
                                         "application/json",
-                                        JsonMapper.shared().writeValueAsBytes(status))
+                                        JsonMapper.shared().writeValueAsBytes(StatusJson.toJson(status)))
                                 : HttpPage.createText(503, String.valueOf(failure.getMessage()))));
     }
 

@@ -8,6 +8,7 @@ import io.shardgate.core.admin.BalancerPlan;
 import io.shardgate.core.admin.BalancerPlan.PlannedMove;
 import io.shardgate.core.admin.BalancerStatus;
 import io.shardgate.core.runtime.ByteSizes;
+import io.shardgate.server.StatusJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -81,6 +82,6 @@ public final class BalancerCommand {
     private static void executeAndPrint(AdminOptions admin, AdminCommand command) {
         BalancerStatus balancer =
                 admin.executeCommand(command, AdminResult.Balancer.class).balancer();
-        admin.printResult(StatusReport.toJson(balancer), StatusReport.formatBalancer(balancer));
+        admin.printResult(StatusJson.toJson(balancer), StatusReport.formatBalancer(balancer));
     }
 }

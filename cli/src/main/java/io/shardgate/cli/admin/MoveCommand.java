@@ -6,6 +6,7 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.server.StatusJson;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +65,11 @@ public final class MoveCommand implements Runnable {
             MoveStatus move = session.startMove(new AdminCommand.MoveShard(
                     shardId, targetGroupId, maxFreeze.toNanos(), copyBytesPerSecond, catchUpBytesPerSecond));
             if (returnsAtStart) {
-                admin.printResult(MoveReport.toJson(move), "Started move " + move.moveId());
+                admin.printResult(StatusJson.toJson(move), "Started move " + move.moveId());
                 return;
             }
             move = session.waitForMove(move, progress -> {});
-            admin.printResult(MoveReport.toJson(move), MoveReport.formatOutcome(move));
+            admin.printResult(StatusJson.toJson(move), MoveReport.formatOutcome(move));
             if (move.phase() != MoveProgress.Phase.COMPLETED) {
                 throw new CommandException("move " + move.moveId() + " was aborted: " + move.reason());
             }
@@ -79,20 +80,20 @@ public final class MoveCommand implements Runnable {
     void listMoves(@Mixin AdminOptions options) {
         List<MoveStatus> moves = options.executeCommand(new AdminCommand.ListMoves(), AdminResult.Moves.class)
                 .moves();
-        options.printResult(MoveReport.toJson(moves), MoveReport.formatList(moves));
+        options.printResult(StatusJson.toJson(moves), MoveReport.formatList(moves));
     }
 
     @Command(name = "status", description = "Show the progress or outcome of a move.")
     void showMove(@Parameters(paramLabel = "ID", description = "The move.") long moveId, @Mixin AdminOptions options) {
         MoveStatus move = options.executeCommand(new AdminCommand.GetMove(moveId), AdminResult.Move.class)
                 .move();
-        options.printResult(MoveReport.toJson(move), MoveReport.formatDetails(move));
+        options.printResult(StatusJson.toJson(move), MoveReport.formatDetails(move));
     }
 
     @Command(name = "abort", description = "Abort a move and wait. Fails if the owner has already switched.")
     void abortMove(@Parameters(paramLabel = "ID", description = "The move.") long moveId, @Mixin AdminOptions options) {
         MoveStatus move = options.executeCommand(new AdminCommand.CancelMove(moveId), AdminResult.Move.class)
                 .move();
-        options.printResult(MoveReport.toJson(move), MoveReport.formatOutcome(move));
+        options.printResult(StatusJson.toJson(move), MoveReport.formatOutcome(move));
     }
 }

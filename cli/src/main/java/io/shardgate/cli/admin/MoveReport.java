@@ -2,56 +2,21 @@ package io.shardgate.cli.admin;
 
 import static io.shardgate.cli.text.Units.formatDuration;
 import static io.shardgate.cli.text.Units.formatSize;
+import static io.shardgate.server.StatusJson.formatName;
 
-import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.topology.MoveProgress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
-/** Renders moves as JSON and as text. */
+/** Renders moves as text. */
 final class MoveReport {
-    private static final double NANOS_PER_MILLI = 1e6;
 
     private MoveReport() {}
-
-    static ObjectNode toJson(List<MoveStatus> moves) {
-        ObjectNode json = Output.createObject();
-        json.putArray("moves").addAll(moves.stream().map(MoveReport::toJson).toList());
-        return json;
-    }
-
-    static ObjectNode toJson(MoveStatus move) {
-        ObjectNode json = Output.createObject()
-                .put("id", move.moveId())
-                .put("shard", move.shardId())
-                .put("sourceGroup", move.sourceGroupId())
-                .put("targetGroup", move.targetGroupId())
-                .put("initiator", formatName(move.initiator()))
-                .put("phase", formatName(move.phase()))
-                .put("startedAt", Instant.ofEpochMilli(move.startedAtMillis()).toString())
-                .put("durationMillis", move.durationMillis())
-                .put("estimatedRemainingMillis", move.estimatedRemainingMillis())
-                .put("copiedBytes", move.copiedBytes())
-                .put("totalBytes", move.totalBytes())
-                .put("backlogBytes", move.backlogBytes())
-                .put("writeBytesPerSecond", move.writeBytesPerSecond())
-                .put("drainBytesPerSecond", move.drainBytesPerSecond())
-                .put("throttleBytesPerSecond", move.throttleBytesPerSecond())
-                .put("maxFreezeMillis", move.maxFreezeNanos() / NANOS_PER_MILLI)
-                .put("freezeAttempts", move.freezeNanos().size())
-                .put("reason", move.reason());
-        ArrayNode freezes = json.putArray("freezeMillis");
-        move.freezeNanos().forEach(nanos -> freezes.add(nanos / NANOS_PER_MILLI));
-        return json;
-    }
 
     static String formatList(List<MoveStatus> moves) {
         Table table = new Table("MOVE", "SHARD", "GROUPS", "PHASE", "COPIED", "BACKLOG", "TIME", "FREEZES", "REASON");
@@ -126,9 +91,5 @@ final class MoveReport {
 
     private static @Nullable String formatMillis(long millis) {
         return millis < 0 ? null : formatDuration(Duration.ofMillis(millis));
-    }
-
-    private static String formatName(Enum<?> value) {
-        return value.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 }

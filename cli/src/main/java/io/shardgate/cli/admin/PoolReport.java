@@ -1,6 +1,5 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.ClusterStatus;
@@ -12,20 +11,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Renders the pools of the cluster's status. */
 final class PoolReport {
     private PoolReport() {}
-
-    static ObjectNode toJson(PoolStatus pool) {
-        return Output.createObject()
-                .put("name", pool.name())
-                .put("firstShard", pool.firstShardId())
-                .put("shardCount", pool.shardCount())
-                .put("region", pool.region())
-                .put("misplacedShardCount", pool.misplacedShardCount());
-    }
 
     static String formatPools(ClusterStatus status) {
         Map<Integer, String> regionsByGroupId = status.groups().stream()

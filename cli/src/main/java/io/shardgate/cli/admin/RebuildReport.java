@@ -1,6 +1,5 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.ClusterStatus.NodeStatus;
@@ -9,23 +8,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Renders the progress of the members that are copying stores from their peers. */
 final class RebuildReport {
     private RebuildReport() {}
-
-    static @Nullable ObjectNode toJson(@Nullable RebuildProgress progress) {
-        return progress == null
-                ? null
-                : Output.createObject()
-                        .put("remainingShardCount", progress.remainingShardCount())
-                        .put("copiedBytes", progress.copiedBytes())
-                        .put("totalBytes", progress.totalBytes())
-                        .put("bytesPerSecond", progress.bytesPerSecond())
-                        .put("remainingSeconds", progress.remainingSeconds());
-    }
 
     static List<String> formatRebuilds(List<NodeStatus> nodes) {
         return nodes.stream()

@@ -3,6 +3,7 @@ package io.shardgate.cli.admin;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.server.StatusJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -15,6 +16,6 @@ public final class StatusCommand implements Runnable {
     public void run() {
         ClusterStatus status = admin.executeCommand(new AdminCommand.GetStatus(), AdminResult.Status.class)
                 .status();
-        admin.printResult(StatusReport.toJson(status), StatusReport.formatStatus(status));
+        admin.printResult(StatusJson.toJson(status), StatusReport.formatStatus(status));
     }
 }

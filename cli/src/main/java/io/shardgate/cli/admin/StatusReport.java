@@ -1,6 +1,8 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.text.Output;
+import static io.shardgate.server.StatusJson.convertEmptyToNull;
+import static io.shardgate.server.StatusJson.getRoleName;
+
 import io.shardgate.cli.text.Table;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.BalancerStatus;
@@ -18,53 +20,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 
-/** Renders the cluster's status as JSON and as tables. */
+/** Renders the cluster's status as tables. */
 final class StatusReport {
     private static final int MAX_TERM_CHANGE_COUNT = 10;
 
     private StatusReport() {}
-
-    static ObjectNode toJson(ClusterStatus status) {
-        ObjectNode json = Output.createObject()
-                .put("clusterId", Long.toHexString(status.clusterId()))
-                .put("coordinator", status.coordinatorId())
-                .put("ready", status.isReady())
-                .put("formatLevel", status.formatLevel())
-                .put("routerConnectionCount", status.subscribedRouterCount());
-        status.problems().forEach(json.putArray("problems")::add);
-        json.putArray("routers")
-                .addAll(status.routers().stream().map(StatusReport::toJson).toList());
-        json.putArray("coordinators")
-                .addAll(status.coordinators().stream()
-                        .map(coordinator -> toJson(coordinator).put("address", coordinator.address()))
-                        .toList());
-        json.putArray("groups")
-                .addAll(status.groups().stream().map(StatusReport::toJson).toList());
-        json.putArray("pools")
-                .addAll(status.pools().stream().map(PoolReport::toJson).toList());
-        json.putArray("nodes")
-                .addAll(status.nodes().stream().map(StatusReport::toJson).toList());
-        Set<Integer> pinnedIds = Set.copyOf(status.balancer().pinnedShardIds());
-        json.putArray("shards")
-                .addAll(status.shards().stream()
-                        .map(shard -> toJson(shard).put("pinned", pinnedIds.contains(shard.shardId())))
-                        .toList());
-        json.putArray("termChanges")
-                .addAll(status.termChanges().stream().map(StatusReport::toJson).toList());
-        json.setAll(MoveReport.toJson(status.moves()));
-        status.placement().spareIds().forEach(json.putArray("spares")::add);
-        ObjectNode placement = json.putObject("placement")
-                .put("primarySpread", status.placement().primarySpread());
-        status.placement().recentActions().forEach(placement.putArray("recentActions")::add);
-        return json.set("balancer", toJson(status.balancer()));
-    }
-
-    private static ObjectNode toJson(ProcessStatus process) {
-        return Output.createObject().put("id", process.id()).put("running", process.isRunning());
-    }
 
     private static String formatProcesses(ClusterStatus status) {
         List<String> coordinators = status.coordinators().stream()
@@ -77,16 +38,6 @@ final class StatusReport {
                         status.routers().stream()
                                 .filter(ProcessStatus::isRunning)
                                 .count());
-    }
-
-    static ObjectNode toJson(BalancerStatus balancer) {
-        ObjectNode json = Output.createObject()
-                .put("enabled", balancer.isEnabled())
-                .put("imbalance", balancer.imbalance())
-                .put("runningMoveCount", balancer.runningMoveCount())
-                .put("lastDecision", balancer.lastDecision());
-        balancer.pinnedShardIds().forEach(json.putArray("pinnedShards")::add);
-        return json;
     }
 
     static String formatStatus(ClusterStatus status) {
@@ -128,73 +79,6 @@ final class StatusReport {
                 balancer.imbalance(),
                 balancer.isEnabled() ? "; " + balancer.lastDecision() : "",
                 balancer.pinnedShardIds().isEmpty() ? "" : "; pinned shards: " + balancer.pinnedShardIds());
-    }
-
-    private static ObjectNode toJson(GroupStatus group) {
-        ObjectNode json = Output.createObject()
-                .put("id", group.groupId())
-                .put("term", group.term())
-                .put("primary", group.primary())
-                .put("syncFollower", group.syncFollower())
-                .put("asyncFollower", group.asyncFollower())
-                .put("healthy", group.isHealthy())
-                .put("serving", group.isServing())
-                .put("draining", group.isDraining())
-                .put("region", group.region())
-                .put("shardCount", group.shardCount())
-                .put("problem", group.problem());
-        group.memberIds().forEach(json.putArray("members")::add);
-        return json;
-    }
-
-    private static ObjectNode toJson(NodeStatus node) {
-        NodeCapacity capacity = node.capacity();
-        return Output.createObject()
-                .put("id", node.nodeId())
-                .put("address", node.address())
-                .put("zone", convertEmptyToNull(node.location().zone()))
-                .put("region", convertEmptyToNull(node.location().region()))
-                .put("maxFormatLevel", node.maxFormatLevel())
-                .put("group", node.groupId())
-                .put("role", getRoleName(node))
-                .put("running", node.isRunning())
-                .put("verified", node.isVerified())
-                .put("silenceMillis", node.silenceMillis())
-                .put("term", node.term())
-                .put("lastIndex", node.lastIndex())
-                .put("commitIndex", node.commitIndex())
-                .put("lagEntries", node.lagEntryCount())
-                .put("lagMillis", node.lagMillis())
-                .put("unappliedEntries", node.unappliedEntryCount())
-                .put("diskFreeBytes", capacity == null ? null : capacity.freeBytes())
-                .put("diskSizeBytes", capacity == null ? null : capacity.totalBytes())
-                .put("openDescriptors", capacity == null ? null : capacity.openDescriptorCount())
-                .put("descriptorLimit", capacity == null ? null : capacity.descriptorLimit())
-                .put("problem", node.problem())
-                .set("rebuild", RebuildReport.toJson(node.rebuild()));
-    }
-
-    private static ObjectNode toJson(TermChange change) {
-        return Output.createObject()
-                .put("group", change.groupId())
-                .put("term", change.term())
-                .put("time", Instant.ofEpochMilli(change.timeMillis()).toString())
-                .put("reason", change.reason());
-    }
-
-    private static ObjectNode toJson(ShardStatus shard) {
-        return Output.createObject()
-                .put("id", shard.shardId())
-                .put("pool", shard.pool())
-                .put("group", shard.groupId())
-                .put("generation", shard.generation())
-                .put("firstSlot", shard.firstSlot())
-                .put("lastSlot", shard.lastSlot())
-                .put("served", shard.isServed())
-                .put("sequence", shard.sequence())
-                .put("sizeBytes", shard.sizeBytes())
-                .put("readsPerSecond", Math.round(shard.readsPerSecond()))
-                .put("writesPerSecond", Math.round(shard.writesPerSecond()));
     }
 
     private static String formatGroups(List<GroupStatus> groups) {
@@ -260,15 +144,6 @@ final class StatusReport {
         return table.toString();
     }
 
-    private static String getRoleName(NodeStatus node) {
-        return switch (node.role()) {
-            case PRIMARY -> "primary";
-            case SYNC_FOLLOWER -> "syncFollower";
-            case ASYNC_FOLLOWER -> "asyncFollower";
-            case NONE -> "none";
-        };
-    }
-
     private static List<String> formatPlacement(PlacementStatus placement) {
         List<String> lines = new ArrayList<>();
         if (!placement.primarySpread().isEmpty()) {
@@ -277,9 +152,5 @@ final class StatusReport {
         placement.recentActions().forEach(action -> lines.add("Automatic action at " + action));
         lines.replaceAll(Table::escapeControlCharacters);
         return lines.isEmpty() ? List.of() : List.of(String.join("\n", lines));
-    }
-
-    private static @Nullable String convertEmptyToNull(String text) {
-        return text.isEmpty() ? null : text;
     }
 }

@@ -1,11 +1,11 @@
-// Renders status.json, which is the record ClusterStatus. Text enters the document only as text nodes.
+// Renders status.json, which StatusJson writes. Text enters the document only as text nodes.
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const FETCH_TIMEOUT_MILLIS = 10000;
 const LAG_WARNING_ENTRY_COUNT = 5000;
 const LISTED_MOVE_COUNT = 7;
 const SPARSE_MAP_SHARD_COUNT = 64;
-const ROLE_NAMES = { PRIMARY: "primary", SYNC_FOLLOWER: "sync", ASYNC_FOLLOWER: "async", NONE: "none" };
+const ROLE_NAMES = { primary: "primary", syncFollower: "sync", asyncFollower: "async", none: "none" };
 const COUNT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 function fillElement(element, attributes, children) {
@@ -39,8 +39,8 @@ function createTable(headings, rows) {
 
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 const getLoad = (shard) => shard.readsPerSecond + shard.writesPerSecond;
-const isRunningMove = (move) => move.phase !== "COMPLETED" && move.phase !== "ABORTED";
-const getGroupSeverity = (group) => (group.isHealthy ? "success" : group.isServing ? "warning" : "error");
+const isRunningMove = (move) => move.phase !== "completed" && move.phase !== "aborted";
+const getGroupSeverity = (group) => (group.healthy ? "success" : group.serving ? "warning" : "error");
 const formatCount = (count) => COUNT_FORMAT.format(Math.round(count));
 const formatMillis = (millis) =>
   millis < 1000 ? `${Number(millis.toFixed(1))} ms` : `${(millis / 1000).toFixed(1)} s`;
@@ -51,7 +51,7 @@ function formatBytes(byteCount) {
 }
 
 const describeLag = (node) =>
-  `${node.nodeId} lags by ${formatCount(node.lagEntryCount)} entries, and has ${formatCount(node.unappliedEntryCount)} unapplied`;
+  `${node.id} lags by ${formatCount(node.lagEntries)} entries, and has ${formatCount(node.unappliedEntries)} unapplied`;
 
 function renderHealth(severity, text) {
   Object.assign(document.getElementById("health"), { className: `badge ${severity}`, textContent: text });
@@ -59,13 +59,13 @@ function renderHealth(severity, text) {
 }
 
 function renderSummary(status) {
-  const { clusterId, coordinatorId, groups, nodes, shards, moves, isReady, problems, routers, coordinators } = status;
-  const formatRunning = (processes) => `${processes.filter((item) => item.isRunning).length} / ${processes.length}`;
-  const unhealthyGroups = groups.filter((group) => !group.isHealthy);
-  const unservedCount = shards.filter((shard) => !shard.isServed).length;
+  const { clusterId, coordinator, groups, nodes, shards, moves, ready, problems, routers, coordinators } = status;
+  const formatRunning = (processes) => `${processes.filter((item) => item.running).length} / ${processes.length}`;
+  const unhealthyGroups = groups.filter((group) => !group.healthy);
+  const unservedCount = shards.filter((shard) => !shard.served).length;
   if (shards.length === 0) {
     renderHealth("warning", "Not initialized");
-  } else if (!isReady) {
+  } else if (!ready) {
     renderHealth("error", `${unservedCount} of ${shards.length} shards not served`);
   } else if (unhealthyGroups.length > 0) {
     renderHealth("warning", `${unhealthyGroups.length} of ${groups.length} groups degraded`);
@@ -75,7 +75,7 @@ function renderSummary(status) {
     renderHealth("success", "Healthy");
   }
   const time = new Date().toLocaleTimeString("en-GB");
-  setContent("identity", `Cluster ${clusterId.toString(16)} · elected coordinator ${coordinatorId} · updated ${time}`);
+  setContent("identity", `Cluster ${clusterId} · elected coordinator ${coordinator} · updated ${time}`);
   const totals = {
     "Healthy groups": `${groups.length - unhealthyGroups.length} / ${groups.length}`,
     "Served shards": `${shards.length - unservedCount} / ${shards.length}`,
@@ -95,40 +95,36 @@ function renderSummary(status) {
   const createProblem = (severity, text) => createElement("li", { class: severity }, text);
   setContent(
     "problems",
-    problems.map((problem) => createProblem(isReady ? "warning" : "error", problem)),
+    problems.map((problem) => createProblem(ready ? "warning" : "error", problem)),
     nodes
-      .filter(
-        (node) => node.isRunning && Math.max(node.lagEntryCount, node.unappliedEntryCount) >= LAG_WARNING_ENTRY_COUNT,
-      )
-      .map((node) => createProblem("warning", `Group ${node.groupId}: ${describeLag(node)}`)),
+      .filter((node) => node.running && Math.max(node.lagEntries, node.unappliedEntries) >= LAG_WARNING_ENTRY_COUNT)
+      .map((node) => createProblem("warning", `Group ${node.group}: ${describeLag(node)}`)),
     nodes
-      .filter((node) => node.problem || (node.groupId < 0 && node.isRunning))
-      .map((node) =>
-        createProblem(node.problem ? "error" : "muted", `${node.nodeId}: ${node.problem || "in no group"}`),
-      ),
+      .filter((node) => node.problem || (node.group < 0 && node.running))
+      .map((node) => createProblem(node.problem ? "error" : "muted", `${node.id}: ${node.problem || "in no group"}`)),
   );
 }
 
 function renderLoadMap({ groups, shards, moves }) {
   const maximumLoad = Math.max(1, ...shards.map(getLoad));
-  const movingShardIds = new Set(moves.filter(isRunningMove).map((move) => move.shardId));
+  const movingShardIds = new Set(moves.filter(isRunningMove).map((move) => move.shard));
   const createCell = (shard) => {
     // The square root keeps the other shards distinguishable beside one hot shard.
     const intensity = Math.sqrt(getLoad(shard) / maximumLoad);
     const title = [
-      `Shard ${shard.shardId}: slots ${shard.firstSlot}-${shard.lastSlot}, generation ${shard.generation}`,
+      `Shard ${shard.id}: slots ${shard.firstSlot}-${shard.lastSlot}, generation ${shard.generation}`,
       `${formatCount(shard.readsPerSecond)} reads/s, ${formatCount(shard.writesPerSecond)} writes/s`,
       formatBytes(shard.sizeBytes),
     ].join("\n");
-    const cell = createElement("div", { class: "shard", title, style: `--load: ${100 * intensity}%` }, shard.shardId);
+    const cell = createElement("div", { class: "shard", title, style: `--load: ${100 * intensity}%` }, shard.id);
     cell.classList.toggle("high-load", intensity > 0.6);
-    cell.classList.toggle("moving", movingShardIds.has(shard.shardId));
-    cell.classList.toggle("unserved", !shard.isServed);
+    cell.classList.toggle("moving", movingShardIds.has(shard.id));
+    cell.classList.toggle("unserved", !shard.served);
     return cell;
   };
   const shardsByGroup = new Map([
-    ...groups.map((group) => [group.groupId, []]),
-    ...Map.groupBy(shards, (shard) => shard.groupId),
+    ...groups.map((group) => [group.id, []]),
+    ...Map.groupBy(shards, (shard) => shard.group),
   ]);
   const blocks = [...shardsByGroup].map(([groupId, ownedShards]) => {
     const columnCount = Math.max(4, Math.ceil(ownedShards.length / 2));
@@ -150,7 +146,7 @@ function describeMove(move) {
     return move.reason || `${formatBytes(move.totalBytes)} in ${formatMillis(move.durationMillis)}`;
   }
   const details = [
-    move.phase === "COPYING"
+    move.phase === "copying"
       ? move.totalBytes > 0 && `${formatBytes(move.copiedBytes)} of ${formatBytes(move.totalBytes)}`
       : `backlog ${formatBytes(move.backlogBytes)}`,
     move.estimatedRemainingMillis >= 0 && `${formatMillis(move.estimatedRemainingMillis)} left`,
@@ -167,13 +163,10 @@ function renderMoves({ moves, balancer }) {
   const rows = [...runningMoves, ...endedMoves]
     .slice(0, Math.max(LISTED_MOVE_COUNT, runningMoves.length))
     .map((move) => [
-      move.moveId,
-      move.shardId,
-      `${move.sourceGroupId} → ${move.targetGroupId}`,
-      createSpan(
-        { COMPLETED: "success", ABORTED: "error" }[move.phase] ?? "warning",
-        move.phase.toLowerCase().replace("_", " "),
-      ),
+      move.id,
+      move.shard,
+      `${move.sourceGroup} → ${move.targetGroup}`,
+      createSpan({ completed: "success", aborted: "error" }[move.phase] ?? "warning", move.phase.replace("-", " ")),
       describeMove(move),
     ]);
   setContent(
@@ -182,13 +175,13 @@ function renderMoves({ moves, balancer }) {
   );
   setContent(
     "balancer",
-    `Balancer ${balancer.isEnabled ? "on" : "off"}; busiest group at ${balancer.imbalance.toFixed(2)} × the mean load`,
+    `Balancer ${balancer.enabled ? "on" : "off"}; busiest group at ${balancer.imbalance.toFixed(2)} × the mean load`,
   );
 }
 
 function renderFreezes({ moves }) {
   const freezes = moves.flatMap((move) =>
-    move.freezeNanos.map((nanos) => ({ move, millis: nanos / 1e6, limitMillis: move.maxFreezeNanos / 1e6 })),
+    move.freezeMillis.map((millis) => ({ move, millis, limitMillis: move.maxFreezeMillis })),
   );
   if (freezes.length === 0) {
     setContent("freeze-summary");
@@ -224,7 +217,7 @@ function renderFreezes({ moves }) {
     createSvgElement(
       "circle",
       { cx: getX(index + 0.5), cy: getY(millis), r: 3, class: millis > limitMillis && move.reason ? "warning" : "" },
-      createSvgElement("title", {}, `Move ${move.moveId} of shard ${move.shardId}: ${formatMillis(millis)}`),
+      createSvgElement("title", {}, `Move ${move.id} of shard ${move.shard}: ${formatMillis(millis)}`),
     ),
   );
   setContent(
@@ -235,33 +228,33 @@ function renderFreezes({ moves }) {
       gridLines,
       createSvgElement("polyline", { class: "limit", points: limitPoints.join(" ") }),
       points,
-      createLabel(left, bottom + 17, "start", `move ${freezes[0].move.moveId}`),
-      createLabel(right, bottom + 17, "end", `move ${freezes.at(-1).move.moveId}`),
+      createLabel(left, bottom + 17, "start", `move ${freezes[0].move.id}`),
+      createLabel(right, bottom + 17, "end", `move ${freezes.at(-1).move.id}`),
     ),
   );
 }
 
 function describeMember(node) {
   const createCount = (count) => createSpan(count >= LAG_WARNING_ENTRY_COUNT ? "warning" : "", formatCount(count));
-  const name = createElement("span", { title: node.address }, node.nodeId);
-  const role = createElement(node.role === "PRIMARY" ? "b" : "span", {}, ROLE_NAMES[node.role]);
-  if (!node.isRunning) {
+  const name = createElement("span", { title: node.address }, node.id);
+  const role = createElement(node.role === "primary" ? "b" : "span", {}, ROLE_NAMES[node.role]);
+  if (!node.running) {
     return [name, role, "", createSpan("error", "down")];
   }
-  const unapplied = node.isVerified ? createCount(node.unappliedEntryCount) : createSpan("warning", "unverified");
-  return [name, role, createCount(node.lagEntryCount), unapplied];
+  const unapplied = node.verified ? createCount(node.unappliedEntries) : createSpan("warning", "unverified");
+  return [name, role, createCount(node.lagEntries), unapplied];
 }
 
 function renderGroups({ groups, nodes }) {
-  const nodesByGroup = Map.groupBy(nodes, (node) => node.groupId);
+  const nodesByGroup = Map.groupBy(nodes, (node) => node.group);
   const cards = groups.map((group) => {
-    const state = group.isHealthy ? "healthy" : group.isServing ? "degraded" : "no primary";
-    const details = `term ${group.term}, ${group.shardCount} shards${group.isDraining ? ", draining" : ""}`;
+    const state = group.healthy ? "healthy" : group.serving ? "degraded" : "no primary";
+    const details = `term ${group.term}, ${group.shardCount} shards${group.draining ? ", draining" : ""}`;
     return createElement(
       "div",
       { class: `group ${getGroupSeverity(group)}` },
-      createElement("h3", {}, `Group ${group.groupId}: ${state}`, createSpan("muted", details)),
-      createTable(["Node", "Role", "Lag", "Unapplied"], (nodesByGroup.get(group.groupId) ?? []).map(describeMember)),
+      createElement("h3", {}, `Group ${group.id}: ${state}`, createSpan("muted", details)),
+      createTable(["Node", "Role", "Lag", "Unapplied"], (nodesByGroup.get(group.id) ?? []).map(describeMember)),
     );
   });
   setContent("groups", cards);
