@@ -23,6 +23,7 @@ class PackageLayerTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
             coordinator | root > admin > pool > placement, health, balance > membership > recovery > move > state > runtime, zookeeper > metadata
+            commands    | root > migration > execution, idempotency > keyspace
             router      | server > connection > root > dispatch > routing
             """)
     void packagesUseOnlyLowerLayers(String moduleName, String layers) {

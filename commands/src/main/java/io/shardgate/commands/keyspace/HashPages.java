@@ -1,5 +1,6 @@
 package io.shardgate.commands.keyspace;
 
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.Field;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
@@ -222,7 +223,7 @@ final class HashPages {
     }
 
     private byte[] createKey(long node) {
-        return RowKeys.extendKey(keyPrefix, node);
+        return RowTables.extendKey(keyPrefix, node);
     }
 
     private static int getDepth(long node) {

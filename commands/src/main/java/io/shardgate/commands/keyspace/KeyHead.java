@@ -1,5 +1,6 @@
 package io.shardgate.commands.keyspace;
 
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
 import java.nio.ByteBuffer;
@@ -61,7 +62,7 @@ public record KeyHead(Encoding encoding, long version, boolean hasFormerRows, by
                 encoding,
                 version,
                 true,
-                encoding == Encoding.PAGED_HASH ? RowKeys.extendKey(NO_BYTES, fieldCount) : NO_BYTES);
+                encoding == Encoding.PAGED_HASH ? RowTables.extendKey(NO_BYTES, fieldCount) : NO_BYTES);
     }
 
     static KeyHead decodeHeader(FieldRecord record) {

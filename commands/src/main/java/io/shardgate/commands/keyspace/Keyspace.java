@@ -171,7 +171,7 @@ public final class Keyspace {
                 chunkableValuesByFirstKey = new HashMap<>();
             }
             chunkableValuesByFirstKey.put(
-                    new RowKey(RowKeys.extendKey(keyPrefix, 0)),
+                    new RowKey(RowTables.extendKey(keyPrefix, 0)),
                     new ChunkedValue(value, RowTables.getTagPrefix(keyPrefix), limits.chunkBytes()));
         }
         return reference;

@@ -1,5 +1,6 @@
 package io.shardgate.commands.keyspace;
 
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowNumbers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,14 +31,14 @@ record LongValue(byte[] keyPrefix, int chunkCount) {
     void saveChunk(RowBuffer rows, byte[] value, int chunkIndex, int chunkBytes) {
         int start = chunkIndex * chunkBytes;
         rows.putRow(
-                RowKeys.extendKey(keyPrefix, chunkIndex),
+                RowTables.extendKey(keyPrefix, chunkIndex),
                 chunkCount == 1 ? value : Arrays.copyOfRange(value, start, Math.min(value.length, start + chunkBytes)));
     }
 
     List<ByteBuffer> loadChunks(RowBuffer rows) {
         List<ByteBuffer> chunks = new ArrayList<>(chunkCount);
         for (int index = 0; index < chunkCount; index++) {
-            ByteBuffer chunk = Keyspace.loadRequiredRecord(rows, RowKeys.extendKey(keyPrefix, index));
+            ByteBuffer chunk = Keyspace.loadRequiredRecord(rows, RowTables.extendKey(keyPrefix, index));
             rows.getBudget().addExaminedRow(chunk.limit());
             chunks.add(chunk);
         }
@@ -50,7 +51,7 @@ record LongValue(byte[] keyPrefix, int chunkCount) {
             return;
         }
         for (int index = 0; index < chunkCount; index++) {
-            rows.deleteRow(RowKeys.extendKey(keyPrefix, index));
+            rows.deleteRow(RowTables.extendKey(keyPrefix, index));
         }
     }
 }

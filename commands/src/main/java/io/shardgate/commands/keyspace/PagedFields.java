@@ -211,8 +211,8 @@ final class PagedFields {
             getListedReferences().replaceField(name, Field.createValue(name, KeyHead.NO_BYTES));
         } else {
             ObjectId valueId = keyspace.allocateObjectId();
-            byte[] keyPrefix = RowKeys.extendKey(createKeyPrefix(RowTables.CHUNKS), valueId.sequence());
-            reference = keyspace.saveLongValue(RowKeys.extendKey(keyPrefix, valueId.index()), field.value());
+            byte[] keyPrefix = RowTables.extendKey(createKeyPrefix(RowTables.CHUNKS), valueId.sequence());
+            reference = keyspace.saveLongValue(RowTables.extendKey(keyPrefix, valueId.index()), field.value());
         }
         return new Field(field.name(), Field.Kind.REFERENCE, reference.encodeReference());
     }

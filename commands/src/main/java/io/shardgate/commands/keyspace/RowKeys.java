@@ -65,11 +65,4 @@ public final class RowKeys {
     public static byte[] copyKeyName(byte[] headKey) {
         return Arrays.copyOfRange(headKey, NAME_OFFSET, headKey.length);
     }
-
-    /** Returns {@code prefix} followed by {@code number}, such as the index of a chunk. */
-    static byte[] extendKey(byte[] prefix, long number) {
-        byte[] key = Arrays.copyOf(prefix, prefix.length + RowNumbers.getEncodedLength(number));
-        RowNumbers.writeNumber(ByteBuffer.wrap(key).position(prefix.length), number);
-        return key;
-    }
 }

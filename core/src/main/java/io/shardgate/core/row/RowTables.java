@@ -55,6 +55,13 @@ public final class RowTables {
         return new byte[] {(byte) (table + 1)};
     }
 
+    /** Returns {@code prefix} followed by {@code number}, such as the node of a page or the index of a chunk. */
+    public static byte[] extendKey(byte[] prefix, long number) {
+        byte[] key = Arrays.copyOf(prefix, prefix.length + RowNumbers.getEncodedLength(number));
+        RowNumbers.writeNumber(ByteBuffer.wrap(key).position(prefix.length), number);
+        return key;
+    }
+
     /** Returns the smallest key above {@code key}. */
     public static byte[] createSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);

@@ -1,5 +1,7 @@
 package io.shardgate.simulator.disk;
 
+import java.util.function.IntFunction;
+import io.shardgate.core.row.RowChange;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CorruptionException;
@@ -28,6 +30,7 @@ public abstract class DiskHost extends Host {
     long sendDelayNanos;
     long sentCheckpointBytes;
     boolean isCorrupt;
+IntFunction<List<RowChange>> initialRows = _ -> List.of();
     private @Nullable SimulatedDisk disk;
     private int imageVersion;
     private long volumeBytes;
@@ -39,6 +42,11 @@ public abstract class DiskHost extends Host {
         super(network, nodeId);
         this.diskSettings = diskSettings;
         this.diskObservers = diskObservers;
+    }
+
+    /** Makes the first store of each shard, by its ID, start with rows, as if an earlier release had written them. */
+    public void setInitialRows(IntFunction<List<RowChange>> initialRows) {
+        this.initialRows = initialRows;
     }
 
     protected final SimulatedDisk openDisk(SimulatedProcess process) {

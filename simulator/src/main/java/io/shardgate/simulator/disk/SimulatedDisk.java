@@ -1,5 +1,6 @@
 package io.shardgate.simulator.disk;
 
+import io.shardgate.core.row.RowTables;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.CorruptionException;
@@ -106,7 +107,9 @@ public final class SimulatedDisk implements Disk {
     public ShardStore openStore(StoreId storeId) {
         beginRead();
         if (!image.stores.containsKey(storeId)) {
-            performWrite(DiskOperation.CREATE_STORE, () -> image.stores.put(storeId, new Rows()));
+            Rows rows = new Rows();
+rows.applyBatch(host.initialRows.apply(storeId.shardId()), 0);
+performWrite(DiskOperation.CREATE_STORE, () -> image.stores.put(storeId, rows));
         }
         checkClosed(storeId, "openStore");
         // RocksDB writes a new manifest.
@@ -196,6 +199,17 @@ public final class SimulatedDisk implements Disk {
         return openStores.values().stream()
                 .anyMatch(store -> !engine.discardUnreferencedChunks(RecordReader.wrapRows(store.getRows()), List.of())
                         .isEmpty());
+    }
+
+    /** Returns the stored rows of {@code table} in all open stores, without the discarded ones. */
+    public List<byte[]> listRows(byte table) {
+        List<byte[]> values = new ArrayList<>();
+        for (SimulatedShardStore store : openStores.values()) {
+            Rows rows = new Rows(store.getRows());
+            rows.purgeDiscardedRows();
+            rows.scanRows(RowTables.createStartKey(table), RowTables.createEndKey(table), (_, row) -> values.add(row));
+        }
+        return values;
     }
 
     public int getCheckpointCount() {

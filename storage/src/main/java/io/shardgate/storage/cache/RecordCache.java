@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The recently used {@link Records} of all replicas of a node, off the heap. Only the event loop uses it.
  *
  * <p>Entries are appended to a ring. The oldest is evicted unless it was used since it was appended; then it is appended again.
- * It also stays for a few laps if only another record of its hash tag was used, so an active player keeps the pages that the
+ * It also stays for many laps if only another record of its hash tag was used, so an active player keeps the pages that the
  * player's next purchase needs. Records that are used once, as by a batch job, pass through without evicting those.
  */
 public final class RecordCache {
@@ -38,8 +38,8 @@ public final class RecordCache {
     private static final int FREE_REPLICA_ID = -1;
     private static final int ABSENT_RECORD_BYTES = -1;
     private static final int NO_TAG_SLOT = -1;
-    /** This also bounds how long the pages of an active player's deleted hash stay. */
-    private static final int MAX_IDLE_LAPS = 8;
+    /** Bounds how long a hash tag that is always active keeps records that it never uses. */
+    private static final int MAX_IDLE_LAPS = 32;
     /** Bounds the heap size of the index. */
     private static final int MIN_BYTES_PER_RECORD = 256;
 

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** What the event loop knows of one replica's rows as of its applied changes: its records in the node's cache, and its filters. */
 final class ReplicaCache {
     private static final int MAX_DUE_REWRITES = 16;
+/** Covers the pages of a hash of about 1.5 MB. */
+private static final int REMOVED_NODE_LIMIT = 256;
 
     private final RecordCache cache;
     private final int replicaId;
@@ -144,14 +146,32 @@ final class ReplicaCache {
         }
     }
 
-    /** The cached records of the range may stay, since nothing reads them again. */
+    /** Nothing reads the range again, but an active player's hash tag would keep its records cached, so most are removed. */
     private void applyDiscard(TailChange discard) {
         if (discard.key[0] == RowTables.PAGES) {
             lastPageDiscardSequence = discard.sequence;
             dueRewriteKeys.clear();
+removePages(discard.key, 1);
+} else if (discard.key[0] == RowTables.CHUNKS) {
+int chunkIndex = 0;
+while (removeRecord(RowTables.extendKey(discard.key, chunkIndex))) {
+chunkIndex++;
+}
         } else if (Arrays.equals(discard.key, RowTables.createStartKey(RowTables.FORMAT_1_HEADS))) {
             mayHaveFormat1Rows = false;
         }
+    }
+
+    /** Removes the pages at or below {@code node} of a hash's trie. */
+    private void removePages(byte[] keyPrefix, int node) {
+        if (node < REMOVED_NODE_LIMIT && !removeRecord(RowTables.extendKey(keyPrefix, node))) {
+            removePages(keyPrefix, 2 * node);
+            removePages(keyPrefix, 2 * node + 1);
+        }
+    }
+
+    private boolean removeRecord(byte[] key) {
+        return cache.removeRecord(replicaId, key, RowKey.computeHash(key));
     }
 
     @SuppressWarnings("ReferenceEquality")

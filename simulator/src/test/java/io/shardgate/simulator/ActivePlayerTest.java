@@ -1,0 +1,142 @@
+package io.shardgate.simulator;
+
+import java.util.stream.Collectors;
+import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.simulator.cluster.StorageHost;
+import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Checks which requests need a worker thread, with more players than the record cache holds. */
+class ActivePlayerTest {
+    private static final int PLAYER_COUNT = 60;
+    private static final int ITEM_COUNT = 300;
+    private static final String ITEM = "x".repeat(150);
+
+    private final Scenario scenario = new Scenario(2, 1);
+
+    ActivePlayerTest() {
+        for (int player = 0; player < PLAYER_COUNT; player++) {
+            sendWrite("HSET {a" + player + "}:profile gold 1000");
+            sendWrite("HSET {a" + player + "}:items"
+                    + IntStream.range(0, ITEM_COUNT).mapToObj(item -> " i" + item + " " + ITEM).collect(Collectors.joining()));
+        }
+        scenario.runForMillis(1_000);
+    }
+
+    @Test
+    void firstWriteLoadsThePlayerInOneExecution() {
+        long taskCount = countWorkerTasks();
+        buyItem(0, 0);
+        assertThat(countWorkerTasks() - taskCount).isOne();
+
+        assertNoWorkerIsNeeded(0);
+    }
+
+    @Test
+    void newPrimaryHasTheActivePlayers() {
+        buyItem(0, 0);
+        StorageHost primary = scenario.getPrimary(0);
+        primary.killProcess();
+        scenario.awaitFailover(primary);
+
+        assertNoWorkerIsNeeded(0);
+    }
+
+    @Test
+    void targetOfAMoveHasThePlayersThatWereActiveDuringIt() {
+        Fault copyStall = scenario.getPrimary(1).stallCopies();
+        long moveId = scenario.startMove(0, 1);
+        scenario.runForMillis(500);
+        buyItem(0, 0);
+        copyStall.endFault();
+        scenario.awaitMove(moveId);
+        assertThat(scenario.fetchShard(0).groupId()).isOne();
+
+        assertNoWorkerIsNeeded(0);
+    }
+
+    @Test
+    void jobsThatReadEveryPlayerDoNotEvictAnActiveOne() {
+        buyItem(0, 0);
+        for (int index = 0; index < 2 * PLAYER_COUNT; index++) {
+            scenario.runCommand("HGETALL", "{a" + (1 + index % (PLAYER_COUNT - 1)) + "}:items");
+            scenario.runCommand("SCAN", "0", "COUNT", "1000");
+            sendWrite("HINCRBY {a0}:profile gold 1");
+        }
+
+        assertNoWorkerIsNeeded(0);
+    }
+
+    @Test
+    void everyMemberFoldsTheRowsThatWritesAppendTo() {
+        for (int i = 0; i < 500; i++) {
+            buyItem(0, 0);
+        }
+        scenario.runForMillis(1_000);
+
+        for (StorageHost member : scenario.cluster.getGroupHosts(0)) {
+            assertThat(member.getDisk().listRows(RowTables.HEADS)).allMatch(row -> row.length < 200);
+            assertThat(member.getDisk().listRows(RowTables.PAGES)).allMatch(row -> row.length < 25_000);
+        }
+    }
+
+    @Test
+    void retryAfterAMoveIsRecognizedWhateverItsAge() {
+        String requestId = createRequestId();
+        String increment = "HINCRBY {a0}:profile gold 1";
+        assertThat(sendWrite(requestId, increment).getText()).isEqualTo("1001");
+        // The target's members have the record in their stores only.
+        scenario.completeMove(0, 1);
+
+        assertThat(sendWrite(requestId, increment).getText()).isEqualTo("1001");
+        scenario.runForMillis(20_000);
+        assertThat(sendWrite(requestId, increment).getText()).isEqualTo("1001");
+    }
+
+    private void assertNoWorkerIsNeeded(int player) {
+        scenario.runForMillis(100);
+        long taskCount = countWorkerTasks();
+        for (int item = 0; item < 30; item++) {
+            buyItem(player, item);
+            assertThat(scenario.runCommand("HGETALL", "{a" + player + "}:items").getFields()).hasSize(ITEM_COUNT);
+        }
+        sendWrite("SET {a" + player + "}:mail 1");
+        assertThat(scenario.runCommand("MGET", "{a" + player + "}:mail", "{a" + player + "}:ban").getElements())
+                .extracting(Reply::text)
+                .containsExactly("1", null);
+        assertThat(countWorkerTasks()).isEqualTo(taskCount);
+    }
+
+    private void buyItem(int player, int item) {
+        sendWrite("TXN 4 HINCRBY {a" + player + "}:profile gold -1 4 HSET {a" + player + "}:items i" + item + " " + ITEM);
+    }
+
+    private void sendWrite(String commandLine) {
+        sendWrite(createRequestId(), commandLine);
+    }
+
+    private Reply sendWrite(String requestId, String commandLine) {
+        List<String> command = List.of(("SESSION NEW REQID " + requestId + " " + commandLine).split(" "));
+        return scenario.retryUntilSuccess(callback -> RouterConnection.sendSingleCommand(scenario.router, command, callback))
+                .getElement(1);
+    }
+
+    private String createRequestId() {
+        long timeMillis = Host.START_WALL_CLOCK_MILLIS + scenario.context.scheduler().getNowNanos() / Durations.MILLISECOND;
+        return new String(RequestIds.generateUuidV7(timeMillis, scenario.context.random()), US_ASCII);
+    }
+
+    private long countWorkerTasks() {
+        return scenario.context.coverage().getCount("shardgate_worker_reads_total")
+                + scenario.context.coverage().getCount("shardgate_write_prefetches_total");
+    }
+}
