@@ -1,19 +1,20 @@
 package io.shardgate.simulator;
 
-import java.util.stream.Collectors;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
+import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import java.util.stream.IntStream;
 import java.util.List;
-import io.shardgate.simulator.cluster.Reply;
-import io.shardgate.protocol.RequestIds;
-import io.shardgate.simulator.cluster.RouterConnection;
-import io.shardgate.core.row.RowTables;
-import io.shardgate.simulator.cluster.StorageHost;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Checks which requests need a worker thread, with more players than the record cache holds. */
 class ActivePlayerTest {
@@ -27,7 +28,9 @@ class ActivePlayerTest {
         for (int player = 0; player < PLAYER_COUNT; player++) {
             sendWrite("HSET {a" + player + "}:profile gold 1000");
             sendWrite("HSET {a" + player + "}:items"
-                    + IntStream.range(0, ITEM_COUNT).mapToObj(item -> " i" + item + " " + ITEM).collect(Collectors.joining()));
+                    + IntStream.range(0, ITEM_COUNT)
+                            .mapToObj(item -> " i" + item + " " + ITEM)
+                            .collect(Collectors.joining()));
         }
         scenario.runForMillis(1_000);
     }
@@ -107,17 +110,20 @@ class ActivePlayerTest {
         long taskCount = countWorkerTasks();
         for (int item = 0; item < 30; item++) {
             buyItem(player, item);
-            assertThat(scenario.runCommand("HGETALL", "{a" + player + "}:items").getFields()).hasSize(ITEM_COUNT);
+            assertThat(scenario.runCommand("HGETALL", "{a" + player + "}:items").getFields())
+                    .hasSize(ITEM_COUNT);
         }
         sendWrite("SET {a" + player + "}:mail 1");
-        assertThat(scenario.runCommand("MGET", "{a" + player + "}:mail", "{a" + player + "}:ban").getElements())
+        assertThat(scenario.runCommand("MGET", "{a" + player + "}:mail", "{a" + player + "}:ban")
+                        .getElements())
                 .extracting(Reply::text)
                 .containsExactly("1", null);
         assertThat(countWorkerTasks()).isEqualTo(taskCount);
     }
 
     private void buyItem(int player, int item) {
-        sendWrite("TXN 4 HINCRBY {a" + player + "}:profile gold -1 4 HSET {a" + player + "}:items i" + item + " " + ITEM);
+        sendWrite(
+                "TXN 4 HINCRBY {a" + player + "}:profile gold -1 4 HSET {a" + player + "}:items i" + item + " " + ITEM);
     }
 
     private void sendWrite(String commandLine) {
@@ -126,12 +132,14 @@ class ActivePlayerTest {
 
     private Reply sendWrite(String requestId, String commandLine) {
         List<String> command = List.of(("SESSION NEW REQID " + requestId + " " + commandLine).split(" "));
-        return scenario.retryUntilSuccess(callback -> RouterConnection.sendSingleCommand(scenario.router, command, callback))
+        return scenario.retryUntilSuccess(
+                        callback -> RouterConnection.sendSingleCommand(scenario.router, command, callback))
                 .getElement(1);
     }
 
     private String createRequestId() {
-        long timeMillis = Host.START_WALL_CLOCK_MILLIS + scenario.context.scheduler().getNowNanos() / Durations.MILLISECOND;
+        long timeMillis =
+                Host.START_WALL_CLOCK_MILLIS + scenario.context.scheduler().getNowNanos() / Durations.MILLISECOND;
         return new String(RequestIds.generateUuidV7(timeMillis, scenario.context.random()), US_ASCII);
     }
 

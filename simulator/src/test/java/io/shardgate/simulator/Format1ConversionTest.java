@@ -1,30 +1,31 @@
 package io.shardgate.simulator;
 
-import java.util.ArrayList;
-import io.shardgate.simulator.cluster.ClusterSettings;
-import java.util.stream.Collectors;
-import io.shardgate.protocol.command.CommandTable;
-import io.shardgate.simulator.disk.DiskSettings;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import io.shardgate.simulator.cluster.Reply;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.commands.idempotency.RequestDigests;
 import io.shardgate.commands.idempotency.RequestRecord;
-import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.cluster.StorageLimits;
-import java.util.stream.Stream;
+import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.TimingSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Compares a shard with a model while it is converted from format 1 in tiny steps, under writes, crashes and moves. */
 class Format1ConversionTest {
@@ -47,10 +48,12 @@ class Format1ConversionTest {
     void keepsValuesVersionsAndRepliesThroughout(int seed) {
         random = new Random(seed);
         List<RowChange> rows = createRows();
-        StorageLimits limits = new StorageLimits(3_600_000, 1 << 20, seed % 2 == 0 ? 4_000 : 1 << 20, 8_000, 20_000, 1 << 26);
+        StorageLimits limits =
+                new StorageLimits(3_600_000, 1 << 20, seed % 2 == 0 ? 4_000 : 1 << 20, 8_000, 20_000, 1 << 26);
         scenario = new Scenario(
                 seed,
-                ClusterSettings.createDefault(2, 2, 1).withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits),
+                ClusterSettings.createDefault(2, 2, 1)
+                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits),
                 cluster -> listMembers(cluster).forEach(host -> host.setInitialRows(_ -> rows)));
 
         int stepCount = 0;
@@ -126,7 +129,8 @@ class Format1ConversionTest {
 
     private void checkKey(String key) {
         if (versions.containsKey(key)) {
-            assertThat(sendCommand("KEYVERSION", key).getText()).isEqualTo(versions.get(key).toString());
+            assertThat(sendCommand("KEYVERSION", key).getText())
+                    .isEqualTo(versions.get(key).toString());
         }
         if (!hashes.containsKey(key)) {
             assertThat(sendCommand("GET", key).text()).isEqualTo(strings.get(key));
@@ -169,7 +173,8 @@ class Format1ConversionTest {
 
     private Reply sendWrite(List<String> command) {
         Stream<String> session = Stream.of("SESSION", "NEW", "REQID", "write-" + requestCount++);
-        return sendCommand(Stream.concat(session, command.stream()).toArray(String[]::new)).getElement(1);
+        return sendCommand(Stream.concat(session, command.stream()).toArray(String[]::new))
+                .getElement(1);
     }
 
     private Reply sendCommand(String... command) {

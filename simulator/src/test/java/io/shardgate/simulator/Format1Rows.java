@@ -1,16 +1,17 @@
 package io.shardgate.simulator;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Map;
-import io.shardgate.protocol.RespWriter;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.shardgate.commands.keyspace.SipHash;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowNumbers;
-import io.shardgate.commands.keyspace.SipHash;
+import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.Slots;
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 
 /** Builds the rows of one shard as release 0.1.0 stored them. The fixtures of the acceptance tests have rows that it wrote itself. */
 final class Format1Rows {
@@ -39,7 +40,8 @@ final class Format1Rows {
             addHead(key, 2, version, fields.size(), packed);
         } else if (fields.size() <= 10) {
             // The patch replaces three bytes of the body, at offset 5, by four.
-            byte[] body = joinParts(Arrays.copyOf(packed, 5), new byte[3], Arrays.copyOfRange(packed, 9, packed.length));
+            byte[] body =
+                    joinParts(Arrays.copyOf(packed, 5), new byte[3], Arrays.copyOfRange(packed, 9, packed.length));
             addRow(joinParts(encodeText("B"), encodeNumbers(version, 0)), body);
             byte[] patch = joinParts(encodeNumbers(packed.length, 0, 5, 3, 4), Arrays.copyOfRange(packed, 5, 9));
             addHead(key, 3, version, fields.size(), patch);
@@ -67,7 +69,8 @@ final class Format1Rows {
             if (value.length >= 3 * CHUNK_BYTES) {
                 int index = 1 + chunkedFields.size();
                 int chunkCount = addChunks(version, index, value);
-                chunkedFields.add(joinParts(encodeNumbers(name.length), name, encodeNumbers(version, index, chunkCount)));
+                chunkedFields.add(
+                        joinParts(encodeNumbers(name.length), name, encodeNumbers(version, index, chunkCount)));
                 value = NO_BYTES;
             }
             addRow(joinParts(createObjectKey(version, 0, (int) (SipHash.computeHash(name) >>> 32)), name), value);

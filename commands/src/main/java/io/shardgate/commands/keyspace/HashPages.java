@@ -1,11 +1,11 @@
 package io.shardgate.commands.keyspace;
 
-import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.Field;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowChange.Kind;
+import io.shardgate.core.row.RowTables;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.shardgate.commands.keyspace;
 
-import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
+import io.shardgate.core.row.RowTables;
 import java.nio.ByteBuffer;
 
 /**

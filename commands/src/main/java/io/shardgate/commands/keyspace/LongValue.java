@@ -1,7 +1,7 @@
 package io.shardgate.commands.keyspace;
 
-import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowNumbers;
+import io.shardgate.core.row.RowTables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

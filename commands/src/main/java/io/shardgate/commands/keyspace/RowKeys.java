@@ -1,6 +1,5 @@
 package io.shardgate.commands.keyspace;
 
-import io.shardgate.core.row.RowNumbers;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.Slots;

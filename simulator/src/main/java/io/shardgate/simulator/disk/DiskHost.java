@@ -1,19 +1,19 @@
 package io.shardgate.simulator.disk;
 
-import java.util.function.IntFunction;
-import io.shardgate.core.row.RowChange;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.DescriptorUsage;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.VolumeSpace;
+import io.shardgate.core.row.RowChange;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, and the faults of that disk. */
@@ -30,7 +30,7 @@ public abstract class DiskHost extends Host {
     long sendDelayNanos;
     long sentCheckpointBytes;
     boolean isCorrupt;
-IntFunction<List<RowChange>> initialRows = _ -> List.of();
+    IntFunction<List<RowChange>> initialRows = _ -> List.of();
     private @Nullable SimulatedDisk disk;
     private int imageVersion;
     private long volumeBytes;

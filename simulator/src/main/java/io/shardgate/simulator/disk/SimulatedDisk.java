@@ -1,6 +1,5 @@
 package io.shardgate.simulator.disk;
 
-import io.shardgate.core.row.RowTables;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.CorruptionException;
@@ -13,6 +12,7 @@ import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.core.row.RecordReader;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.InvariantViolation;
@@ -108,8 +108,8 @@ public final class SimulatedDisk implements Disk {
         beginRead();
         if (!image.stores.containsKey(storeId)) {
             Rows rows = new Rows();
-rows.applyBatch(host.initialRows.apply(storeId.shardId()), 0);
-performWrite(DiskOperation.CREATE_STORE, () -> image.stores.put(storeId, rows));
+            rows.applyBatch(host.initialRows.apply(storeId.shardId()), 0);
+            performWrite(DiskOperation.CREATE_STORE, () -> image.stores.put(storeId, rows));
         }
         checkClosed(storeId, "openStore");
         // RocksDB writes a new manifest.

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** What the event loop knows of one replica's rows as of its applied changes: its records in the node's cache, and its filters. */
 final class ReplicaCache {
     private static final int MAX_DUE_REWRITES = 16;
-/** Covers the pages of a hash of about 1.5 MB. */
-private static final int REMOVED_NODE_LIMIT = 256;
+    /** Covers the pages of a hash of about 1.5 MB. */
+    private static final int REMOVED_NODE_LIMIT = 256;
 
     private final RecordCache cache;
     private final int replicaId;
@@ -151,12 +151,12 @@ private static final int REMOVED_NODE_LIMIT = 256;
         if (discard.key[0] == RowTables.PAGES) {
             lastPageDiscardSequence = discard.sequence;
             dueRewriteKeys.clear();
-removePages(discard.key, 1);
-} else if (discard.key[0] == RowTables.CHUNKS) {
-int chunkIndex = 0;
-while (removeRecord(RowTables.extendKey(discard.key, chunkIndex))) {
-chunkIndex++;
-}
+            removePages(discard.key, 1);
+        } else if (discard.key[0] == RowTables.CHUNKS) {
+            int chunkIndex = 0;
+            while (removeRecord(RowTables.extendKey(discard.key, chunkIndex))) {
+                chunkIndex++;
+            }
         } else if (Arrays.equals(discard.key, RowTables.createStartKey(RowTables.FORMAT_1_HEADS))) {
             mayHaveFormat1Rows = false;
         }

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one replica's committed writes to its cached records, in order. */
 final class ShardApplier {
-/** Looking for the cached pages of a deleted hash takes as long as copying this many bytes. */
-private static final int DISCARD_COST_BYTES = 32 << 10;
+    /** Looking for the cached pages of a deleted hash takes as long as copying this many bytes. */
+    private static final int DISCARD_COST_BYTES = 32 << 10;
 
     private final ShardTail tail;
     private final ReplicaCache cache;
@@ -81,7 +81,9 @@ private static final int DISCARD_COST_BYTES = 32 << 10;
             tail.addRewrittenBytes(storeChange.value().length);
         }
         write.storeChanges.add(storeChange);
-        return storeChange.kind() == RowChange.Kind.DISCARD_RANGE ? DISCARD_COST_BYTES : TailWrite.CHANGE_OVERHEAD_BYTES + next.key.length + storeChange.value().length;
+        return storeChange.kind() == RowChange.Kind.DISCARD_RANGE
+                ? DISCARD_COST_BYTES
+                : TailWrite.CHANGE_OVERHEAD_BYTES + next.key.length + storeChange.value().length;
     }
 
     private @Nullable TailWrite findNextWrite() {

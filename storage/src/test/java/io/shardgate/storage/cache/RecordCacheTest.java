@@ -1,22 +1,23 @@
 package io.shardgate.storage.cache;
 
-import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.core.row.Field;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.FieldRows;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
 import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RecordCacheTest {
     @ParameterizedTest
@@ -34,16 +35,19 @@ class RecordCacheTest {
             ByteBuffer record = cache.findRecord(replicaId, key, keyHash, true);
             if (isCached(record)) {
                 hitCount++;
-                assertThat(record == null ? null : new FieldRecord(record).encodeRow()).isEqualTo(rows.get(number));
+                assertThat(record == null ? null : new FieldRecord(record).encodeRow())
+                        .isEqualTo(rows.get(number));
             }
             if (rows.containsKey(number) && random.nextInt(4) > 0) {
                 RowChange change = new RowChange(RowChange.Kind.APPEND, key, createFragment(random));
                 rows.compute(number, (_, row) -> Records.normalizeRow(key, Records.applyChangeToRow(row, change)));
                 cache.appendToRecord(replicaId, change, keyHash);
             } else {
-                byte[] row = rows.compute(number, (_, former) -> random.nextInt(8) == 0
-                        ? null
-                        : former != null ? former : FieldRows.encodeFragment(new byte[0], List.of()));
+                byte[] row = rows.compute(
+                        number,
+                        (_, former) -> random.nextInt(8) == 0
+                                ? null
+                                : former != null ? former : FieldRows.encodeFragment(new byte[0], List.of()));
                 cache.putRecord(replicaId, key, keyHash, Records.decodeRow(key, row));
             }
         }
@@ -79,7 +83,12 @@ class RecordCacheTest {
     }
 
     private static byte[] createPageKey(int tagPrefix, int pageNumber) {
-        return ByteBuffer.allocate(17).put(RowTables.PAGES).putLong(1).putInt(tagPrefix).putInt(pageNumber).array();
+        return ByteBuffer.allocate(17)
+                .put(RowTables.PAGES)
+                .putLong(1)
+                .putInt(tagPrefix)
+                .putInt(pageNumber)
+                .array();
     }
 
     private static byte[] createFragment(Random random) {
