@@ -12,6 +12,7 @@ final class DiscardedRanges {
     private static final int MAX_RANGE_COUNT = 1024;
 
     private final TreeMap<byte[], byte[]> endsByStart = new TreeMap<>(Arrays::compareUnsigned);
+    private long forgottenCount;
 
     /**
      * Records a range, and returns the part that is not discarded yet, if any. A discarded range is never written
@@ -27,6 +28,7 @@ final class DiscardedRanges {
         endsByStart.put(previous != null && isExtension ? previous.getKey() : fromKey, range.value());
         if (endsByStart.size() > MAX_RANGE_COUNT) {
             endsByStart.pollLastEntry();
+            forgottenCount++;
         }
         return Optional.of(new RowChange(RowChange.Kind.DISCARD_RANGE, fromKey, range.value()));
     }
@@ -35,7 +37,13 @@ final class DiscardedRanges {
         return new TreeMap<>(endsByStart);
     }
 
+    /** Returns the number of discarded ranges that {@link #getEndsByStart} lacks. */
+    synchronized long getForgottenCount() {
+        return forgottenCount;
+    }
+
     synchronized void clearRanges() {
         endsByStart.clear();
+        forgottenCount = 0;
     }
 }

@@ -1,7 +1,7 @@
 package io.shardgate.disk.store;
 
 import java.util.List;
-import java.util.Map;
+import java.util.LongSummaryStatistics;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
@@ -25,10 +25,12 @@ final class GarbageEstimator {
         }
         long garbageBytes = tableBytes - database.getLongProperty("rocksdb.estimate-live-data-size");
         garbageBytes += 2 * deletionCount * (tableBytes / Math.max(entryCount, 1));
-        for (Map.Entry<byte[], byte[]> range : discardedRanges.getEndsByStart().entrySet()) {
-            garbageBytes += estimateRangeBytes(database, range.getKey(), range.getValue());
-        }
-        return garbageBytes;
+        LongSummaryStatistics ranges = discardedRanges.getEndsByStart().entrySet().stream()
+                .mapToLong(range -> estimateRangeBytes(database, range.getKey(), range.getValue()))
+                .summaryStatistics();
+        // The largest range is usually that of the request records, which says nothing about the deleted hashes.
+        long meanRangeBytes = ranges.getCount() < 2 ? 0 : (ranges.getSum() - ranges.getMax()) / (ranges.getCount() - 1);
+        return garbageBytes + ranges.getSum() + discardedRanges.getForgottenCount() * meanRangeBytes;
     }
 
     /** Returns the bytes that all table files have between the two keys, to the nearest block. */

@@ -1,4 +1,4 @@
-package io.shardgate.simulator;
+package io.shardgate.server;
 
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +23,7 @@ class PackageLayerTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
             coordinator | root > admin > pool > placement, health, balance > membership > recovery > move > state > runtime, zookeeper > metadata
+            disk | root > transfer > store, log > file
             commands    | root > migration > execution, idempotency > keyspace
             router      | server > connection > root > dispatch > routing
             """)
