@@ -1,5 +1,6 @@
 package io.shardgate.disk.transfer;
 
+import io.shardgate.core.message.TransferMessage.FileListRequest;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.codec.ChunkBuffers;
@@ -61,6 +62,10 @@ final class ChunkFetcher {
     private final Consumer<ChunkReply> chunkConsumer;
     private final CoalescedTask requestTask;
     private final List<Peer> connections = new ArrayList<>();
+
+    /** The connections that have answered a request for the file list. A chunk on any other could delay the whole window. */
+    private final List<Peer> readyConnections = new ArrayList<>();
+
     private final LinkedHashMap<ChunkPosition, PendingChunk> pendingChunks = new LinkedHashMap<>();
     private List<ReceivedFile> files = List.of();
     private ChunkPosition nextPosition = new ChunkPosition(0, 0);
@@ -74,7 +79,6 @@ final class ChunkFetcher {
     private long lastProgressNanos;
     private long lastAccountingNanos;
     private boolean isLimitedBySender;
-    private boolean isFileListPending = true;
 
     /** {@code chunkConsumer} calls {@link #handleWrittenChunk} for each chunk that it gets. */
     ChunkFetcher(Environment environment, IncomingCopy copy, Consumer<ChunkReply> chunkConsumer) {
@@ -87,7 +91,7 @@ final class ChunkFetcher {
     }
 
     void sendMessage(TransferMessage message) {
-        getConnection(0).sendMessage(message);
+        connections.getFirst().sendMessage(message);
     }
 
     boolean isSender(Peer peer) {
@@ -95,10 +99,9 @@ final class ChunkFetcher {
     }
 
     /** Returns whether this is the first file list. */
-    boolean acceptFileList() {
-        boolean wasPending = isFileListPending;
-        isFileListPending = false;
-        return wasPending;
+    boolean acceptFileList(Peer connection) {
+        readyConnections.add(connection);
+        return readyConnections.size() == 1;
     }
 
     void startFetching(List<ReceivedFile> preparedFiles) {
@@ -155,7 +158,7 @@ final class ChunkFetcher {
     }
 
     private boolean isWaitingForSender() {
-        return isFileListPending || !pendingChunks.isEmpty();
+        return readyConnections.isEmpty() || !pendingChunks.isEmpty();
     }
 
     private void requestChunks() {
@@ -170,13 +173,14 @@ final class ChunkFetcher {
         int windowChunkCount =
                 Math.clamp(2 * inFlightBytes / ChunkBuffers.CAPACITY_BYTES, MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS);
         int connectionCount = Math.clamp(1 + inFlightBytes / IN_FLIGHT_BYTES_PER_CONNECTION, 1, MAX_CONNECTION_COUNT);
-        while (copy.isRunning() && unwrittenChunkCount < windowChunkCount && nextPosition.fileIndex() < files.size()) {
+openConnections(connectionCount);
+ while (copy.isRunning() && unwrittenChunkCount < windowChunkCount && nextPosition.fileIndex() < files.size()) {
             long nowNanos = environment.getNanoTime();
             if (nextRequestNanos - nowNanos > 0) {
                 requestTask.scheduleRun(nextRequestNanos - nowNanos);
                 break;
             }
-            int byteCount = requestNextChunk(getConnection((int) (requestCount++ % connectionCount)), bytesPerSecond);
+            int byteCount = requestNextChunk(readyConnections.get((int) (requestCount++ % readyConnections.size())), bytesPerSecond);
             if (bytesPerSecond > 0) {
                 long creditNanos = Math.min(nowNanos - nextRequestNanos, MAX_BURST_NANOS);
                 nextRequestNanos = nowNanos - creditNanos + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
@@ -229,11 +233,12 @@ final class ChunkFetcher {
         return new ChunkPosition(files.size(), 0);
     }
 
-    private Peer getConnection(int index) {
+    /** Extends the connections to {@code connectionCount}, and requests the file list on each new one. */
+    void openConnections(int connectionCount) {
         CheckpointLocation location = copy.getLocation();
-        while (connections.size() <= index) {
+        while (connections.size() < connectionCount) {
             connections.add(environment.getParallelPeer(location.nodeId(), location.address(), connections.size()));
+            connections.getLast().sendMessage(new FileListRequest(copy.getCopyId(), location.checkpointId()));
         }
-        return connections.get(index);
     }
 }

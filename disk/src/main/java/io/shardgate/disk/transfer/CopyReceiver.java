@@ -64,7 +64,7 @@ final class CopyReceiver {
     }
 
     void startCopy() {
-        fetcher.sendMessage(new FileListRequest(copy.getCopyId(), location.checkpointId()));
+        fetcher.openConnections(1);
     }
 
     ChunkFetcher getFetcher() {
@@ -81,9 +81,9 @@ final class CopyReceiver {
         return copy.isRunning() && fetcher.isSender(sender);
     }
 
-    void handleReply(TransferMessage message) {
+    void handleReply(Peer sender, TransferMessage message) {
         switch (message) {
-            case FileListReply reply -> handleFileList(reply.files());
+            case FileListReply reply -> handleFileList(sender, reply.files());
             case ChunkReply reply -> fetcher.handleChunk(reply);
             case TransferRefusal refusal -> copy.markFailed("the sender refused: " + refusal.reason());
             default ->
@@ -91,8 +91,8 @@ final class CopyReceiver {
         }
     }
 
-    private void handleFileList(List<CheckpointFile> listedFiles) {
-        if (!fetcher.acceptFileList()) {
+    private void handleFileList(Peer sender, List<CheckpointFile> listedFiles) {
+        if (!fetcher.acceptFileList(sender)) {
             return;
         }
         Set<String> names = new HashSet<>();

@@ -93,7 +93,7 @@ public final class TransferService implements StateMachine {
     private void handleReply(Peer sender, TransferMessage reply) {
         CopyReceiver receiver = receiversById.get(reply.copyId());
         if (receiver != null && receiver.acceptsReplies(sender)) {
-            receiver.handleReply(reply);
+            receiver.handleReply(sender, reply);
         } else if (reply instanceof ChunkReply chunk) {
             ChunkBuffers.releaseBuffer(chunk.data());
         }
