@@ -161,7 +161,8 @@ class RebuildTest {
         submitDeposits(100);
 
         assertThat(isDamaged(member, 2)).isTrue();
-        assertThat(member.getImage().getFirstLogIndex()).isGreaterThan(laterIndex - 150);
+        // The simulated disk keeps a random part of the entries that the member has discarded.
+        assertThat(member.getStatus().storeHealth().firstLogIndex()).isGreaterThan(laterIndex - 150);
         copyStall.endFault();
         scenario.checkRecovery();
     }
