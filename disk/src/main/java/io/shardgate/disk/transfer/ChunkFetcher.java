@@ -1,12 +1,12 @@
 package io.shardgate.disk.transfer;
 
-import io.shardgate.core.message.TransferMessage.FileListRequest;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.codec.ChunkBuffers;
 import io.shardgate.core.message.TransferMessage;
 import io.shardgate.core.message.TransferMessage.ChunkReply;
 import io.shardgate.core.message.TransferMessage.ChunkRequest;
+import io.shardgate.core.message.TransferMessage.FileListRequest;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
@@ -173,14 +173,15 @@ final class ChunkFetcher {
         int windowChunkCount =
                 Math.clamp(2 * inFlightBytes / ChunkBuffers.CAPACITY_BYTES, MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS);
         int connectionCount = Math.clamp(1 + inFlightBytes / IN_FLIGHT_BYTES_PER_CONNECTION, 1, MAX_CONNECTION_COUNT);
-openConnections(connectionCount);
- while (copy.isRunning() && unwrittenChunkCount < windowChunkCount && nextPosition.fileIndex() < files.size()) {
+        openConnections(connectionCount);
+        while (copy.isRunning() && unwrittenChunkCount < windowChunkCount && nextPosition.fileIndex() < files.size()) {
             long nowNanos = environment.getNanoTime();
             if (nextRequestNanos - nowNanos > 0) {
                 requestTask.scheduleRun(nextRequestNanos - nowNanos);
                 break;
             }
-            int byteCount = requestNextChunk(readyConnections.get((int) (requestCount++ % readyConnections.size())), bytesPerSecond);
+            int byteCount = requestNextChunk(
+                    readyConnections.get((int) (requestCount++ % readyConnections.size())), bytesPerSecond);
             if (bytesPerSecond > 0) {
                 long creditNanos = Math.min(nowNanos - nextRequestNanos, MAX_BURST_NANOS);
                 nextRequestNanos = nowNanos - creditNanos + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;

@@ -6,7 +6,6 @@ import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.message.TransferMessage.ChunkReply;
 import io.shardgate.core.message.TransferMessage.CorruptFileReport;
 import io.shardgate.core.message.TransferMessage.FileListReply;
-import io.shardgate.core.message.TransferMessage.FileListRequest;
 import io.shardgate.core.message.TransferMessage.TransferRefusal;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
