@@ -70,7 +70,8 @@ class FailoverRuleTest {
                         0,
                         0,
                         new ClockReading(follower.getWallClockMillis(), 0, true),
-                        true));
+                        true,
+                        false));
         scenario.runForMillis(10);
 
         scenario.completeWrite(scenario.players.createWrite(scenario.player, Write.Kind.DEPOSIT, 100, true));

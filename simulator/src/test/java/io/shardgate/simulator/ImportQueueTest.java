@@ -2,6 +2,8 @@ package io.shardgate.simulator;
 
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.CancelMove;
@@ -15,12 +17,12 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import org.junit.jupiter.api.Test;
 
-/** Each event that ends an import reaches the target's primary while received writes wait in its queue. */
+/** Scripts in which received writes wait in the queue of the target's primary. Shard 0 moves from group 0 to 1. */
 class ImportQueueTest {
     private static final long MOVE_ID = 1;
     private static final int DEPOSIT_COUNT = 60;
 
-    private final Scenario scenario = new Scenario(2, 1);
+    private final Scenario scenario = new Scenario(2, 2);
     private final StorageHost target = scenario.getPrimary(1);
 
     @Test
@@ -63,6 +65,25 @@ class ImportQueueTest {
         commitDelay.endFault();
 
         checkOutcome(Phase.COMPLETED);
+    }
+
+    /** The backlog is larger than a member's tail. */
+    @Test
+    void importWaitsForSlowFollowersWithoutDelayingTheTargetsOwnWrites() {
+        Fault slowCopy = scenario.network.holdMessages(
+                envelope -> envelope.message() instanceof CopyReply reply && reply.sequence() >= 0);
+        scenario.startMove(0, 1);
+        HotShardLoad movingLoad = new HotShardLoad(scenario, 0, 8_000);
+        scenario.runForMillis(2_500);
+        movingLoad.stopLoad();
+        scenario.getSyncFollower(1).injectLag(2 * SECOND, 0, 0);
+        scenario.getAsyncFollower(1).injectLag(2 * SECOND, 0, 0);
+        HotShardLoad targetLoad = new HotShardLoad(scenario, 1, 200);
+
+        slowCopy.endFault();
+
+        assertThat(scenario.awaitMove(MOVE_ID).phase()).isEqualTo(Phase.COMPLETED);
+        assertThat(targetLoad.stopLoad()).isLessThan(20 * MILLISECOND);
     }
 
     /** Returns the fault that holds the batch with all deposits. */

@@ -70,7 +70,11 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(9) long probeId)
             implements ReplicationMessage {}
 
-    /** The follower holds the primary's log durably up to {@code durableIndex}. */
+    /**
+     * The follower holds the primary's log durably up to {@code durableIndex}.
+     *
+     * @param isTailNearlyFull the follower's stores are so far behind its log that it will soon withhold acknowledgements
+     */
     @Tag(14)
     record Ack(
             @Tag(1) long term,
@@ -78,7 +82,8 @@ public sealed interface ReplicationMessage extends Message {
             @Tag(3) long durableIndex,
             @Tag(4) long probeId,
             @Tag(6) ClockReading clock,
-            @Tag(7) boolean isVerified)
+            @Tag(7) boolean isVerified,
+            @Tag(8) boolean isTailNearlyFull)
             implements ReplicationMessage {}
 
     @Tag(15)

@@ -245,6 +245,7 @@ final class RequestPathCodecs {
         writeBoolean(output, 3, ack.clock().isConfirmed());
         writeEnd(output, 6);
         writeBoolean(output, 7, ack.isVerified());
+        writeBoolean(output, 8, ack.isTailNearlyFull());
         writeEnd(output, ACK);
     }
 
@@ -257,7 +258,9 @@ final class RequestPathCodecs {
             return null;
         }
         ClockReading clock = new ClockReading(readLong(input, 1), readLong(input, 2), readBoolean(input, 3));
-        return readEnd(input, 6) ? new Ack(term, sessionId, durableIndex, probeId, clock, readBoolean(input, 7)) : null;
+        return readEnd(input, 6)
+                ? new Ack(term, sessionId, durableIndex, probeId, clock, readBoolean(input, 7), readBoolean(input, 8))
+                : null;
     }
 
     private static void writeReadIndexRequest(ByteBuf output, ReadIndexRequest request) {

@@ -128,6 +128,7 @@ final class ChangeImporter {
         AppendedBatch oldest = uncommittedBatches.peek();
         return uncommittedBytes >= UNCOMMITTED_TO_BATCH_BYTES_RATIO * maxBatchBytes
                 || context.data().replicas().isTailAbove(IMPORT_TAIL_FRACTION)
+                || !context.primary().hasFollowerWithTailSpace()
                 || (oldest != null
                         && nowNanos - oldest.startNanos()
                                 > 2 * context.primary().getCommitLatencyNanos() + MILLISECOND / 2);

@@ -56,6 +56,7 @@ final class FollowerLink {
 
     private long sessionDiskId;
     private boolean isVerified;
+    private boolean isTailNearlyFull;
     private boolean isReadingDisk;
     private boolean isDisconnected;
     private long sentCommitIndex;
@@ -130,6 +131,10 @@ final class FollowerLink {
 
     boolean isLost() {
         return isDisconnected || getSilenceNanos() > SILENCE_NANOS;
+    }
+
+    boolean hasTailSpace() {
+        return isStreaming() && !isTailNearlyFull;
     }
 
     boolean isStreaming() {
@@ -291,6 +296,7 @@ final class FollowerLink {
 
     private void handleAck(Ack ack) {
         isVerified |= ack.isVerified();
+        isTailNearlyFull = ack.isTailNearlyFull();
         durableIndex = Math.max(durableIndex, ack.durableIndex());
         retainedIndex = Math.max(retainedIndex, durableIndex + 1);
         confirmedProbeId = Math.max(confirmedProbeId, ack.probeId());

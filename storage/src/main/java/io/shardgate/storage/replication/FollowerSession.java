@@ -35,6 +35,7 @@ final class FollowerSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowerSession.class);
     private static final long SESSION_TIMEOUT_NANOS = 250 * MILLISECOND;
     private static final long ACK_INTERVAL_NANOS = 180 * MILLISECOND;
+    private static final double NEARLY_FULL_TAIL_FRACTION = 0.7;
 
     private enum State {
         /** The member waits until the primary's term, or an installed snapshot, is durable. */
@@ -356,7 +357,8 @@ final class FollowerSession {
                 acknowledgedIndex,
                 probeId,
                 context.clock().getReading(),
-                data.member().isVerified()));
+                data.member().isVerified(),
+                data.replicas().isTailAbove(NEARLY_FULL_TAIL_FRACTION)));
     }
 
     private void checkVerification() {

@@ -147,6 +147,12 @@ public final class Primary implements Role {
         return uncommittedBytes >= context.settings().logCacheBytes();
     }
 
+    /** Returns whether a follower that counts for commits can take bulk entries without withholding acknowledgements. */
+    public boolean hasFollowerWithTailSpace() {
+        return (isCounted(firstLink) && firstLink.hasTailSpace())
+                || (isCounted(secondLink) && secondLink.hasTailSpace());
+    }
+
     public long getCommitLatencyNanos() {
         return commitLatency.getTypicalNanos();
     }
