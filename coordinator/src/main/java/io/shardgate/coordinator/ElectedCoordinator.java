@@ -116,7 +116,7 @@ final class ElectedCoordinator {
                 placement,
                 poolCommands);
 
-        slowPrimaries = new SlowPrimaryMonitor(context, state, supervisors);
+        slowPrimaries = new SlowPrimaryMonitor(context, state, supervisors, publisher);
         reachability = new ReachabilityMonitor(context, state, supervisors, slowPrimaries);
         linkFaults = new LinkFaultService(context);
         adminService = new AdminService(

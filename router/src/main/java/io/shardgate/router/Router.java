@@ -10,6 +10,7 @@ import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
@@ -192,6 +193,8 @@ public final class Router implements StateMachine {
         if (message instanceof MapUpdate update) {
             handleMapUpdate(sender, update);
             return;
+        } else if (message instanceof SlowMemberNotice notice) {
+            reachability.handleSlowMember(notice);
         } else if (message instanceof SurveyRequest request) {
             reachability.handleSurveyRequest(sender, request);
             return;

@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.TimingMessage;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.ClusterSettings;
@@ -141,6 +142,18 @@ class SlowMemberTest {
                 envelope.sender() instanceof RouterHost && envelope.receiver().equals(follower));
         int readCount = runCommands(READ, 1_000).size();
         assertThat(requests).hasSizeGreaterThan(readCount / 4);
+    }
+
+    @Test
+    void routersAvoidAFollowerThatTheCoordinatorFindsSlow() {
+        injectSlowness(scenario.getSyncFollower(0), Slowness.TABLE_FILES);
+        runCommands(WRITE, 3_000);
+        var requests = scenario.recordMessages(
+                Scenario.hasType(DataRequest.class).and(Scenario.hasReceiver(scenario.getSyncFollower(0))));
+
+        assertThat(runCommands(READ, 10_000)).allMatch(latencyMillis -> latencyMillis < 20);
+
+        assertThat(requests).isEmpty();
     }
 
     @Test

@@ -5,7 +5,9 @@ import io.shardgate.coordinator.membership.GroupSupervisors;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.MapPublisher;
 import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.TimingMessage.TimingReport;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -14,7 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Changes a primary that stays slower than both of its followers, and keeps a slow member from getting that role back. */
+/** Changes a primary that stays slower than both of its followers, and keeps that role and the reads off a slow member. */
 public final class SlowPrimaryMonitor {
     /** A verdict needs evidence of weight 1 for this long, or stronger evidence for a proportionally shorter time. */
     private static final double VERDICT_MILLIS = 2_000;
@@ -24,6 +26,8 @@ public final class SlowPrimaryMonitor {
 
     private static final long REPORT_VALIDITY_MILLIS = 1_500;
     private static final long UNFIT_MILLIS = 600_000;
+    private static final long NOTICE_INTERVAL_MILLIS = 5_000;
+    private static final long EJECTION_MILLIS = 4 * NOTICE_INTERVAL_MILLIS;
 
     /** A switchover has helped if the next primary is not slow within this time. */
     private static final long PROBATION_MILLIS = 5_000;
@@ -33,6 +37,7 @@ public final class SlowPrimaryMonitor {
     private static final class MemberHistory {
         private final Map<SlownessCause, Double> evidenceMillis = new EnumMap<>(SlownessCause.class);
         private Sample sample;
+        private long announcedAtMillis = CoordinatorContext.NEVER;
 
         MemberHistory(Sample sample) {
             this.sample = sample;
@@ -63,12 +68,15 @@ public final class SlowPrimaryMonitor {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final GroupSupervisors supervisors;
+    private final MapPublisher publisher;
     private final Map<Integer, GroupHistory> historiesByGroupId = new HashMap<>();
 
-    public SlowPrimaryMonitor(CoordinatorContext context, ClusterState state, GroupSupervisors supervisors) {
+    public SlowPrimaryMonitor(
+            CoordinatorContext context, ClusterState state, GroupSupervisors supervisors, MapPublisher publisher) {
         this.context = context;
         this.state = state;
         this.supervisors = supervisors;
+        this.publisher = publisher;
     }
 
     public void handleReport(Node node, TimingReport report) {
@@ -122,6 +130,10 @@ public final class SlowPrimaryMonitor {
             if (cause != null) {
                 Node node = member.sample.node();
                 state.unfitNodes.markUnfit(node.getId(), UNFIT_MILLIS, "it " + cause.description);
+                if (context.getMillis() - member.announcedAtMillis >= NOTICE_INTERVAL_MILLIS) {
+                    member.announcedAtMillis = context.getMillis();
+                    publisher.sendToSubscribers(new SlowMemberNotice(group.id, node.getId(), EJECTION_MILLIS));
+                }
                 if (node.equals(group.findServingPrimary())) {
                     replacePrimary(group, history, node.getId() + " " + cause.description);
                 }

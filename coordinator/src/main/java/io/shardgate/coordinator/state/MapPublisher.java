@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.MapUpdate;
+import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
@@ -113,6 +114,10 @@ public final class MapPublisher {
     public void handleDisconnect(Peer peer) {
         sentVersions.remove(peer);
         resyncQueue.remove(peer);
+    }
+
+    public void sendToSubscribers(Message message) {
+        sentVersions.keySet().stream().filter(Peer::isWritable).forEach(router -> router.sendMessage(message));
     }
 
     public int getSubscriberCount() {

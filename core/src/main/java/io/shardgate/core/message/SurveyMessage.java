@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * Messages by which the elected coordinator learns how well the routers reach the members of a group. They use the
- * connection of the map subscription, and none is sent while every primary answers.
+ * connection of the map subscription, and none is sent while every member answers promptly.
  */
 public sealed interface SurveyMessage extends Message {
     /** From a router, at most twice a second: the primaries for which its requests wait. */
@@ -22,6 +22,13 @@ public sealed interface SurveyMessage extends Message {
     /** Lists the members that answered within the timeout. */
     @Tag(312)
     record SurveyReply(@Tag(1) long surveyId, @Tag(2) List<MemberLatency> members) implements SurveyMessage {}
+
+    /** To every router: the member is slower than both others, and should get no reads for {@code durationMillis}. */
+    @Tag(333)
+    record SlowMemberNotice(
+            @Tag(1) int groupId,
+            @Tag(2) String nodeId,
+            @Tag(3) long durationMillis) implements SurveyMessage {}
 
     /** Writes have waited for {@code silenceMillis} without any message from the primary of {@code term} */
     record SuspectedPrimary(

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.shardgate.core.message.DataMessage.RouteRequest;
 import io.shardgate.core.message.SurveyMessage.MemberLatency;
 import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
+import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyReply;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.message.SurveyMessage.SuspectedPrimary;
@@ -93,6 +94,21 @@ public final class ReachabilityReporter {
         suspectsByGroupId.put(
                 groupId, new SuspectedPrimary(groupId, group.route.term(), NANOSECONDS.toMillis(silenceNanos)));
         alertTask.scheduleRun(Math.max(0, nextAlertNanos - nowNanos));
+    }
+
+    public void handleSlowMember(SlowMemberNotice notice) {
+        Group group = routes.findGroup(notice.groupId());
+        if (group == null) {
+            return;
+        }
+        for (Role role : Role.values()) {
+            boolean isSlow =
+                    group.route.listMembers().get(role.ordinal()).nodeId().equals(notice.nodeId());
+            group.getNode(role)
+                    .readEjection
+                    .ejectUntil(
+                            environment.getNanoTime() + (isSlow ? MILLISECONDS.toNanos(notice.durationMillis()) : 0));
+        }
     }
 
     public void handleSurveyRequest(Peer coordinator, SurveyRequest request) {

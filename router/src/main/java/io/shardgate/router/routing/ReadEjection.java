@@ -30,8 +30,14 @@ public final class ReadEjection {
         return endNanos - nowNanos > 0;
     }
 
+    /** Ejects on the coordinator's verdict. One router sees too few reads to notice that a few percent of them are slow. */
+    public void ejectUntil(long newEndNanos) {
+        endNanos = newEndNanos;
+    }
+
     void recordRead(long latencyNanos, ReadEjection other, long nowNanos) {
-        if (isEjected(nowNanos)) {
+        // The mean of an ejected follower is outdated.
+        if (isEjected(nowNanos) || other.isEjected(nowNanos)) {
             return;
         }
         meanNanos += Math.min(latencyNanos - meanNanos, MAX_SAMPLE_EXCESS_NANOS) / SMOOTHING_DIVISOR;
@@ -40,9 +46,6 @@ public final class ReadEjection {
             periodNanos = isRepeated ? Math.min(2 * periodNanos, MAX_PERIOD_NANOS) : MIN_PERIOD_NANOS;
             endNanos = nowNanos + periodNanos;
             meanNanos = other.meanNanos;
-            if (other.isEjected(nowNanos)) {
-                other.endNanos = nowNanos;
-            }
         }
     }
 }
