@@ -60,7 +60,9 @@ public final class BalancerCommands {
         }
         state.shardPins.pinShard(shard.id);
         for (Move move : shard.getMoves()) {
-            if (move.initiator == Initiator.BALANCER || move.initiator == Initiator.DRAIN) {
+            if (move.initiator == Initiator.BALANCER
+                    || move.initiator == Initiator.DRAIN
+                    || move.initiator == Initiator.POOL) {
                 tracker.abortMove(move, "an operator has pinned the shard");
                 return new Pending("moveId=" + move.getPlan().moveId() + " of the pinned shard has not ended");
             }

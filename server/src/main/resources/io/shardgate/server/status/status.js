@@ -112,7 +112,7 @@ function renderLoadMap({ groups, shards, moves }) {
     // The square root keeps the other shards distinguishable beside one hot shard.
     const intensity = Math.sqrt(getLoad(shard) / maximumLoad);
     const title = [
-      `Shard ${shard.id}: slots ${shard.firstSlot}-${shard.lastSlot}, generation ${shard.generation}`,
+      `Shard ${shard.id}: pool ${shard.pool}, slots ${shard.firstSlot}-${shard.lastSlot}, generation ${shard.generation}`,
       `${formatCount(shard.readsPerSecond)} reads/s, ${formatCount(shard.writesPerSecond)} writes/s`,
       formatBytes(shard.sizeBytes),
     ].join("\n");
