@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,28 @@ public final class FairQueue<T> {
         if (longestFlow == null || flow.getSize() > longestFlow.getSize()) {
             longestFlow = flow;
         }
+    }
+
+    /**
+     * Moves the paused flows behind the first other flow, whose request is then next. Returns false if there is no such request.
+     */
+    public boolean skipPausedFlows(IntPredicate isFlowPaused) {
+        if (size == 0 || !isFlowPaused.test(selectFlow().flowId)) {
+            return size > 0;
+        }
+        List<Flow<T>> pausedFlows = new ArrayList<>();
+        int remainingCount = size;
+        do {
+            pausedFlows.add(flows.remove());
+            remainingCount -= pausedFlows.getLast().getSize();
+        } while (remainingCount > 0 && isFlowPaused.test(selectFlow().flowId));
+        long readyTime = remainingCount > 0 ? flows.element().virtualTime : virtualTime;
+        for (Flow<T> flow : pausedFlows) {
+            flow.virtualTime = Math.max(flow.virtualTime, readyTime);
+            flow.turn = nextTurn++;
+            flows.add(flow);
+        }
+        return remainingCount > 0;
     }
 
     /** Returns the request that {@link #removeNext} would remove. The queue must not be empty. */

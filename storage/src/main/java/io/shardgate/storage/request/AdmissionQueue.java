@@ -116,20 +116,11 @@ final class AdmissionQueue {
         }
     }
 
-    /** A paused flow is charged for its turn, so that the flows behind it become first. */
     private boolean hasReadyCall() {
         if (!arrivals.isEmpty() && isFlowPaused.test(arrivals.element().request.flowId())) {
             moveArrivalsToBacklog();
         }
-        if (backlog.isEmpty()) {
-            return !arrivals.isEmpty();
-        }
-        int flowId = backlog.getNext().request.flowId();
-        if (!isFlowPaused.test(flowId)) {
-            return true;
-        }
-        backlog.chargeFlow(flowId, TIME_SLICE_NANOS / 4);
-        return backlog.getNext().request.flowId() != flowId;
+        return backlog.isEmpty() ? !arrivals.isEmpty() : backlog.skipPausedFlows(isFlowPaused);
     }
 
     /** A bulk request is a group by itself, so that no other flow is charged for it. */
