@@ -157,12 +157,17 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--bench-from", type=Path, default=DEFAULT_LAUNCHER, help="the launcher whose workload is run")
     parser.add_argument("--rounds", type=int, default=1, help="default: 1")
     parser.add_argument("--quick", action="store_true", help="a fifth of the data, short phases and few moves")
-    parser.add_argument("--node-memory-mib", type=int, default=768, help="the data is 8 times this; default: 768")
+    parser.add_argument(
+        "--node-memory-mib", type=int, help="the data is 8 times this; default: 2048, or 768 with --quick"
+    )
     parser.add_argument("--cluster-options", default="", help="further options of `cluster up`")
     parser.add_argument("--base-port", type=int, default=7400, help="the first of 100 ports; default: 7400")
     parser.add_argument("--data-dir", type=Path, help="on a disk; default: the temporary directory")
     parser.add_argument("--output-dir", type=Path, help="keeps each run's JSON report, progress and server logs")
-    return parser.parse_args(arguments)
+    options = parser.parse_args(arguments)
+    # Below about 2 GiB, the JVM's fixed share leaves too little cache for the active players.
+    options.node_memory_mib = options.node_memory_mib or (768 if options.quick else 2048)
+    return options
 
 
 def run_test(launcher: Path, generator: Path, test: Test, run_directory: Path, options: argparse.Namespace) -> bool:

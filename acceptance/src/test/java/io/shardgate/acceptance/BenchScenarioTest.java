@@ -61,6 +61,11 @@ class BenchScenarioTest {
     }
 
     @Test
+    void listsAPlayersKeysInOneCall() {
+        assertThat(runBench("key-listing").at("/checks/0/value").asInt()).isEqualTo(1);
+    }
+
+    @Test
     void recoversStaleRoutersFromRefusals() {
         JsonNode report = runBench("stale-routers");
         assertThat(report.get("checks")

@@ -92,18 +92,36 @@ class BenchCommandTest {
     @Test
     void checksRealPlayersAndReusesTheirDataset() {
         createDatabase(Defect.NONE);
-        Result first = runRealPlayers("real-players", "--concurrency=2", "--login-rate=2000", "--json");
+        Result first = runRealPlayers(
+                "real-players", "--phase=steady,cached-logins,cold-logins", "--login-rate=2000", "--json");
         assertThat(first.parseJson().at("/verdict/isValid").asBoolean())
                 .as(first.toString())
                 .isTrue();
         assertThat(first.parseJson().get("figures").propertyNames())
-                .contains("bulk load (MB/s)", "purchases: operations/s", "cold-logins: p99 (ms)");
+                .contains("bulk load (MB/s)", "steady: write p99 (ms)", "cold-logins: p99 (ms)");
         String history = directory.resolve("history").toString();
         assertThat(runRealPlayers("--history", history).output)
                 .contains("Verdict: OK")
                 .doesNotContain("bulk load");
         assertThat(runCommand(new TestVerify(), DRIVER_OPTIONS, history).output)
                 .contains("players again", "Verdict: OK");
+    }
+
+    @Test
+    void runsOnlyTheStreamsOfEachPhaseOfABatchJob() {
+        createDatabase(Defect.NONE);
+        JsonNode report = runRealPlayers("batch-job", "--json").parseJson();
+        assertThat(report.at("/verdict/isValid").asBoolean()).isTrue();
+        assertThat(report.get("phases").valueStream().map(BenchCommandTest::listBusyStreams))
+                .containsExactly(List.of("job"), List.of("game"), List.of("game", "job"));
+    }
+
+    @Test
+    void missesARequirementIfPurchasesFailInALoginBurst() {
+        createDatabase(Defect.NONE);
+        Result result = runRealPlayers("login-burst");
+        assertThat(result.exitCode).as(result.toString()).isEqualTo(3);
+        assertThat(result.output).contains("Required MISSED failed purchases", "Phase burst", "Verdict: OK");
     }
 
     @Test
@@ -149,6 +167,14 @@ class BenchCommandTest {
         Result result = runBench(option);
         assertThat(result.exitCode).isNotZero();
         assertThat(result.errors).contains(expectedMessage);
+    }
+
+    private static List<String> listBusyStreams(JsonNode phase) {
+        return phase.get("streams")
+                .valueStream()
+                .filter(stream -> stream.at("/sendDelay/count").asLong() > 0)
+                .map(stream -> stream.get("name").asString())
+                .toList();
     }
 
     private MemoryDatabase createDatabase(Defect defect) {
