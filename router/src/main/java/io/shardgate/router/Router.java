@@ -195,6 +195,7 @@ public final class Router implements StateMachine {
             return;
         } else if (message instanceof SlowMemberNotice notice) {
             reachability.handleSlowMember(notice);
+            return;
         } else if (message instanceof SurveyRequest request) {
             reachability.handleSurveyRequest(sender, request);
             return;

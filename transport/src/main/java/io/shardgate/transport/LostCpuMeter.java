@@ -1,35 +1,70 @@
 package io.shardgate.transport;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Measures how long one thread had work but no core, from the scheduler statistics of Linux. */
+/** Measures how long other processes or a hypervisor kept one thread from running, from the statistics of Linux. */
 final class LostCpuMeter {
-    private static final Path STATISTICS_PATH = Path.of("/proc/thread-self/schedstat");
+    private static final Path THREAD_STATISTICS_PATH = Path.of("/proc/thread-self/schedstat");
+    private static final Path HOST_STATISTICS_PATH = Path.of("/proc/stat");
+    private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
-    private long sampledNanos = System.nanoTime();
-    private long runNanos;
-    private long queuedNanos;
+    /** Cumulative counters. */
+    private record Sample(
+            long timeNanos,
+            long runNanos,
+            long queuedNanos,
+            long processNanos,
+            long hostBusyTicks,
+            long hostStolenTicks) {}
+
+    private Sample previous = new Sample(System.nanoTime(), 0, 0, 0, 0, 0);
 
     /** Returns that fraction of the time since the last call, for the calling thread, or 0 if the statistics cannot be read. */
     double measureLostFraction(double utilization) {
-
-        String[] fields;
+        Sample start = previous;
+        Sample end;
         try {
-            fields = Files.readString(STATISTICS_PATH).split(" ", -1);
+            end = readSample();
         } catch (IOException unavailable) {
             return 0;
         }
-        long elapsedNanos = Math.max(1, System.nanoTime() - sampledNanos);
-        long newRunNanos = Long.parseLong(fields[0]) - runNanos;
-        long newQueuedNanos = Long.parseLong(fields[1]) - queuedNanos;
-        sampledNanos += elapsedNanos;
-        runNanos += newRunNanos;
-        queuedNanos += newQueuedNanos;
+        previous = end;
+        double elapsedNanos = (double) Math.max(1, end.timeNanos - start.timeNanos);
+        if ((end.processNanos - start.processNanos) / elapsedNanos > Math.max(1, CORE_COUNT / 2.0)) {
+            // The process's own threads can explain any wait, and would compete for the cores of another host too.
+            long stolenTicks = end.hostStolenTicks - start.hostStolenTicks;
+            return utilization * stolenTicks / Math.max(1, stolenTicks + end.hostBusyTicks - start.hostBusyTicks);
+        }
         // The run queue does not show time that a hypervisor or a quota takes. The thread is busy then, but does not
         // run.
-        double lostNanos = Math.max((double) newQueuedNanos, utilization * elapsedNanos - newRunNanos);
-        return Math.min(1, lostNanos / elapsedNanos);
+        return Math.min(
+                1,
+                Math.max(
+                        (end.queuedNanos - start.queuedNanos) / elapsedNanos,
+                        utilization - (end.runNanos - start.runNanos) / elapsedNanos));
+    }
+
+    private static Sample readSample() throws IOException {
+        String[] thread = readFields(THREAD_STATISTICS_PATH);
+        // The fields are: cpu, user, nice, system, idle, iowait, irq, softirq, steal.
+        String[] host = readFields(HOST_STATISTICS_PATH);
+        return new Sample(
+                System.nanoTime(),
+                Long.parseLong(thread[0]),
+                Long.parseLong(thread[1]),
+                ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime(),
+                Long.parseLong(host[1]) + Long.parseLong(host[2]) + Long.parseLong(host[3]),
+                Long.parseLong(host[8]));
+    }
+
+    private static String[] readFields(Path path) throws IOException {
+        try (BufferedReader reader = Files.newBufferedReader(path)) {
+            return reader.readLine().split(" +", -1);
+        }
     }
 }

@@ -90,10 +90,12 @@ public final class SlowPrimaryMonitor {
         if (member == null) {
             history.membersByNodeId.keySet().retainAll(group.listMemberIds());
             history.membersByNodeId.put(
-                    node.getId(), new MemberHistory(new Sample(node, report, report.syncMicros(), nowMillis)));
+                    node.getId(),
+                    new MemberHistory(
+                            new Sample(node, report, report.syncMicros(), nowMillis, CoordinatorContext.NEVER)));
         } else {
-            long syncMicros = report.syncMicros() >= 0 ? report.syncMicros() : member.sample.lastSyncMicros();
-            member.sample = new Sample(node, report, syncMicros, nowMillis);
+
+            member.sample = member.sample.createNext(report, nowMillis);
         }
         compareMembers(group, history, Math.min(MAX_REPORT_MILLIS, nowMillis - history.evaluatedAtMillis));
         history.evaluatedAtMillis = nowMillis;
@@ -103,7 +105,7 @@ public final class SlowPrimaryMonitor {
     boolean hasSpareCapacity(Group group, Node primary) {
         GroupHistory history = historiesByGroupId.get(group.id);
         MemberHistory member = history == null ? null : findMember(history, primary);
-        return member != null && !member.sample.isBusy();
+        return member != null && !member.sample.wasRecentlyBusy();
     }
 
     private @Nullable MemberHistory findMember(GroupHistory history, Node node) {

@@ -43,7 +43,7 @@ enum SlownessCause {
                     .toMember()
                     .getLocation()
                     .isInOtherRegion(first.node.toMember().getLocation());
-            if (isDistant || subject.isBusy() || subject.node.hasStalledWithin(STALL_PERIOD_MILLIS)) {
+            if (isDistant || subject.wasRecentlyBusy()) {
                 return -MAX_WEIGHT;
             }
             return compareDurations(
@@ -65,7 +65,23 @@ enum SlownessCause {
     private static final double NORMAL_WEIGHT = -0.75;
 
     /** A member's latest report. {@code lastSyncMicros} is from its latest report that had a sync, or -1. */
-    record Sample(Node node, TimingReport report, long lastSyncMicros, long receivedAtMillis) {
+    record Sample(Node node, TimingReport report, long lastSyncMicros, long receivedAtMillis, long busyAtMillis) {
+        Sample createNext(TimingReport next, long nowMillis) {
+            return new Sample(
+                    node,
+                    next,
+                    next.syncMicros() >= 0 ? next.syncMicros() : lastSyncMicros,
+                    nowMillis,
+                    isBusy() ? receivedAtMillis : busyAtMillis);
+        }
+
+        /** Returns whether load explains slow answers, including the queues that it has left. */
+        boolean wasRecentlyBusy() {
+            return isBusy()
+                    || receivedAtMillis - busyAtMillis < STALL_PERIOD_MILLIS
+                    || node.hasStalledWithin(STALL_PERIOD_MILLIS);
+        }
+
         boolean isBusy() {
             return report.utilizationPercent() >= BUSY_PERCENT;
         }

@@ -68,7 +68,8 @@ public final class ResponseHandler {
                 routes.getShard(call.shardId).freshReadStall.recordAnswer(nowNanos);
             }
         } else {
-            prober.recordWriteLatency(node, nowNanos - sendNanos, nowNanos);
+            // Large writes delay the other messages of their connection, so they reset the suspicion.
+            prober.recordWriteLatency(node, call.isLarge() ? 0 : nowNanos - sendNanos, nowNanos);
         }
         // The original of a client's ID may predate this request, even if this router has retried it too.
         Status status = reply.isDuplicate() && !call.hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;
