@@ -1,51 +1,42 @@
 package io.shardgate.transport;
 
-import java.util.concurrent.TimeUnit;
-
 /**
- * Decides from the request rate whether a {@link RequestBatcher} holds requests. Clients that wait for each reply before they
- * send again would lose throughput, so the policy measures the rate without batching, and stops batching when the rate falls
- * below that. Each such stop doubles the time until the next attempt.
+ * Decides from the request rate for how long a {@link RequestBatcher} holds requests. Clients that wait for each reply before
+ * they send again would lose throughput, so each cycle first measures the rate without batching, and stops batching when the rate
+ * falls below that. Cycles follow the wall clock: clients prefer the router that answers first, so one that batched while others
+ * did not would lose its requests to them, and take that for a slowdown.
  */
 final class BatchingPolicy {
-    /** Below this rate, an event loop uses too little CPU time to justify any delay. */
-    static final int MIN_REQUESTS_PER_SECOND = 500;
+    /** A larger batch saves almost nothing more. */
+    static final int FULL_BATCH_COUNT = 128;
 
-    /** A larger batch saves almost nothing more, and a loop that is this busy collects batches without waiting. */
-    static final int FULL_BATCH_COUNT = 64;
+    /** Below this rate, an event loop uses too little CPU time to justify any delay. */
+    private static final double MIN_REQUESTS_PER_MILLI = 0.5;
 
     /** More writes, as on a hot shard, already form batches while they wait for the previous commit, so a delay saves nothing. */
     private static final double MAX_WRITE_SHARE = 1.0 / 3;
 
-    /** With this many requests in a window, random arrivals rarely look like a slowdown. */
-    private static final int MIN_WINDOW_REQUEST_COUNT = 512;
+    private static final long CYCLE_MILLIS = 4_000;
+    private static final long BASELINE_MILLIS = 200;
 
-    private static final long MIN_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final double MAX_SLOWDOWN = 1.2;
-    private static final int BATCHING_WINDOW_COUNT = 32;
-    private static final int MAX_BACKOFF_WINDOW_COUNT = 128;
+    /** A shorter trial would take a short pause of the clients for a slowdown. */
+    private static final long MIN_TRIAL_MILLIS = 100;
 
+    private static final double MIN_RATE_RATIO = 0.85;
+
+    /** Random arrivals may fall short of {@link #MIN_RATE_RATIO} by this many standard deviations. */
+    private static final double TOLERATED_DEVIATION_COUNT = 2.5;
+
+    private long maxIntervalNanos;
     private long intervalNanos;
-    private boolean isBatching;
-    private long windowStartNanos;
-    private long windowRequestCount;
-    private long windowWriteCount;
-
-    /** The size and duration of the last window without batching. */
-    private long baselineRequestCount;
-
-    private long baselineNanos;
-    private int remainingWindowCount;
-    private int backoffWindowCount = 1;
-
-    BatchingPolicy(long nowNanos) {
-        windowStartNanos = nowNanos;
-    }
+    private long cycleNumber = -1;
+    private long baselineCount;
+    private long baselineWriteCount;
+    private long trialCount;
 
     /** An interval of 0 turns batching off. */
-    void setIntervalNanos(long intervalNanos) {
-        this.intervalNanos = intervalNanos;
-        isBatching = false;
+    void setMaxIntervalNanos(long maxIntervalNanos) {
+        this.maxIntervalNanos = maxIntervalNanos;
     }
 
     long getIntervalNanos() {
@@ -53,48 +44,49 @@ final class BatchingPolicy {
     }
 
     boolean isBatching() {
-        return isBatching;
+        return intervalNanos > 0;
     }
 
-    /** Marks one request of the next {@link #recordRequests} as a write. */
-    void countWrite() {
-        windowWriteCount++;
-    }
-
-    /** Counts new requests, and returns whether they ended a measurement window. */
-    boolean recordRequests(int requestCount, long nowNanos) {
-        windowRequestCount += requestCount;
-        long windowNanos = nowNanos - windowStartNanos;
-        if (isBatching && windowNanos > baselineNanos * MAX_SLOWDOWN) {
-            isBatching = false;
-            remainingWindowCount = backoffWindowCount;
-            backoffWindowCount = Math.min(2 * backoffWindowCount, MAX_BACKOFF_WINDOW_COUNT);
-        } else if (isBatching && windowRequestCount >= baselineRequestCount) {
-            backoffWindowCount = Math.max(backoffWindowCount / 2, 1);
-            isBatching = --remainingWindowCount > 0;
-        } else if (!isBatching && windowRequestCount >= MIN_WINDOW_REQUEST_COUNT && windowNanos >= MIN_WINDOW_NANOS) {
-            recordBaseline(windowNanos);
-        } else {
-            return false;
+    /** Counts at least one new request, of which {@code writeCount} are writes. */
+    void recordRequests(int requestCount, int writeCount, long wallClockMillis) {
+        if (cycleNumber != wallClockMillis / CYCLE_MILLIS) {
+            cycleNumber = wallClockMillis / CYCLE_MILLIS;
+            intervalNanos = 0;
+            baselineCount = 0;
+            baselineWriteCount = 0;
+            trialCount = 0;
         }
-        windowStartNanos = nowNanos;
-        windowRequestCount = 0;
-        windowWriteCount = 0;
-        return true;
+        long trialMillis = wallClockMillis % CYCLE_MILLIS - BASELINE_MILLIS;
+        if (trialMillis < 0) {
+            baselineCount += requestCount;
+            baselineWriteCount += writeCount;
+            return;
+        }
+        if (trialCount == 0) {
+            intervalNanos = chooseIntervalNanos();
+        }
+        trialCount += requestCount;
+        if (isBatching() && trialMillis >= MIN_TRIAL_MILLIS && hasRateFallen(trialMillis)) {
+            intervalNanos = 0;
+        }
     }
 
-    private void recordBaseline(long windowNanos) {
-        baselineRequestCount = windowRequestCount;
-        baselineNanos = windowNanos;
-        remainingWindowCount = Math.max(remainingWindowCount - 1, 0);
-        double requestsPerNano = (double) windowRequestCount / windowNanos;
-        if (remainingWindowCount == 0
-                && intervalNanos > 0
-                && windowWriteCount <= MAX_WRITE_SHARE * windowRequestCount
-                && requestsPerNano * 1e9 >= MIN_REQUESTS_PER_SECOND
-                && requestsPerNano * intervalNanos < FULL_BATCH_COUNT) {
-            isBatching = true;
-            remainingWindowCount = BATCHING_WINDOW_COUNT;
+    /** Halving keeps the ticks of a busier loop aligned with those of the others. */
+    private long chooseIntervalNanos() {
+        double requestsPerMilli = (double) baselineCount / BASELINE_MILLIS;
+        if (requestsPerMilli < MIN_REQUESTS_PER_MILLI || baselineWriteCount > MAX_WRITE_SHARE * baselineCount) {
+            return 0;
         }
+        long chosenNanos = maxIntervalNanos;
+        while (requestsPerMilli * chosenNanos / 1e6 > FULL_BATCH_COUNT / 2.0) {
+            chosenNanos /= 2;
+        }
+        return chosenNanos;
+    }
+
+    private boolean hasRateFallen(long trialMillis) {
+        double expectedCount = (double) baselineCount * trialMillis / BASELINE_MILLIS;
+        double relativeDeviation = Math.sqrt(1 / expectedCount + 1.0 / baselineCount);
+        return trialCount * (1 + TOLERATED_DEVIATION_COUNT * relativeDeviation) < MIN_RATE_RATIO * expectedCount;
     }
 }

@@ -13,14 +13,15 @@ import java.util.concurrent.TimeUnit;
  */
 final class RequestBatcher {
     private final EventExecutor eventLoop;
-    private final BatchingPolicy policy = new BatchingPolicy(System.nanoTime());
+    private final BatchingPolicy policy = new BatchingPolicy();
     private final ArrayDeque<Connection> heldConnections = new ArrayDeque<>();
     private final Runnable tickTask = this::handleTick;
 
     /** The requests of the current iteration of the event loop. */
     private int newCount;
 
-    private int heldCount;
+    private int newWriteCount;
+private int heldCount;
     private int unansweredCount;
     private long tickNumber;
     private boolean isTickScheduled;
@@ -31,7 +32,7 @@ final class RequestBatcher {
     }
 
     void setIntervalNanos(long intervalNanos) {
-        policy.setIntervalNanos(intervalNanos);
+        policy.setMaxIntervalNanos(intervalNanos);
     }
 
     /** Returns the number of the tick at which a new request will leave, or 0 if it will not be held. */
@@ -50,9 +51,7 @@ final class RequestBatcher {
     }
 
     void countRequest(boolean isWrite) {
-        if (isWrite) {
-            policy.countWrite();
-        }
+        newWriteCount += isWrite ? 1 : 0;
         newCount++;
     }
 
@@ -69,18 +68,19 @@ final class RequestBatcher {
 
     /** Releases the held requests if they are due. The event loop calls it before it flushes its connections. */
     void endIteration() {
-        if (newCount > 0 && policy.recordRequests(newCount, System.nanoTime())) {
-            // Requests that were lost with a connection must not count forever.
-            unansweredCount = 0;
-        }
-        heldCount += newCount;
+        if (newCount > 0) {
+policy.recordRequests(newCount, newWriteCount, System.currentTimeMillis());
+}
+heldCount += newCount;
         newCount = 0;
+newWriteCount = 0;
         if (heldCount > 0) {
             openBatch();
         }
         if (isReleaseDue || !policy.isBatching() || heldCount >= BatchingPolicy.FULL_BATCH_COUNT) {
             isReleaseDue = false;
-            unansweredCount += heldCount;
+            // Requests that were lost with a connection count only until the next measurement without batching.
+unansweredCount = policy.isBatching() ? unansweredCount + heldCount : 0;
             heldCount = 0;
             while (!heldConnections.isEmpty()) {
                 heldConnections.remove().releaseRequests();

@@ -10,14 +10,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchingPolicyTest {
-    private final BatchingPolicy policy = new BatchingPolicy(0);
+    private final BatchingPolicy policy = new BatchingPolicy();
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowNanos;
     private double writeShare = 0.15;
 
     @BeforeEach
     void setInterval() {
-        policy.setIntervalNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        policy.setMaxIntervalNanos(TimeUnit.MILLISECONDS.toNanos(1));
     }
 
     @ParameterizedTest
@@ -26,10 +26,28 @@ class BatchingPolicyTest {
         assertThat(measureBatchingShare(60, rate, rate)).isGreaterThan(0.9);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {300, 100_000})
-    void holdsNothingAtALowOrAHighRate(int rate) {
-        assertThat(measureBatchingShare(20, rate, rate)).isZero();
+    @Test
+    void shortensTheIntervalAtAHighRate() {
+        measureBatchingShare(1, 150_000, 150_000);
+        assertThat(policy.getIntervalNanos()).isEqualTo(250_000);
+    }
+
+    @Test
+    void startsAndStopsTogetherWithAPolicyThatWasCreatedLater() {
+        BatchingPolicy laterPolicy = new BatchingPolicy();
+        laterPolicy.setMaxIntervalNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        for (long millis = 0; millis < 20_000; millis++) {
+            policy.recordRequests(3, 0, millis);
+            if (millis > 1_234) {
+                laterPolicy.recordRequests(7, 0, millis);
+            }
+            assertThat(laterPolicy.isBatching()).isEqualTo(millis >= 4_000 && policy.isBatching());
+        }
+    }
+
+    @Test
+    void holdsNothingAtALowRate() {
+        assertThat(measureBatchingShare(20, 300, 300)).isZero();
     }
 
     @Test
@@ -40,14 +58,14 @@ class BatchingPolicyTest {
 
     @Test
     void holdsNothingWithAnIntervalOfZero() {
-        policy.setIntervalNanos(0);
+        policy.setMaxIntervalNanos(0);
         assertThat(measureBatchingShare(20, 6_400, 6_400)).isZero();
     }
 
     @Test
     void stopsForClientsThatWaitForEachReplyAndResumesAfterThem() {
         assertThat(measureBatchingShare(60, 8_000, 2_000)).isLessThan(0.03);
-        measureBatchingShare(15, 8_000, 8_000);
+        
         assertThat(measureBatchingShare(20, 8_000, 8_000)).isGreaterThan(0.9);
     }
 
@@ -60,10 +78,8 @@ class BatchingPolicyTest {
                     (long) (random.nextExponential() * 1e9 / (policy.isBatching() ? batchedRate : unbatchedRate));
             batchingNanos += policy.isBatching() ? gapNanos : 0;
             nowNanos += gapNanos;
-            if (random.nextDouble() < writeShare) {
-                policy.countWrite();
-            }
-            policy.recordRequests(1, nowNanos);
+            
+            policy.recordRequests(1, random.nextDouble() < writeShare ? 1 : 0, TimeUnit.NANOSECONDS.toMillis(nowNanos));
         }
         return (double) batchingNanos / durationNanos;
     }
