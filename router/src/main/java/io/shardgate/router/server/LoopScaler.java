@@ -8,10 +8,10 @@ final class LoopScaler {
     /** With fewer connections, each may carry much of the load, so they stay spread over all loops. */
     static final int MIN_CONNECTION_COUNT = 32;
 
-    private static final double MAX_UTILIZATION = 0.9;
+    private static final double MAX_UTILIZATION = 0.96;
 
     /** A loop is given up if the others would then stay below this. Their larger batches make the real figure lower. */
-    private static final double TARGET_UTILIZATION = 0.75;
+    private static final double TARGET_UTILIZATION = 0.9;
 
     private final int loopCount;
     private volatile int activeLoopCount;
