@@ -21,7 +21,7 @@ final class RequestBatcher {
     private int newCount;
 
     private int newWriteCount;
-private int heldCount;
+    private int heldCount;
     private int unansweredCount;
     private long tickNumber;
     private boolean isTickScheduled;
@@ -69,18 +69,18 @@ private int heldCount;
     /** Releases the held requests if they are due. The event loop calls it before it flushes its connections. */
     void endIteration() {
         if (newCount > 0) {
-policy.recordRequests(newCount, newWriteCount, System.currentTimeMillis());
-}
-heldCount += newCount;
+            policy.recordRequests(newCount, newWriteCount, System.currentTimeMillis());
+        }
+        heldCount += newCount;
         newCount = 0;
-newWriteCount = 0;
+        newWriteCount = 0;
         if (heldCount > 0) {
             openBatch();
         }
         if (isReleaseDue || !policy.isBatching() || heldCount >= BatchingPolicy.FULL_BATCH_COUNT) {
             isReleaseDue = false;
             // Requests that were lost with a connection count only until the next measurement without batching.
-unansweredCount = policy.isBatching() ? unansweredCount + heldCount : 0;
+            unansweredCount = policy.isBatching() ? unansweredCount + heldCount : 0;
             heldCount = 0;
             while (!heldConnections.isEmpty()) {
                 heldConnections.remove().releaseRequests();

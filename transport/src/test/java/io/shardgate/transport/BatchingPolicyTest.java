@@ -65,7 +65,7 @@ class BatchingPolicyTest {
     @Test
     void stopsForClientsThatWaitForEachReplyAndResumesAfterThem() {
         assertThat(measureBatchingShare(60, 8_000, 2_000)).isLessThan(0.03);
-        
+
         assertThat(measureBatchingShare(20, 8_000, 8_000)).isGreaterThan(0.9);
     }
 
@@ -78,7 +78,7 @@ class BatchingPolicyTest {
                     (long) (random.nextExponential() * 1e9 / (policy.isBatching() ? batchedRate : unbatchedRate));
             batchingNanos += policy.isBatching() ? gapNanos : 0;
             nowNanos += gapNanos;
-            
+
             policy.recordRequests(1, random.nextDouble() < writeShare ? 1 : 0, TimeUnit.NANOSECONDS.toMillis(nowNanos));
         }
         return (double) batchingNanos / durationNanos;

@@ -125,19 +125,6 @@ final class FollowerLink {
         return session == null || isDisconnected ? Long.MAX_VALUE : nextIndex;
     }
 
-    long getSentNanos() {
-        return sentNanos;
-    }
-
-    boolean hasNewCommit() {
-        return snapshot == null && sentCommitIndex < Math.min(getCommitIndex(), nextIndex - 1);
-    }
-
-    /** Returns whether a read on the primary or on this follower waits for the next message. */
-    boolean hasWaitingRead() {
-        return pendingProbeId != 0 || pendingReadBatchId != 0;
-    }
-
     long getConfirmedProbeId() {
         return confirmedProbeId;
     }
@@ -232,10 +219,10 @@ final class FollowerLink {
                 readFromDisk();
             }
         }
-        
+        boolean hasNewCommit = snapshot == null && sentCommitIndex < Math.min(getCommitIndex(), nextIndex - 1);
         boolean hasNewRoles = sentRoleVersion != primary.getRoute().roleVersion()
                 || sentAsyncFollowerLagging != primary.isAsyncFollowerLagging();
-        if ((hasNewCommit() || hasNewRoles || pendingProbeId != 0) && !isDisconnected && peer.isWritable()) {
+        if ((hasNewCommit || hasNewRoles || pendingProbeId != 0) && !isDisconnected && peer.isWritable()) {
             sendAppend(List.of());
         }
         if (pendingReadBatchId != 0 && primary.isServing()) {

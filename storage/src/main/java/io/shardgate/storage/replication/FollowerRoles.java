@@ -65,22 +65,6 @@ final class FollowerRoles {
         return isAsyncFollowerLagging;
     }
 
-    FollowerLink getSyncLink() {
-        return syncLink;
-    }
-
-    FollowerLink getAsyncLink() {
-        return asyncLink;
-    }
-
-    /** Returns whether both followers are in order, and the semi-synchronous one has acknowledged every commit. */
-    boolean isSyncFollowerSufficient(long commitIndex) {
-        return syncLink.getDurableIndex() >= commitIndex
-                && isSettled()
-                && asyncLink.isStreaming()
-                && commitSet.isCounted(syncLink);
-    }
-
     boolean isSettled() {
         return syncLink.isStreaming() && !isAsyncFollowerLagging;
     }

@@ -53,9 +53,7 @@ public final class Primary implements Role {
     private final List<Integer> initialShardIds;
     private final PoolCatalog initialPools;
     private final CoalescedTask flushTask;
-    private final CoalescedTask delayedFlushTask;
- private final CoalescedTask lagCheckTask;
- private final AppendHedging hedging;
+    private final CoalescedTask lagCheckTask;
     private final CommitLatency commitLatency = new CommitLatency();
     private final FollowerLink firstLink;
     private final FollowerLink secondLink;
@@ -94,9 +92,7 @@ public final class Primary implements Role {
         this.recoveredLog = recovery == null ? null : new RecoveredLog(data, recovery);
 
         this.flushTask = new CoalescedTask(context.environment(), this::flushBatch);
-        this.delayedFlushTask = new CoalescedTask(context.environment(), this::flushBatch);
-this.hedging = new AppendHedging(context.getNanoTime());
-this.lagCheckTask = new CoalescedTask(context.environment(), this::checkLag);
+        this.lagCheckTask = new CoalescedTask(context.environment(), this::checkLag);
         this.commitSet = new CommitSet(state, this::appendControlEntry);
         Membership membership = data.member().getStoredMembership();
         this.links = membership.members().stream()
@@ -352,31 +348,14 @@ this.lagCheckTask = new CoalescedTask(context.environment(), this::checkLag);
             commitLatency.recordSubmission(log.getLastIndex(), context.getNanoTime());
             lagCheckTask.scheduleRun(LAG_CHECK_INTERVAL_NANOS);
         }
-        followerRoles.getSyncLink().flushEntries();
-        flushAsyncLink();
         isFlushUrgent = false;
+        firstLink.flushEntries();
+        secondLink.flushEntries();
         log.setNeededIndex(Math.min(firstLink.getUnsentIndex(), secondLink.getUnsentIndex()));
         long probeId = Math.max(getCountedProbeId(firstLink), getCountedProbeId(secondLink));
         if (probeId > confirmedProbeId && probeId == requestedProbeId && isServing()) {
             confirmedProbeId = probeId;
             listener.handleReadIndex(probeId, state.getCommitIndex());
-        }
-    }
-
-    private void flushAsyncLink() {
-        FollowerLink link = followerRoles.getAsyncLink();
-        long nowNanos = context.getNanoTime();
-        if (isFlushUrgent || isSubmissionSuspended || link.hasWaitingRead()) {
-            hedging.suspendDelay(nowNanos);
-        }
-        long unsentEntryCount = log.getSubmittedIndex() + 1 - link.getUnsentIndex();
-        long delayNanos = followerRoles.isSyncFollowerSufficient(state.getCommitIndex())
-                ? hedging.computeDelayNanos(nowNanos, link.getSentNanos(), unsentEntryCount, getCommitStallNanos())
-                : 0;
-        if (delayNanos == 0) {
-            link.flushEntries();
-        } else if (unsentEntryCount > 0 || link.hasNewCommit()) {
-            delayedFlushTask.scheduleRun(delayNanos);
         }
     }
 
@@ -413,7 +392,6 @@ this.lagCheckTask = new CoalescedTask(context.environment(), this::checkLag);
         }
         if (followerRoles.updateRoles(state.getCommitIndex())) {
             metrics.swapCounter().accept(1);
-hedging.suspendDelay(context.getNanoTime());
             flushTask.deferRun();
             listener.handleRoleChange();
         }
