@@ -1,0 +1,66 @@
+# Wake-ups below saturation
+
+## Problem
+
+At 6,400 operations/s on one group, release 0.1.0 (9a8acca) took 229 µs of CPU per operation, against 15 µs at saturation, and was
+scheduled 3.6 times for each. With both followers syncing at once and the coordinators' new probes, the next run took 344 µs. Half of a
+storage loop's time and 72% of a log thread's was in system calls, mostly waking an idle virtual CPU or resuming on one.
+
+A commit needs about 19 wake-ups on three nodes, whatever it holds: on these disks a log thread sleeps for its task, for the write and
+for the flush. A wake-up costs 45 to 100 µs with its cold caches. If a write may wait 1 ms on average, 960 writes/s still need 430
+commits/s, which is about 85 µs per operation before any read. Twice the efficiency of 9a8acca is therefore out of reach.
+
+Figures are from 8-core virtual machines whose speed drifts by 20%, unless stated.
+
+## Batching where requests enter
+
+The former `--batch-interval` made every busy loop poll less often, so a request waited at each hop. `RequestBatcher` holds requests
+once, in the router, until a tick that all routers share. The router sleeps through its sockets' events while nothing is unanswered.
+
+Each row is one simultaneous pair with 9a8acca: one group, 30 s of warm-up, all threads of all servers.
+
+| Variant | µs per operation; 9a8acca's | Median read and write, ms more |
+|---|---|---|
+| Ticks of 1.25 ms | 213; 219 | 0.71, 0.58 |
+| And all reads to one follower | 201; 226 and 208; 237 | 0.7, 0.4 to 0.5 |
+| And the default trap limits | 209; 224 | 0.64, 0.29 |
+| Ticks, one follower, and the other one's appends every 5 ms (8711578c) | 190; 217 and 192; 228 | 0.75, 0.5 |
+| The last without ticks | 214; 215 | 0, 0 |
+| Ticks of 1.6 ms and one follower | 223; 224 | 1.0, 0.66 |
+| Ticks of 1.4 ms, followers take alternate batches, new row layer | 236; 228 | 0.81, 0.62 |
+| And huge pages for code, no proactive collections, no accessibility checks in Netty | 221; 222 | |
+| And instead, lower thresholds for the optimizing compiler | 217; 218 | |
+
+In consecutive runs of one build, ticks of 1.5 ms took 254 and 263 µs, against 307 without. So batching repays the cost of safety, but
+little more. Coordinators take 20 µs of each figure instead of 10, and the compilers are still working.
+
+- **Delayed appends were rejected.** They let a stall of one follower delay commits again, for 1 to 11% of the CPU time.
+- **Followers alternate** so that both stay warm and routers can still compare their latencies.
+- **A router with over a third of writes holds nothing.** On a hot shard, three runs took 243 to 273 µs with ticks and 225 to 266 without,
+  compilers excluded.
+- **Clients that wait for each reply** would be limited to one request per tick. `BatchingPolicy` compares the rate with that of a short
+  period without batching. The first version let each loop choose its own periods, and worked with two loops. With eight, the median
+  latency showed no batching. The likely cause is that clients prefer the connection with the fewest pending calls, so a loop that batched
+  alone lost its requests. The periods now follow the wall clock.
+
+## Fewer router loops
+
+Plain `HGETALL` and `HINCRBY`, 85 to 15, from 256 unpipelined connections on two groups. One Valkey with `appendfsync always` took 15 to
+22 µs per operation.
+
+| Router | µs per operation, each run |
+|---|---|
+| 9a8acca, 8 loops | 82, 78 |
+| 8 loops, ticks | 83, 85 |
+| 8 loops, ticks, `LoopScaler` with a target utilization of 75% | 67, 81; later, with a profiler and the new row layer, 89, 93 |
+| 2 loops, the default on this machine | 59, 61 |
+
+Assigning connections to few loops when they are accepted would be simpler, but a pool that connects while idle would then be limited to
+those loops. So idle connections migrate. Multiplexed ones do not: a busy one is never idle, and could not leave a saturated loop.
+Utilization includes waiting for a core and time spent on needlessly small batches, so the target was raised to 90%.
+
+## Replies and writes of 300 KB
+
+A login's reply crossed in fragments, was decoded on a worker thread and converted to RESP2 in a second task. Messages of up to 512 KiB
+now go whole, and `HGETALL` changes only its header. The router's loop and worker took 856 µs and 5.7 wake-ups for a login, and the loop
+alone now takes 500 µs and 2.0 (one run each). Valkey took 1,030 µs for the whole command.
