@@ -39,6 +39,9 @@ final class CheckpointSelector {
     /** The move waits for a lagging follower about half as long as the copy would load the primary instead. */
     private static final long START_TIMEOUT_NANOS_PER_BYTE = 2;
 
+    /** A primary sends this much in under half a second. */
+    private static final long SMALL_SHARD_BYTES = 64 << 20;
+
     /** Two senders whose rates differ by less than this factor are limited by the link or the receiver. */
     private static final double SIMILAR_RATE_FACTOR = 1.5;
 
@@ -175,7 +178,7 @@ final class CheckpointSelector {
                 REPLY_TIMEOUT_NANOS,
                 MIN_START_TIMEOUT_NANOS
                         + 2 * context.primary().getCommitLatencyNanos()
-                        + START_TIMEOUT_NANOS_PER_BYTE * shard.getReplica().getSizeBytes());
+                        + START_TIMEOUT_NANOS_PER_BYTE * Math.max(0, shard.getReplica().getSizeBytes() - SMALL_SHARD_BYTES));
     }
 
     private List<Member> listCandidates() {
