@@ -178,7 +178,8 @@ final class CheckpointSelector {
                 REPLY_TIMEOUT_NANOS,
                 MIN_START_TIMEOUT_NANOS
                         + 2 * context.primary().getCommitLatencyNanos()
-                        + START_TIMEOUT_NANOS_PER_BYTE * Math.max(0, shard.getReplica().getSizeBytes() - SMALL_SHARD_BYTES));
+                        + START_TIMEOUT_NANOS_PER_BYTE
+                                * Math.max(0, shard.getReplica().getSizeBytes() - SMALL_SHARD_BYTES));
     }
 
     private List<Member> listCandidates() {
