@@ -1,5 +1,6 @@
 package io.shardgate.transport;
 
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -339,6 +340,11 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     @Override
     public double measureLostCpuFraction() {
         return lostCpuMeter.measureLostFraction(getUtilization());
+    }
+
+    @Override
+    public ByteBuffer allocateCacheMemory(int byteCount) {
+        return HugePages.allocateBuffer(byteCount);
     }
 
     @Override

@@ -32,7 +32,7 @@ public record FieldRecord(ByteBuffer bytes) {
     }
 
     public static FieldRecord foldRow(byte[] row) {
-        FieldRecord record = allocateRecord(getMaxGrowthBytes(row));
+        FieldRecord record = allocateRecord(row.length + countEntries(row) * Integer.BYTES);
         record.applyFragments(row);
         return record;
     }
@@ -215,6 +215,17 @@ public record FieldRecord(ByteBuffer bytes) {
 
     private int getEntryBytes(int index) {
         return bytes.getInt(getDirectoryOffset(index)) & LENGTH_MASK;
+    }
+
+    private static int countEntries(byte[] fragments) {
+        int stringCount = 0;
+        for (int offset = 0; offset < fragments.length; ) {
+            Fragment fragment = Fragment.parseFragment(fragments, offset);
+            for (offset = fragment.bodyStart(); offset < fragment.bodyEnd(); stringCount++) {
+                offset += Field.getStringBytes(parseLength(fragments, offset));
+            }
+        }
+        return stringCount / 2;
     }
 
     private static int computeFingerprint(byte[] source, int nameStart, int nameLength) {

@@ -1,5 +1,6 @@
 package io.shardgate.core.runtime;
 
+import java.nio.ByteBuffer;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.Location;
 import java.util.List;
@@ -62,6 +63,11 @@ public interface Environment {
      */
     default long getRequestBatchNumber() {
         return 0;
+    }
+
+    /** Returns off-heap memory for a large cache, which is freed once it is unreachable. It blocks, and any thread may call it. */
+    default ByteBuffer allocateCacheMemory(int byteCount) {
+        return ByteBuffer.allocateDirect(byteCount);
     }
 
     /** Returns the newest format level that this process supports. The simulator varies it to model other releases. */

@@ -1,5 +1,6 @@
 package io.shardgate.storage.cache;
 
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.FieldRecord;
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The recently used {@link Records} of all replicas of a node, off the heap. Only the event loop uses it.
  *
- * <p>Entries are appended to a ring. The oldest is evicted unless it was used since it was appended; then it is appended again.
- * It also stays for many laps if only another record of its hash tag was used, so an active player keeps the pages that the
- * player's next purchase needs. Records that are used once, as by a batch job, pass through without evicting those.
+ * <p>Entries are appended to a ring. The oldest is appended again if any record of its hash tag was used recently, and is
+ * otherwise evicted. So an active player keeps the pages that the player's next purchase needs, and records that are used once, as
+ * by a batch job, pass through without evicting those.
  */
 public final class RecordCache {
     /** Returned, and compared by identity, if the cache does not know the row. */
@@ -37,21 +38,23 @@ public final class RecordCache {
 
     private static final int FREE_REPLICA_ID = -1;
     private static final int ABSENT_RECORD_BYTES = -1;
-    private static final int NO_TAG_SLOT = -1;
     /** Bounds how long a hash tag that is always active keeps records that it never uses. */
     private static final int MAX_IDLE_LAPS = 32;
     /** Bounds the heap size of the index. */
     private static final int MIN_BYTES_PER_RECORD = 256;
 
     private static final int BYTES_PER_TAG_SLOT = 1024;
-    private static final int EPOCHS_PER_LAP = 16;
+    private static final int EPOCHS_PER_LAP = 1024;
     /** A hash tag that was used only just after it was loaded is not active when its entries are the oldest. */
-    private static final int ACTIVE_EPOCHS = 12;
-    /** Each appended byte lets the eviction examine this many, which spreads its work evenly. */
-    private static final int EVICTION_WORK_RATIO = 8;
+    private static final int MAX_ACTIVE_EPOCHS = EPOCHS_PER_LAP / 2;
+    private static final int ACTIVE_EPOCH_HALVINGS = 4;
+    /** Eviction starts when only this part of the ring is free. */
+    private static final int RESERVE_DIVISOR = 16;
+    /** Each appended byte lets the eviction examine up to this many, which spreads its work evenly. */
+    private static final int MAX_EVICTION_WORK_RATIO = 32;
 
     /** Runs the allocation of a segment on a worker thread. */
-    public interface Allocator {
+    public interface Worker {
         void allocateInBackground(Supplier<ByteBuffer> allocation, Consumer<ByteBuffer> callback);
     }
 
@@ -60,21 +63,21 @@ public final class RecordCache {
     private final RecordIndex.Matcher matcher = this::hasKey;
     private final long capacityBytes;
     private final long maxRecordCount;
-    /** The epoch of the last use of each hash tag. Colliding tags share an element, which only retains more. */
-    private final byte[] tagEpochs;
+    /** The epoch of the last use of each hash tag, or row without one. A collision only retains more. */
+    private final short[] tagEpochs;
 
     // The positions count all bytes that were ever appended, and an address is a position modulo the capacity.
     private long oldestPosition;
     private long endPosition;
-    private byte epoch;
+    private short epoch;
 
-    public RecordCache(long capacityBytes, Allocator allocator) {
-        ring = new SegmentRing(capacityBytes, allocator);
+    public RecordCache(long capacityBytes, IntFunction<ByteBuffer> allocator, Worker worker) {
+        ring = new SegmentRing(capacityBytes, allocator, worker);
         this.capacityBytes = ring.getCapacityBytes();
         maxRecordCount = this.capacityBytes / MIN_BYTES_PER_RECORD;
         index = new RecordIndex(maxRecordCount);
-        tagEpochs = new byte[Integer.highestOneBit(Math.clamp(this.capacityBytes / BYTES_PER_TAG_SLOT, 1, 1 << 30))];
-        Arrays.fill(tagEpochs, (byte) -EPOCHS_PER_LAP);
+        tagEpochs = new short[Integer.highestOneBit(Math.clamp(this.capacityBytes / BYTES_PER_TAG_SLOT, 1, 1 << 30))];
+        Arrays.fill(tagEpochs, (short) -EPOCHS_PER_LAP);
     }
 
     public long getCapacityBytes() {
@@ -98,7 +101,11 @@ public final class RecordCache {
 
     /** Adds or replaces a record, which must not be in the cache's memory. Null means that the row is absent. */
     public void putRecord(int replicaId, byte[] key, long keyHash, @Nullable ByteBuffer record) {
-        addEntry(replicaId, key, keyHash, record, 0, removeRecord(replicaId, key, keyHash));
+        boolean wasCached = removeRecord(replicaId, key, keyHash);
+long address = addEntry(replicaId, key, keyHash, record, 0);
+if (wasCached && address != RecordIndex.NO_ADDRESS) {
+markUsed(ring.getSegment(address), ring.getOffset(address));
+}
     }
 
     /** Returns whether the row was cached. */
@@ -123,7 +130,7 @@ public final class RecordCache {
         }
         freeEntry(address);
         address =
-                addEntry(replicaId, change.key(), keyHash, record, FieldRecord.getMaxGrowthBytes(change.value()), true);
+                addEntry(replicaId, change.key(), keyHash, record, FieldRecord.getMaxGrowthBytes(change.value()));
         return address == RecordIndex.NO_ADDRESS ? null : new FieldRecord(requireNonNull(getRecord(address, false)));
     }
 
@@ -131,11 +138,7 @@ public final class RecordCache {
         ByteBuffer segment = ring.getSegment(address);
         int offset = ring.getOffset(address);
         if (isUse) {
-            segment.put(offset + IDLE_LAPS_OFFSET, (byte) 0);
-            int tagSlot = segment.getInt(offset + TAG_SLOT_OFFSET);
-            if (tagSlot != NO_TAG_SLOT) {
-                tagEpochs[tagSlot] = epoch;
-            }
+            markUsed(segment, offset);
         }
         int recordBytes = segment.getInt(offset + RECORD_BYTES_OFFSET);
         int prefixBytes = KEY_OFFSET + segment.getShort(offset + KEY_BYTES_OFFSET);
@@ -143,6 +146,11 @@ public final class RecordCache {
                 ? null
                 : segment.slice(offset + prefixBytes, segment.getInt(offset) - prefixBytes)
                         .limit(recordBytes);
+    }
+
+    private void markUsed(ByteBuffer segment, int offset) {
+        segment.put(offset + IDLE_LAPS_OFFSET, (byte) 0);
+        tagEpochs[segment.getInt(offset + TAG_SLOT_OFFSET)] = epoch;
     }
 
     private boolean hasKey(long address, int replicaId, byte[] key) {
@@ -166,7 +174,7 @@ public final class RecordCache {
 
     /** Returns the entry's address, or {@link RecordIndex#NO_ADDRESS} if the record is too large. */
     private long addEntry(
-            int replicaId, byte[] key, long keyHash, @Nullable ByteBuffer record, int minSpareBytes, boolean isUsed) {
+            int replicaId, byte[] key, long keyHash, @Nullable ByteBuffer record, int minSpareBytes) {
         int recordBytes = record == null ? 0 : record.limit();
         int spareBytes = minSpareBytes + (record != null && RowTables.hasFields(key) ? 96 + recordBytes / 32 : 0);
         int entryBytes = (KEY_OFFSET + key.length + recordBytes + spareBytes + Long.BYTES - 1) & -Long.BYTES;
@@ -176,10 +184,8 @@ public final class RecordCache {
         evictEntries(entryBytes);
         long address = reserveBytes(entryBytes);
         long hash = RowKey.mixHash(keyHash, replicaId);
-        int tagSlot = RowTables.hasTagPrefix(key)
-                ? (int) RowKey.mixHash(RowTables.getTagPrefix(key), (long) replicaId << Integer.SIZE)
-                        & (tagEpochs.length - 1)
-                : NO_TAG_SLOT;
+        long tagHash = RowTables.hasTagPrefix(key) ? RowKey.mixHash(RowTables.getTagPrefix(key), (long) replicaId << Integer.SIZE) : hash;
+        int tagSlot = (int) tagHash & (tagEpochs.length - 1);
         int offset = ring.getOffset(address);
         ByteBuffer segment = ring.getSegment(address)
                 .putInt(offset, entryBytes)
@@ -188,7 +194,7 @@ public final class RecordCache {
                 .putInt(offset + RECORD_BYTES_OFFSET, record == null ? ABSENT_RECORD_BYTES : recordBytes)
                 .putInt(offset + TAG_SLOT_OFFSET, tagSlot)
                 .putShort(offset + KEY_BYTES_OFFSET, (short) key.length)
-                .put(offset + IDLE_LAPS_OFFSET, (byte) (isUsed ? 0 : 1))
+                .put(offset + IDLE_LAPS_OFFSET, (byte) 0)
                 .put(offset + KEY_OFFSET, key);
         if (record != null) {
             segment.put(offset + KEY_OFFSET + key.length, record, 0, recordBytes);
@@ -197,24 +203,25 @@ public final class RecordCache {
         return address;
     }
 
-    /** Works ahead of the need, so that it can pass a long run of used entries without evicting any of them. */
+    /**
+     * Works ahead of the need, so that it can pass a long run of active entries without evicting any of them. As the reserve
+     * shrinks, it works faster and requires a more recent use, so the players that left longest ago go first.
+     */
     private void evictEntries(int entryBytes) {
         // An entry and the padding before it take less than two segments.
         long maxUsedBytes = capacityBytes - 2L * ring.getSegmentBytes();
-        long workBytes = (long) EVICTION_WORK_RATIO * entryBytes;
-        while (oldestPosition < endPosition) {
-            boolean isFull = getUsedBytes() > maxUsedBytes || index.getRecordCount() >= maxRecordCount;
-            boolean isNearlyFull = getUsedBytes() > maxUsedBytes - capacityBytes / EPOCHS_PER_LAP
-                    || index.getRecordCount() >= maxRecordCount - maxRecordCount / EPOCHS_PER_LAP;
-            if (!isFull && !(isNearlyFull && workBytes > 0)) {
+        for (long workBytes = 0; oldestPosition < endPosition; ) {
+            double freeShare = 1 - Math.max((double) getUsedBytes() / maxUsedBytes, (double) index.getRecordCount() / maxRecordCount);
+            double reserveShare = freeShare * RESERVE_DIVISOR;
+            if (reserveShare > 0 && workBytes >= (1 - reserveShare) * MAX_EVICTION_WORK_RATIO * entryBytes) {
                 return;
             }
-            workBytes -= removeOldestEntry(!isFull);
+            workBytes += removeOldestEntry(reserveShare <= 0 ? 0 : MAX_ACTIVE_EPOCHS >> (int) ((1 - reserveShare) * ACTIVE_EPOCH_HALVINGS));
         }
     }
 
-    /** Returns the size of the entry. */
-    private int removeOldestEntry(boolean mayKeep) {
+    /** Appends the entry again if its hash tag was used in the last {@code activeEpochs}. Returns its size. */
+    private int removeOldestEntry(int activeEpochs) {
         long address = oldestPosition % capacityBytes;
         ByteBuffer segment = ring.getSegment(address);
         int offset = ring.getOffset(address);
@@ -222,8 +229,7 @@ public final class RecordCache {
         if (segment.getInt(offset + REPLICA_ID_OFFSET) != FREE_REPLICA_ID) {
             int idleLaps = segment.get(offset + IDLE_LAPS_OFFSET);
             int tagSlot = segment.getInt(offset + TAG_SLOT_OFFSET);
-            boolean isTagActive = tagSlot != NO_TAG_SLOT && ((epoch - tagEpochs[tagSlot]) & 0xFF) < ACTIVE_EPOCHS;
-            if (mayKeep && (idleLaps == 0 || (isTagActive && idleLaps < MAX_IDLE_LAPS))) {
+            if (((epoch - tagEpochs[tagSlot]) & 0xFFFF) < activeEpochs && idleLaps < MAX_IDLE_LAPS) {
                 long newAddress = reserveBytes(entryBytes);
                 ring.getSegment(newAddress)
                         .put(ring.getOffset(newAddress), segment, offset, entryBytes)
@@ -255,7 +261,7 @@ public final class RecordCache {
         long address = endPosition % capacityBytes;
         ring.prepareSegment(address);
         endPosition += entryBytes;
-        epoch = (byte) (endPosition / (capacityBytes / EPOCHS_PER_LAP));
+        epoch = (short) (endPosition / Math.ceilDiv(capacityBytes, EPOCHS_PER_LAP));
         if (getUsedBytes() > capacityBytes) {
             throw new IllegalStateException("usedBytes=" + getUsedBytes() + " exceeds capacityBytes=" + capacityBytes);
         }

@@ -1,5 +1,6 @@
 package io.shardgate.storage.cache;
 
+import java.util.Arrays;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowTables;
@@ -46,7 +47,8 @@ public final class RequestIdFilter {
     private final long maxSlotCount;
     private long slotCount;
     private long firstBucketNumber;
-    private @Nullable Bucket lastUsedBucket;
+    /** A direct-mapped cache of {@link #bucketsByNumber}. */
+private final @Nullable Bucket[] usedBuckets = new Bucket[8];
 
     /** Reads the recent records of {@code rows}. */
     public RequestIdFilter(RowReader rows, long timeMillis, long maxBytes) {
@@ -104,7 +106,7 @@ public final class RequestIdFilter {
         firstBucketNumber = Math.max(firstBucketNumber, (timeMillis - WINDOW_MILLIS) >> BUCKET_MILLIS_SHIFT);
         while (!bucketsByNumber.isEmpty() && bucketsByNumber.firstKey() < firstBucketNumber) {
             slotCount -= bucketsByNumber.pollFirstEntry().getValue().slots.length;
-            lastUsedBucket = null;
+            Arrays.fill(usedBuckets, null);
         }
     }
 
@@ -120,10 +122,13 @@ public final class RequestIdFilter {
     }
 
     private @Nullable Bucket findBucket(long number) {
-        if (lastUsedBucket == null || lastUsedBucket.number != number) {
-            lastUsedBucket = bucketsByNumber.get(number);
+        int index = (int) number & (usedBuckets.length - 1);
+        Bucket bucket = usedBuckets[index];
+        if (bucket == null || bucket.number != number) {
+            bucket = bucketsByNumber.get(number);
+            usedBuckets[index] = bucket;
         }
-        return lastUsedBucket;
+        return bucket;
     }
 
     private static long getBucketNumber(byte[] key) {

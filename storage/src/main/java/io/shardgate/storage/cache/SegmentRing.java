@@ -1,5 +1,6 @@
 package io.shardgate.storage.cache;
 
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The off-heap memory of the {@link RecordCache}. A segment is allocated shortly before its first use, and on a worker thread,
- * because clearing it takes a page fault for each 4 KiB.
+ * because its page faults take up to a millisecond.
  */
 final class SegmentRing {
     private static final int MIN_SEGMENT_BYTES = 32;
@@ -15,16 +16,20 @@ final class SegmentRing {
     private static final int MIN_SEGMENT_COUNT = 16;
     private static final int MAX_PREPARED_SEGMENTS = 16;
 
-    private final RecordCache.Allocator allocator;
+    private final IntFunction<ByteBuffer> allocator;
+private final RecordCache.Worker worker;
     private final @Nullable ByteBuffer[] segments;
     private final int segmentShift;
     private int requestedCount;
 
-    SegmentRing(long capacityBytes, RecordCache.Allocator allocator) {
+    SegmentRing(long capacityBytes, IntFunction<ByteBuffer> allocator, RecordCache.Worker worker) {
+this.worker = worker;
         this.allocator = allocator;
         segmentShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(
                 Math.clamp(capacityBytes / MIN_SEGMENT_COUNT, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)));
         segments = new ByteBuffer[(int) Math.max(MIN_SEGMENT_COUNT / 2, capacityBytes >>> segmentShift)];
+// The first allocation also links native code, which no request should wait for.
+segments[requestedCount++] = allocateSegment();
     }
 
     int getSegmentBytes() {
@@ -52,7 +57,7 @@ final class SegmentRing {
         }
         while (requestedCount < Math.min(segments.length, index + 1 + Math.min(index + 1, MAX_PREPARED_SEGMENTS))) {
             int requestedIndex = requestedCount++;
-            allocator.allocateInBackground(this::allocateSegment, segment -> {
+            worker.allocateInBackground(this::allocateSegment, segment -> {
                 if (segments[requestedIndex] == null) {
                     segments[requestedIndex] = segment;
                 }
@@ -62,6 +67,6 @@ final class SegmentRing {
     }
 
     private ByteBuffer allocateSegment() {
-        return ByteBuffer.allocateDirect(getSegmentBytes());
+        return allocator.apply(getSegmentBytes());
     }
 }

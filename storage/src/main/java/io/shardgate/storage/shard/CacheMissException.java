@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import java.util.List;
 import io.shardgate.core.row.RowTables;
 import org.jspecify.annotations.Nullable;
 
@@ -8,17 +9,24 @@ public final class CacheMissException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final byte @Nullable [] key;
+private final transient List<byte[]> absentRequestKeys;
 
     /** {@code key} is that of the missing row, or null for a scan and for a command that has read too much. */
-    CacheMissException(byte @Nullable [] key) {
+    CacheMissException(byte @Nullable [] key, List<byte[]> absentRequestKeys) {
         super(null, null, false, false);
         this.key = key;
+this.absentRequestKeys = absentRequestKeys;
     }
 
     /** Returns whether the command needs only the lookup of a permanent, old or repeated request ID so far. */
     public boolean isRequestRecord() {
         return key != null && RowTables.isRequestRecord(key);
     }
+
+    /** Returns the keys of the expiring request records that the command has found absent. */
+List<byte[]> listAbsentRequestKeys() {
+return absentRequestKeys;
+}
 
     byte @Nullable [] getKey() {
         return key;

@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import java.util.ArrayList;
 import io.shardgate.core.row.LostHistory;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.Records;
@@ -21,6 +22,7 @@ final class CachedReader implements RecordReader {
     private final long appliedSequence;
     private final long sequence;
     private final @Nullable LoadedRows loadedRows;
+private final List<byte[]> absentRequestKeys = new ArrayList<>();
     private long remainingBytes;
 
     /** {@code loadedRows} stand in for the records that the cache lacks. */
@@ -53,6 +55,7 @@ final class CachedReader implements RecordReader {
     public @Nullable ByteBuffer findRecord(byte[] key) {
         long keyHash = RowKey.computeHash(key);
         if (key[0] == RowTables.EXPIRING_REQUESTS && !cache.getRequestIds().mayHaveRecord(key, keyHash)) {
+absentRequestKeys.add(key);
             return null;
         }
         List<TailChange> changes = sequence == appliedSequence
@@ -66,14 +69,14 @@ final class CachedReader implements RecordReader {
         ByteBuffer record = changes.isEmpty() ? findAppliedRecord(key, keyHash) : foldChanges(changes);
         remainingBytes -= LOOKUP_COST_BYTES + (record == null ? 0 : record.limit());
         if (remainingBytes < 0) {
-            throw new CacheMissException(null);
+            throw new CacheMissException(null, absentRequestKeys);
         }
         return record;
     }
 
     @Override
     public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
-        throw new CacheMissException(null);
+        throw new CacheMissException(null, absentRequestKeys);
     }
 
     /** Passes one copy of the record on from change to change, so a busy player's writes do not each copy it. */
@@ -102,7 +105,7 @@ final class CachedReader implements RecordReader {
         }
         RowKey rowKey = new RowKey(key, keyHash);
         if (loadedRows == null || !loadedRows.hasRow(rowKey)) {
-            throw new CacheMissException(key);
+            throw new CacheMissException(key, absentRequestKeys);
         }
         return TailChange.applyChanges(
                 loadedRows.getRecord(rowKey), tail.listAppliedChanges(rowKey, loadedRows.getSequence()));

@@ -56,6 +56,11 @@ final class LoadedRows {
         return recordsByKey.get(key);
     }
 
+    /** Saves the lookup of a row that the snapshot is known to lack. */
+void addAbsentRow(RowKey key) {
+recordsByKey.put(key, null);
+}
+
     Set<RowKey> listKeys() {
         return recordsByKey.keySet();
     }

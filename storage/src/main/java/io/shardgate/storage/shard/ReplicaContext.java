@@ -16,8 +16,8 @@ record ReplicaContext(
                 node,
                 new RecordCache(
                         node.settings().rowCacheBytes(),
-                        (allocation, callback) ->
-                                node.environment().runBlocking(WorkerLane.WRITE, allocation::get, callback)),
+                        node.environment()::allocateCacheMemory,
+(allocation, callback) -> node.environment().runBlocking(WorkerLane.WRITE, allocation::get, callback)),
                 new TailUsage(node),
                 new ApplyScheduler(node),
                 new ViewMemory(node.settings().tailBytes() / 2));

@@ -73,6 +73,13 @@ public final class StoreView implements RecordReader {
      */
     public void enablePrefetching(@Nullable CacheMissException miss) {
         byte[] key = miss == null ? null : miss.getKey();
+        for (byte[] requestKey : miss == null ? List.<byte[]>of() : miss.listAbsentRequestKeys()) {
+            // A retry may have been logged since the miss. The filter is not thread-safe, so the worker cannot ask it.
+            RowKey rowKey = new RowKey(requestKey);
+            if (!replica.getRows().cache().getRequestIds().mayHaveRecord(requestKey, rowKey.hash())) {
+                loadedRows.addAbsentRow(rowKey);
+            }
+        }
         if (miss == null) {
             loadsNextHashTag = true;
             loadsWholeHashes = true;

@@ -55,10 +55,10 @@ class RecordCacheTest {
     }
 
     @Test
-    void keepsEveryPageOfActivePlayersThatFillHalfOfIt() {
-        RecordCache cache = createCache(16 << 20);
-        int activeCount = 100;
-        for (int player = 0; player < 8 * activeCount; player++) {
+    void keepsEveryPageOfActivePlayersThatFillMostOfIt() {
+        RecordCache cache = createCache(64 << 20);
+        int activeCount = 600;
+        for (int player = 0; player < 4 * activeCount; player++) {
             for (int page = 0; page < 10; page++) {
                 byte[] key = createPageKey(player, page);
                 cache.putRecord(0, key, RowKey.computeHash(key), ByteBuffer.allocate(7_000));
@@ -74,7 +74,7 @@ class RecordCacheTest {
     }
 
     private static RecordCache createCache(long capacityBytes) {
-        return new RecordCache(capacityBytes, (allocation, callback) -> callback.accept(allocation.get()));
+        return new RecordCache(capacityBytes, ByteBuffer::allocateDirect, (allocation, callback) -> callback.accept(allocation.get()));
     }
 
     @SuppressWarnings("ReferenceEquality")
