@@ -99,6 +99,16 @@ public final class RecordCache {
         return address == RecordIndex.NO_ADDRESS ? NOT_CACHED : getRecord(address, isUse);
     }
 
+    /** Returns a prefetcher, which the caller can reuse. */
+    public CpuCachePrefetcher createPrefetcher() {
+        return new CpuCachePrefetcher(index, ring);
+    }
+
+    /** Returns the size of the entry at {@code offset} without its spare capacity. */
+    static int getFilledBytes(ByteBuffer segment, int offset) {
+        return KEY_OFFSET + segment.getShort(offset + KEY_BYTES_OFFSET) + segment.getInt(offset + RECORD_BYTES_OFFSET);
+    }
+
     /** Adds or replaces a record, which must not be in the cache's memory. Null means that the row is absent. */
     public void putRecord(int replicaId, byte[] key, long keyHash, @Nullable ByteBuffer record) {
         boolean wasCached = removeRecord(replicaId, key, keyHash);

@@ -38,13 +38,29 @@ final class RecordIndex {
         long[] table = tables[getTableIndex(hash)];
         int mask = table.length - 1;
         for (int slot = (int) hash & mask; table[slot] != 0; slot = (slot + 1) & mask) {
-            long address = ((table[slot] & ADDRESS_MASK) - 1) * Long.BYTES;
+            long address = getAddress(table[slot]);
             if ((table[slot] & ~ADDRESS_MASK) == hash << ADDRESS_BITS
                     && matcher.matchesRecord(address, replicaId, key)) {
                 return address;
             }
         }
         return NO_ADDRESS;
+    }
+
+    /** Returns the first element that a search for {@code hash} reads. */
+    long readHomeSlot(long hash) {
+        long[] table = tables[getTableIndex(hash)];
+        return table[(int) hash & (table.length - 1)];
+    }
+
+    /** Returns the address of the first record that may have {@code hash}, without reading it. */
+    long guessAddress(long hash) {
+        long[] table = tables[getTableIndex(hash)];
+        int slot = (int) hash & (table.length - 1);
+        while (table[slot] != 0 && (table[slot] & ~ADDRESS_MASK) != hash << ADDRESS_BITS) {
+            slot = (slot + 1) & (table.length - 1);
+        }
+        return table[slot] == 0 ? NO_ADDRESS : getAddress(table[slot]);
     }
 
     void addAddress(long hash, long address) {
@@ -86,6 +102,10 @@ final class RecordIndex {
     private int getTableIndex(long hash) {
         return (int) (hash >>> Integer.SIZE) & (tables.length - 1);
     }
+
+    private static long getAddress(long element) {
+return ((element & ADDRESS_MASK) - 1) * Long.BYTES;
+}
 
     private static long createElement(long hash, long address) {
         return hash << ADDRESS_BITS | (address / Long.BYTES + 1);

@@ -1,5 +1,7 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.storage.cache.CpuCachePrefetcher;
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.FieldRecord;
@@ -25,6 +27,7 @@ final class ReplicaCache {
 
     private final RecordCache cache;
     private final int replicaId;
+private final CpuCachePrefetcher prefetcher;
     private final RequestIdFilter requestIds;
     /** Learns the key of each row that a write has changed without the cache having it. */
     private final Consumer<byte[]> missListener;
@@ -37,10 +40,15 @@ final class ReplicaCache {
     ReplicaCache(RecordCache cache, int replicaId, OpenedStore store, Consumer<byte[]> missListener) {
         this.cache = cache;
         this.replicaId = replicaId;
+this.prefetcher = cache.createPrefetcher();
         this.requestIds = store.requestIds();
         this.mayHaveFormat1Rows = store.hasFormat1Rows();
         this.missListener = missListener;
     }
+
+    int getReplicaId() {
+return replicaId;
+}
 
     RequestIdFilter getRequestIds() {
         return requestIds;
@@ -78,6 +86,22 @@ final class ReplicaCache {
                 mayHaveFormat1Rows = true;
             }
         }
+    }
+
+    /** Prefetches the records that the first few of {@code writes} change, and returns the sequence of the last of those. */
+    long prefetchRecords(Iterable<TailWrite> writes, long lastSequence) {
+        long sequence = 0;
+        boolean hasCapacity = true;
+        for (Iterator<TailWrite> iterator = writes.iterator(); hasCapacity && sequence < lastSequence && iterator.hasNext(); ) {
+            TailWrite write = iterator.next();
+            sequence = write.sequence;
+            for (int i = 0; i < write.changes.size() && hasCapacity; i++) {
+                TailChange next = write.changes.get(i);
+                hasCapacity = RowTables.isRequestRecord(next.key) || prefetcher.addRecord(replicaId, next.keyHash);
+            }
+        }
+        prefetcher.prefetchRecords();
+        return sequence;
     }
 
     /** Applies {@code next} to the cached records, and returns the change that the store gets for it, if any. */

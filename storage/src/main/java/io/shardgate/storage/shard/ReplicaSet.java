@@ -145,7 +145,7 @@ public final class ReplicaSet {
         long writeCount = 0;
         for (ShardReplica replica : replicas.values()) {
             ReplicaRows rows = replica.getRows();
-            writeCount += rows.tail().getUnappliedCount()
+            writeCount += rows.tail().listUnappliedWrites().size()
                     + (rows.writeBack().isLagging()
                             ? rows.tail().listAppliedWrites().size()
                             : 0);
@@ -295,6 +295,10 @@ public final class ReplicaSet {
     private void addReplica(StoreId storeId, OpenedStore store) {
         replicas.put(storeId, new ShardReplica(replicaContext, replicaListener, storeId, nextReplicaId++, store));
     }
+
+    ReplicaContext getReplicaContext() {
+return replicaContext;
+}
 
     private long getTimeMillis() {
         return context.clock().getTimeMillis(context.getNanoTime());

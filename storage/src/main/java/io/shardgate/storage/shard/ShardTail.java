@@ -48,8 +48,8 @@ final class ShardTail {
         return appliedBytes;
     }
 
-    int getUnappliedCount() {
-        return unappliedWrites.size();
+    Collection<TailWrite> listUnappliedWrites() {
+        return unappliedWrites;
     }
 
     TailWrite addWrite(ShardWrite write, long logIndex, long nowNanos) {
