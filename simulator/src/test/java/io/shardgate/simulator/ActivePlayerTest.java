@@ -80,6 +80,15 @@ class ActivePlayerTest {
     }
 
     @Test
+    void playersThatDoNotFitAreNotLoadedWholeAgainAndAgain() {
+        for (int index = 0; index < 1_500; index++) {
+            buyItem(scenario.context.random().nextInt(25), index % ITEM_COUNT);
+        }
+
+        assertThat(scenario.context.coverage().getCount("shardgate_preloaded_hash_tags_total")).isLessThan(200);
+    }
+
+    @Test
     void everyMemberFoldsTheRowsThatWritesAppendTo() {
         for (int i = 0; i < 500; i++) {
             buyItem(0, 0);

@@ -1,5 +1,6 @@
 package io.shardgate.storage.cache;
 
+import java.util.BitSet;
 import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
@@ -65,6 +66,8 @@ public final class RecordCache {
     private final long maxRecordCount;
     /** The epoch of the last use of each hash tag, or row without one. A collision only retains more. */
     private final short[] tagEpochs;
+/** The elements of {@link #tagEpochs} whose hash tag has lost a record within a lap of a use. */
+private final BitSet evictedActiveTags;
 
     // The positions count all bytes that were ever appended, and an address is a position modulo the capacity.
     private long oldestPosition;
@@ -77,6 +80,7 @@ public final class RecordCache {
         maxRecordCount = this.capacityBytes / MIN_BYTES_PER_RECORD;
         index = new RecordIndex(maxRecordCount);
         tagEpochs = new short[Integer.highestOneBit(Math.clamp(this.capacityBytes / BYTES_PER_TAG_SLOT, 1, 1 << 30))];
+evictedActiveTags = new BitSet(tagEpochs.length);
         Arrays.fill(tagEpochs, (short) -EPOCHS_PER_LAP);
     }
 
@@ -97,6 +101,19 @@ public final class RecordCache {
     public @Nullable ByteBuffer findRecord(int replicaId, byte[] key, long keyHash, boolean isUse) {
         long address = index.findAddress(RowKey.mixHash(keyHash, replicaId), replicaId, key, matcher);
         return address == RecordIndex.NO_ADDRESS ? NOT_CACHED : getRecord(address, isUse);
+    }
+
+    /**
+     * Notes that a head or a page was missing, and returns whether its hash tag has lost records while it stayed in use. The active
+     * players then do not fit, and loading more of one than a command needs would only evict another.
+     */
+    public boolean recordMiss(int replicaId, byte[] key) {
+        int tagSlot = getTagSlot(replicaId, key, 0);
+        if (getIdleEpochs(tagSlot) >= EPOCHS_PER_LAP) {
+            evictedActiveTags.clear(tagSlot);
+        }
+        tagEpochs[tagSlot] = epoch;
+        return evictedActiveTags.get(tagSlot);
     }
 
     /** Returns a prefetcher, which the caller can reuse. */
@@ -158,6 +175,15 @@ markUsed(ring.getSegment(address), ring.getOffset(address));
                         .limit(recordBytes);
     }
 
+    private int getTagSlot(int replicaId, byte[] key, long keyHash) {
+        long tagHash = RowTables.hasTagPrefix(key) ? RowTables.getTagPrefix(key) : keyHash;
+        return (int) RowKey.mixHash(tagHash, (long) replicaId << Integer.SIZE) & (tagEpochs.length - 1);
+    }
+
+    private int getIdleEpochs(int tagSlot) {
+        return (epoch - tagEpochs[tagSlot]) & 0xFFFF;
+    }
+
     private void markUsed(ByteBuffer segment, int offset) {
         segment.put(offset + IDLE_LAPS_OFFSET, (byte) 0);
         tagEpochs[segment.getInt(offset + TAG_SLOT_OFFSET)] = epoch;
@@ -194,15 +220,13 @@ markUsed(ring.getSegment(address), ring.getOffset(address));
         evictEntries(entryBytes);
         long address = reserveBytes(entryBytes);
         long hash = RowKey.mixHash(keyHash, replicaId);
-        long tagHash = RowTables.hasTagPrefix(key) ? RowKey.mixHash(RowTables.getTagPrefix(key), (long) replicaId << Integer.SIZE) : hash;
-        int tagSlot = (int) tagHash & (tagEpochs.length - 1);
         int offset = ring.getOffset(address);
         ByteBuffer segment = ring.getSegment(address)
                 .putInt(offset, entryBytes)
                 .putInt(offset + REPLICA_ID_OFFSET, replicaId)
                 .putLong(offset + HASH_OFFSET, hash)
                 .putInt(offset + RECORD_BYTES_OFFSET, record == null ? ABSENT_RECORD_BYTES : recordBytes)
-                .putInt(offset + TAG_SLOT_OFFSET, tagSlot)
+                .putInt(offset + TAG_SLOT_OFFSET, getTagSlot(replicaId, key, keyHash))
                 .putShort(offset + KEY_BYTES_OFFSET, (short) key.length)
                 .put(offset + IDLE_LAPS_OFFSET, (byte) 0)
                 .put(offset + KEY_OFFSET, key);
@@ -239,13 +263,15 @@ markUsed(ring.getSegment(address), ring.getOffset(address));
         if (segment.getInt(offset + REPLICA_ID_OFFSET) != FREE_REPLICA_ID) {
             int idleLaps = segment.get(offset + IDLE_LAPS_OFFSET);
             int tagSlot = segment.getInt(offset + TAG_SLOT_OFFSET);
-            if (((epoch - tagEpochs[tagSlot]) & 0xFFFF) < activeEpochs && idleLaps < MAX_IDLE_LAPS) {
+            if (getIdleEpochs(tagSlot) < activeEpochs && idleLaps < MAX_IDLE_LAPS) {
                 long newAddress = reserveBytes(entryBytes);
                 ring.getSegment(newAddress)
                         .put(ring.getOffset(newAddress), segment, offset, entryBytes)
                         .put(ring.getOffset(newAddress) + IDLE_LAPS_OFFSET, (byte) (idleLaps + 1));
                 index.addAddress(segment.getLong(offset + HASH_OFFSET), newAddress);
-            }
+            } else if (getIdleEpochs(tagSlot) < EPOCHS_PER_LAP) {
+evictedActiveTags.set(tagSlot);
+}
             freeEntry(address);
         }
         oldestPosition += entryBytes;

@@ -25,6 +25,9 @@ final class CachePreloader {
     /** The oldest requests beyond this are dropped. An active player's next write requests it again. */
     private static final int MAX_WAITING_PLAYERS = 16_384;
 
+/** While the active players do not fit, single rows are still loaded now and then, because only a cached row gets folded. */
+private static final int THRASHING_MISSES_PER_LOAD = 16;
+
     private static final int MAX_PLAYERS_PER_TASK = 64;
     private static final int TASK_BYTES = 1 << 20;
     /** The share of the cache that one imported shard may fill whole. */
@@ -56,6 +59,7 @@ final class CachePreloader {
     private final LinkedHashMap<ShardReplica, Backlog> backlogs = new LinkedHashMap<>();
 
     private int runningTaskCount;
+private long thrashingMissCount;
     private int playersPerTask = 1;
 
     CachePreloader(ReplicaContext context) {
@@ -69,6 +73,9 @@ final class CachePreloader {
     }
 
     void requestPlayer(ShardReplica replica, byte[] rowKey) {
+if (replica.getRows().cache().recordMiss(rowKey) && ++thrashingMissCount % THRASHING_MISSES_PER_LOAD != 0) {
+return;
+}
         Backlog backlog = getBacklog(replica);
         backlog.rowKeysByTagPrefix.put(RowTables.getTagPrefix(rowKey), rowKey);
         if (backlog.rowKeysByTagPrefix.size() > MAX_WAITING_PLAYERS) {
@@ -157,11 +164,14 @@ final class CachePreloader {
         if (rowKeys.isEmpty()) {
             return false;
         }
-        playerCounter.accept(rowKeys.size());
+List<byte[]> playerKeys = rowKeys.stream().filter(rowKey -> !replica.getRows().cache().recordMiss(rowKey)).toList();
+        playerCounter.accept(playerKeys.size());
         runTask(
                 replica,
                 view -> {
-                    rowKeys.forEach(rowKey -> loadPlayer(view, rowKey));
+                    playerKeys.forEach(rowKey -> loadPlayer(view, rowKey));
+// A huge hash, or a hash tag with very many keys, is not loaded whole either.
+rowKeys.forEach(view::findRecord);
                     return Optional.empty();
                 },
                 (view, _) -> playersPerTask = Math.clamp(
@@ -195,11 +205,9 @@ final class CachePreloader {
                 }));
     }
 
-    /** {@code rowKey} is loaded last, because a huge hash, or a hash tag with very many keys, is not loaded whole. */
     private static void loadPlayer(StoreView view, byte[] rowKey) {
         for (byte[] headKey : view.getLoadedRows().loadHeads(RowTables.getTagPrefix(rowKey))) {
             CommandEngine.prefetchValue(view, headKey);
         }
-        view.findRecord(rowKey);
     }
 }

@@ -75,6 +75,11 @@ return replicaId;
         return cache.findRecord(replicaId, key, RowKey.computeHash(key), false) != RecordCache.NOT_CACHED;
     }
 
+    /** See {@link RecordCache#recordMiss}. */
+    boolean recordMiss(byte[] key) {
+        return cache.recordMiss(replicaId, key);
+    }
+
     /** Updates the filters that also cover uncommitted writes. A discarded write only makes them less exact. */
     void addWrite(TailWrite write) {
         for (int i = 0; i < write.changes.size(); i++) {
