@@ -1,10 +1,10 @@
 package io.shardgate.commands;
 
-import io.shardgate.protocol.command.Arguments;
-import java.util.Arrays;
-import io.shardgate.protocol.command.CommandTable;
-import java.util.function.Consumer;
 import io.shardgate.commands.keyspace.RowKeys;
+import io.shardgate.protocol.command.Arguments;
+import io.shardgate.protocol.command.CommandTable;
+import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Predicts the first rows that a command reads, without validating it. A wrong prediction costs only time. */
 public final class RowPredictions {

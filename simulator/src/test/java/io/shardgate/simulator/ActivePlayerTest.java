@@ -85,7 +85,8 @@ class ActivePlayerTest {
             buyItem(scenario.context.random().nextInt(25), index % ITEM_COUNT);
         }
 
-        assertThat(scenario.context.coverage().getCount("shardgate_preloaded_hash_tags_total")).isLessThan(200);
+        assertThat(scenario.context.coverage().getCount("shardgate_preloaded_hash_tags_total"))
+                .isLessThan(200);
     }
 
     @Test

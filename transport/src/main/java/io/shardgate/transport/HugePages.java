@@ -1,6 +1,5 @@
 package io.shardgate.transport;
 
-import java.nio.ByteBuffer;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -11,6 +10,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 
 /**
  * Allocates memory in Linux's transparent huge pages. With pages of 4 KiB, nearly every access to a cache of gigabytes misses the
@@ -40,7 +40,8 @@ final class HugePages {
         }
         // The surplus allows an aligned start. It is never touched, so it takes no memory.
         long mappedBytes = (long) byteCount + HUGE_PAGE_BYTES;
-        MemorySegment start = (MemorySegment) callFunction(MMAP, 0L, mappedBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+        MemorySegment start =
+                (MemorySegment) callFunction(MMAP, 0L, mappedBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
         if (start.address() == MAP_FAILED) {
             throw new OutOfMemoryError("cannot map mappedBytes=" + mappedBytes);
         }

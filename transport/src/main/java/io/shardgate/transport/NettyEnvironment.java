@@ -1,6 +1,5 @@
 package io.shardgate.transport;
 
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -18,6 +17,7 @@ import io.shardgate.core.topology.CoordinatorAddresses;
 import io.shardgate.core.topology.Location;
 import io.shardgate.transport.metrics.MetricRegistry;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.security.SecureRandom;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.shardgate.core.runtime;
 
-import java.nio.ByteBuffer;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.Location;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package io.shardgate.storage.cache;
 
-import java.nio.ByteBuffer;
 import io.shardgate.core.row.RowKey;
+import java.nio.ByteBuffer;
 
 /**
  * Loads several cached records into the processor's cache before the first of them is used. A lookup by itself waits for three

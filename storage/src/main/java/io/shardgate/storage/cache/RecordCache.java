@@ -1,7 +1,5 @@
 package io.shardgate.storage.cache;
 
-import java.util.BitSet;
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.FieldRecord;
@@ -11,7 +9,9 @@ import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +48,7 @@ public final class RecordCache {
     private static final int EPOCHS_PER_LAP = 1024;
     /** A hash tag that was used only just after it was loaded is not active when its entries are the oldest. */
     private static final int MAX_ACTIVE_EPOCHS = EPOCHS_PER_LAP / 2;
+
     private static final int ACTIVE_EPOCH_HALVINGS = 4;
     /** Eviction starts when only this part of the ring is free. */
     private static final int RESERVE_DIVISOR = 16;
@@ -66,8 +67,8 @@ public final class RecordCache {
     private final long maxRecordCount;
     /** The epoch of the last use of each hash tag, or row without one. A collision only retains more. */
     private final short[] tagEpochs;
-/** The elements of {@link #tagEpochs} whose hash tag has lost a record within a lap of a use. */
-private final BitSet evictedActiveTags;
+    /** The elements of {@link #tagEpochs} whose hash tag has lost a record within a lap of a use. */
+    private final BitSet evictedActiveTags;
 
     // The positions count all bytes that were ever appended, and an address is a position modulo the capacity.
     private long oldestPosition;
@@ -80,7 +81,7 @@ private final BitSet evictedActiveTags;
         maxRecordCount = this.capacityBytes / MIN_BYTES_PER_RECORD;
         index = new RecordIndex(maxRecordCount);
         tagEpochs = new short[Integer.highestOneBit(Math.clamp(this.capacityBytes / BYTES_PER_TAG_SLOT, 1, 1 << 30))];
-evictedActiveTags = new BitSet(tagEpochs.length);
+        evictedActiveTags = new BitSet(tagEpochs.length);
         Arrays.fill(tagEpochs, (short) -EPOCHS_PER_LAP);
     }
 
@@ -129,10 +130,10 @@ evictedActiveTags = new BitSet(tagEpochs.length);
     /** Adds or replaces a record, which must not be in the cache's memory. Null means that the row is absent. */
     public void putRecord(int replicaId, byte[] key, long keyHash, @Nullable ByteBuffer record) {
         boolean wasCached = removeRecord(replicaId, key, keyHash);
-long address = addEntry(replicaId, key, keyHash, record, 0);
-if (wasCached && address != RecordIndex.NO_ADDRESS) {
-markUsed(ring.getSegment(address), ring.getOffset(address));
-}
+        long address = addEntry(replicaId, key, keyHash, record, 0);
+        if (wasCached && address != RecordIndex.NO_ADDRESS) {
+            markUsed(ring.getSegment(address), ring.getOffset(address));
+        }
     }
 
     /** Returns whether the row was cached. */
@@ -156,8 +157,7 @@ markUsed(ring.getSegment(address), ring.getOffset(address));
             return new FieldRecord(record);
         }
         freeEntry(address);
-        address =
-                addEntry(replicaId, change.key(), keyHash, record, FieldRecord.getMaxGrowthBytes(change.value()));
+        address = addEntry(replicaId, change.key(), keyHash, record, FieldRecord.getMaxGrowthBytes(change.value()));
         return address == RecordIndex.NO_ADDRESS ? null : new FieldRecord(requireNonNull(getRecord(address, false)));
     }
 
@@ -209,8 +209,7 @@ markUsed(ring.getSegment(address), ring.getOffset(address));
     }
 
     /** Returns the entry's address, or {@link RecordIndex#NO_ADDRESS} if the record is too large. */
-    private long addEntry(
-            int replicaId, byte[] key, long keyHash, @Nullable ByteBuffer record, int minSpareBytes) {
+    private long addEntry(int replicaId, byte[] key, long keyHash, @Nullable ByteBuffer record, int minSpareBytes) {
         int recordBytes = record == null ? 0 : record.limit();
         int spareBytes = minSpareBytes + (record != null && RowTables.hasFields(key) ? 96 + recordBytes / 32 : 0);
         int entryBytes = (KEY_OFFSET + key.length + recordBytes + spareBytes + Long.BYTES - 1) & -Long.BYTES;
@@ -245,12 +244,15 @@ markUsed(ring.getSegment(address), ring.getOffset(address));
         // An entry and the padding before it take less than two segments.
         long maxUsedBytes = capacityBytes - 2L * ring.getSegmentBytes();
         for (long workBytes = 0; oldestPosition < endPosition; ) {
-            double freeShare = 1 - Math.max((double) getUsedBytes() / maxUsedBytes, (double) index.getRecordCount() / maxRecordCount);
+            double freeShare = 1
+                    - Math.max(
+                            (double) getUsedBytes() / maxUsedBytes, (double) index.getRecordCount() / maxRecordCount);
             double reserveShare = freeShare * RESERVE_DIVISOR;
             if (reserveShare > 0 && workBytes >= (1 - reserveShare) * MAX_EVICTION_WORK_RATIO * entryBytes) {
                 return;
             }
-            workBytes += removeOldestEntry(reserveShare <= 0 ? 0 : MAX_ACTIVE_EPOCHS >> (int) ((1 - reserveShare) * ACTIVE_EPOCH_HALVINGS));
+            workBytes += removeOldestEntry(
+                    reserveShare <= 0 ? 0 : MAX_ACTIVE_EPOCHS >> (int) ((1 - reserveShare) * ACTIVE_EPOCH_HALVINGS));
         }
     }
 
@@ -270,8 +272,8 @@ markUsed(ring.getSegment(address), ring.getOffset(address));
                         .put(ring.getOffset(newAddress) + IDLE_LAPS_OFFSET, (byte) (idleLaps + 1));
                 index.addAddress(segment.getLong(offset + HASH_OFFSET), newAddress);
             } else if (getIdleEpochs(tagSlot) < EPOCHS_PER_LAP) {
-evictedActiveTags.set(tagSlot);
-}
+                evictedActiveTags.set(tagSlot);
+            }
             freeEntry(address);
         }
         oldestPosition += entryBytes;

@@ -104,8 +104,8 @@ final class RecordIndex {
     }
 
     private static long getAddress(long element) {
-return ((element & ADDRESS_MASK) - 1) * Long.BYTES;
-}
+        return ((element & ADDRESS_MASK) - 1) * Long.BYTES;
+    }
 
     private static long createElement(long hash, long address) {
         return hash << ADDRESS_BITS | (address / Long.BYTES + 1);

@@ -1,10 +1,10 @@
 package io.shardgate.storage.cache;
 
-import java.util.Arrays;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.core.row.RowTables;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +48,7 @@ public final class RequestIdFilter {
     private long slotCount;
     private long firstBucketNumber;
     /** A direct-mapped cache of {@link #bucketsByNumber}. */
-private final @Nullable Bucket[] usedBuckets = new Bucket[8];
+    private final @Nullable Bucket[] usedBuckets = new Bucket[8];
 
     /** Reads the recent records of {@code rows}. */
     public RequestIdFilter(RowReader rows, long timeMillis, long maxBytes) {

@@ -1,9 +1,9 @@
 package io.shardgate.storage.cache;
 
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,19 +17,19 @@ final class SegmentRing {
     private static final int MAX_PREPARED_SEGMENTS = 16;
 
     private final IntFunction<ByteBuffer> allocator;
-private final RecordCache.Worker worker;
+    private final RecordCache.Worker worker;
     private final @Nullable ByteBuffer[] segments;
     private final int segmentShift;
     private int requestedCount;
 
     SegmentRing(long capacityBytes, IntFunction<ByteBuffer> allocator, RecordCache.Worker worker) {
-this.worker = worker;
+        this.worker = worker;
         this.allocator = allocator;
         segmentShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(
                 Math.clamp(capacityBytes / MIN_SEGMENT_COUNT, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)));
         segments = new ByteBuffer[(int) Math.max(MIN_SEGMENT_COUNT / 2, capacityBytes >>> segmentShift)];
-// The first allocation also links native code, which no request should wait for.
-segments[requestedCount++] = allocateSegment();
+        // The first allocation also links native code, which no request should wait for.
+        segments[requestedCount++] = allocateSegment();
     }
 
     int getSegmentBytes() {

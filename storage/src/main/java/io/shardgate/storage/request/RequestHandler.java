@@ -18,6 +18,7 @@ import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.request.LargeWriteWindow.Backlog;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.runtime.StorageSettings;
+import io.shardgate.storage.shard.HeadPrefetcher;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
@@ -57,6 +58,7 @@ public final class RequestHandler {
     private final WriteContext writeContext;
     private final PendingReplies pendingReplies;
     private final ReadExecutor reads;
+    private final HeadPrefetcher prefetcher;
 
     private final StallDetector stallDetector = new StallDetector();
     private @Nullable Serving serving;
@@ -101,6 +103,7 @@ public final class RequestHandler {
                 new WriteLocks(responder),
                 this::dispatchWrite);
         this.pendingReplies = new PendingReplies(responder, context.settings().tailBytes());
+        this.prefetcher = new HeadPrefetcher(data.replicas());
         this.reads = new ReadExecutor(context, engine, responder, roles, workers);
     }
 
@@ -212,6 +215,14 @@ public final class RequestHandler {
     }
 
     private void dispatchCalls(List<Call> calls) {
+        for (int i = 0; i < calls.size() && calls.size() > 1; i++) {
+            DataRequest request = calls.get(i).request;
+            ShardState shard = data.state().findShard(request.shardId());
+            if (shard != null && shard.getPhase().hasStore()) {
+                prefetcher.addCommand(shard.getReplica(), request.arguments());
+            }
+        }
+        prefetcher.prefetchHeads();
         for (int i = 0; i < calls.size(); i++) {
             dispatchCall(calls.get(i));
         }

@@ -1,7 +1,7 @@
 package io.shardgate.storage.shard;
 
-import java.util.List;
 import io.shardgate.core.row.RowTables;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Cancels a command on the event loop, because it needs the store or is too large to run there. */
@@ -9,13 +9,13 @@ public final class CacheMissException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final byte @Nullable [] key;
-private final transient List<byte[]> absentRequestKeys;
+    private final transient List<byte[]> absentRequestKeys;
 
     /** {@code key} is that of the missing row, or null for a scan and for a command that has read too much. */
     CacheMissException(byte @Nullable [] key, List<byte[]> absentRequestKeys) {
         super(null, null, false, false);
         this.key = key;
-this.absentRequestKeys = absentRequestKeys;
+        this.absentRequestKeys = absentRequestKeys;
     }
 
     /** Returns whether the command needs only the lookup of a permanent, old or repeated request ID so far. */
@@ -24,9 +24,9 @@ this.absentRequestKeys = absentRequestKeys;
     }
 
     /** Returns the keys of the expiring request records that the command has found absent. */
-List<byte[]> listAbsentRequestKeys() {
-return absentRequestKeys;
-}
+    List<byte[]> listAbsentRequestKeys() {
+        return absentRequestKeys;
+    }
 
     byte @Nullable [] getKey() {
         return key;

@@ -25,8 +25,8 @@ final class CachePreloader {
     /** The oldest requests beyond this are dropped. An active player's next write requests it again. */
     private static final int MAX_WAITING_PLAYERS = 16_384;
 
-/** While the active players do not fit, single rows are still loaded now and then, because only a cached row gets folded. */
-private static final int THRASHING_MISSES_PER_LOAD = 16;
+    /** While the active players do not fit, single rows are still loaded now and then, because only a cached row gets folded. */
+    private static final int THRASHING_MISSES_PER_LOAD = 16;
 
     private static final int MAX_PLAYERS_PER_TASK = 64;
     private static final int TASK_BYTES = 1 << 20;
@@ -59,7 +59,7 @@ private static final int THRASHING_MISSES_PER_LOAD = 16;
     private final LinkedHashMap<ShardReplica, Backlog> backlogs = new LinkedHashMap<>();
 
     private int runningTaskCount;
-private long thrashingMissCount;
+    private long thrashingMissCount;
     private int playersPerTask = 1;
 
     CachePreloader(ReplicaContext context) {
@@ -73,9 +73,9 @@ private long thrashingMissCount;
     }
 
     void requestPlayer(ShardReplica replica, byte[] rowKey) {
-if (replica.getRows().cache().recordMiss(rowKey) && ++thrashingMissCount % THRASHING_MISSES_PER_LOAD != 0) {
-return;
-}
+        if (replica.getRows().cache().recordMiss(rowKey) && ++thrashingMissCount % THRASHING_MISSES_PER_LOAD != 0) {
+            return;
+        }
         Backlog backlog = getBacklog(replica);
         backlog.rowKeysByTagPrefix.put(RowTables.getTagPrefix(rowKey), rowKey);
         if (backlog.rowKeysByTagPrefix.size() > MAX_WAITING_PLAYERS) {
@@ -164,14 +164,16 @@ return;
         if (rowKeys.isEmpty()) {
             return false;
         }
-List<byte[]> playerKeys = rowKeys.stream().filter(rowKey -> !replica.getRows().cache().recordMiss(rowKey)).toList();
+        List<byte[]> playerKeys = rowKeys.stream()
+                .filter(rowKey -> !replica.getRows().cache().recordMiss(rowKey))
+                .toList();
         playerCounter.accept(playerKeys.size());
         runTask(
                 replica,
                 view -> {
                     playerKeys.forEach(rowKey -> loadPlayer(view, rowKey));
-// A huge hash, or a hash tag with very many keys, is not loaded whole either.
-rowKeys.forEach(view::findRecord);
+                    // A huge hash, or a hash tag with very many keys, is not loaded whole either.
+                    rowKeys.forEach(view::findRecord);
                     return Optional.empty();
                 },
                 (view, _) -> playersPerTask = Math.clamp(

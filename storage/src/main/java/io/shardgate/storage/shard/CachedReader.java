@@ -1,6 +1,5 @@
 package io.shardgate.storage.shard;
 
-import java.util.ArrayList;
 import io.shardgate.core.row.LostHistory;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.Records;
@@ -9,6 +8,7 @@ import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.storage.cache.RecordCache;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ final class CachedReader implements RecordReader {
     private final long appliedSequence;
     private final long sequence;
     private final @Nullable LoadedRows loadedRows;
-private final List<byte[]> absentRequestKeys = new ArrayList<>();
+    private final List<byte[]> absentRequestKeys = new ArrayList<>();
     private long remainingBytes;
 
     /** {@code loadedRows} stand in for the records that the cache lacks. */
@@ -55,7 +55,7 @@ private final List<byte[]> absentRequestKeys = new ArrayList<>();
     public @Nullable ByteBuffer findRecord(byte[] key) {
         long keyHash = RowKey.computeHash(key);
         if (key[0] == RowTables.EXPIRING_REQUESTS && !cache.getRequestIds().mayHaveRecord(key, keyHash)) {
-absentRequestKeys.add(key);
+            absentRequestKeys.add(key);
             return null;
         }
         List<TailChange> changes = sequence == appliedSequence

@@ -1,8 +1,8 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.storage.cache.CpuCachePrefetcher;
-import io.shardgate.core.row.RowKey;
 import io.shardgate.commands.RowPredictions;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.storage.cache.CpuCachePrefetcher;
 
 /** Passes the heads that the next commands probably read to a {@link CpuCachePrefetcher}. */
 public final class HeadPrefetcher {
@@ -15,7 +15,8 @@ public final class HeadPrefetcher {
     public void addCommand(ShardReplica replica, byte[][] arguments) {
         if (!replica.isDamaged()) {
             int replicaId = replica.getRows().cache().getReplicaId();
-            RowPredictions.visitHeadKeys(arguments, headKey -> prefetcher.addRecord(replicaId, RowKey.computeHash(headKey)));
+            RowPredictions.visitHeadKeys(
+                    arguments, headKey -> prefetcher.addRecord(replicaId, RowKey.computeHash(headKey)));
         }
     }
 

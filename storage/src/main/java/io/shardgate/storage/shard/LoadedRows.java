@@ -57,9 +57,9 @@ final class LoadedRows {
     }
 
     /** Saves the lookup of a row that the snapshot is known to lack. */
-void addAbsentRow(RowKey key) {
-recordsByKey.put(key, null);
-}
+    void addAbsentRow(RowKey key) {
+        recordsByKey.put(key, null);
+    }
 
     Set<RowKey> listKeys() {
         return recordsByKey.keySet();

@@ -1,7 +1,5 @@
 package io.shardgate.storage.shard;
 
-import io.shardgate.storage.cache.CpuCachePrefetcher;
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.row.FieldRecord;
@@ -9,12 +7,14 @@ import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.storage.cache.CpuCachePrefetcher;
 import io.shardgate.storage.cache.HeadFilter;
 import io.shardgate.storage.cache.RecordCache;
 import io.shardgate.storage.cache.RequestIdFilter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ final class ReplicaCache {
 
     private final RecordCache cache;
     private final int replicaId;
-private final CpuCachePrefetcher prefetcher;
+    private final CpuCachePrefetcher prefetcher;
     private final RequestIdFilter requestIds;
     /** Learns the key of each row that a write has changed without the cache having it. */
     private final Consumer<byte[]> missListener;
@@ -40,15 +40,15 @@ private final CpuCachePrefetcher prefetcher;
     ReplicaCache(RecordCache cache, int replicaId, OpenedStore store, Consumer<byte[]> missListener) {
         this.cache = cache;
         this.replicaId = replicaId;
-this.prefetcher = cache.createPrefetcher();
+        this.prefetcher = cache.createPrefetcher();
         this.requestIds = store.requestIds();
         this.mayHaveFormat1Rows = store.hasFormat1Rows();
         this.missListener = missListener;
     }
 
     int getReplicaId() {
-return replicaId;
-}
+        return replicaId;
+    }
 
     RequestIdFilter getRequestIds() {
         return requestIds;
@@ -97,7 +97,8 @@ return replicaId;
     long prefetchRecords(Iterable<TailWrite> writes, long lastSequence) {
         long sequence = 0;
         boolean hasCapacity = true;
-        for (Iterator<TailWrite> iterator = writes.iterator(); hasCapacity && sequence < lastSequence && iterator.hasNext(); ) {
+        for (Iterator<TailWrite> iterator = writes.iterator();
+                hasCapacity && sequence < lastSequence && iterator.hasNext(); ) {
             TailWrite write = iterator.next();
             sequence = write.sequence;
             for (int i = 0; i < write.changes.size() && hasCapacity; i++) {

@@ -17,7 +17,8 @@ record ReplicaContext(
                 new RecordCache(
                         node.settings().rowCacheBytes(),
                         node.environment()::allocateCacheMemory,
-(allocation, callback) -> node.environment().runBlocking(WorkerLane.WRITE, allocation::get, callback)),
+                        (allocation, callback) ->
+                                node.environment().runBlocking(WorkerLane.WRITE, allocation::get, callback)),
                 new TailUsage(node),
                 new ApplyScheduler(node),
                 new ViewMemory(node.settings().tailBytes() / 2));

@@ -297,8 +297,8 @@ public final class ReplicaSet {
     }
 
     ReplicaContext getReplicaContext() {
-return replicaContext;
-}
+        return replicaContext;
+    }
 
     private long getTimeMillis() {
         return context.clock().getTimeMillis(context.getNanoTime());

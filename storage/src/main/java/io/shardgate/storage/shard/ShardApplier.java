@@ -14,7 +14,7 @@ final class ShardApplier {
     private final Runnable progressListener;
     private long appliedSequence;
     private long committedSequence;
-private long prefetchedSequence;
+    private long prefetchedSequence;
     private boolean isScheduled;
 
     ShardApplier(
@@ -54,9 +54,9 @@ private long prefetchedSequence;
     long applyWrites(long maxBytes) {
         long byteCount = 0;
         for (TailWrite write = findNextWrite(); write != null && byteCount < maxBytes; write = findNextWrite()) {
-if (write.sequence > prefetchedSequence) {
-prefetchedSequence = cache.prefetchRecords(tail.listUnappliedWrites(), committedSequence);
-}
+            if (write.sequence > prefetchedSequence) {
+                prefetchedSequence = cache.prefetchRecords(tail.listUnappliedWrites(), committedSequence);
+            }
             RowChange rewrite = cache.pollDueRewrite();
             if (rewrite != null) {
                 write.storeChanges.add(rewrite);

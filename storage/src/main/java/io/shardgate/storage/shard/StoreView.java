@@ -90,9 +90,9 @@ public final class StoreView implements RecordReader {
         } else {
             loadsWholeHashes = key != null && key[0] == RowTables.PAGES;
         }
-if (key != null && RowTables.hasFields(key) && replica.getRows().cache().recordMiss(key)) {
-loadsWholeHashes = false;
-}
+        if (key != null && RowTables.hasFields(key) && replica.getRows().cache().recordMiss(key)) {
+            loadsWholeHashes = false;
+        }
     }
 
     /** Runs {@code task} on a worker thread. The result is empty if it exceeds the view's limit, or the store is damaged. */

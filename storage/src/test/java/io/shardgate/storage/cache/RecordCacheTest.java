@@ -74,7 +74,8 @@ class RecordCacheTest {
     }
 
     private static RecordCache createCache(long capacityBytes) {
-        return new RecordCache(capacityBytes, ByteBuffer::allocateDirect, (allocation, callback) -> callback.accept(allocation.get()));
+        return new RecordCache(
+                capacityBytes, ByteBuffer::allocateDirect, (allocation, callback) -> callback.accept(allocation.get()));
     }
 
     @SuppressWarnings("ReferenceEquality")
