@@ -31,6 +31,8 @@ on the last hop of each chain, and 265 MB/s between the groups. One stream gets 
 | Their copies; the whole moves | About 79 MB/s; 44 MB/s, because the catch-up took 45% of the time |
 | The first member of the first of those chains | 143 MB/s |
 | Two idle moves, on JVMs that had just started | 74 and 87 MB/s, or 64% and 78% of the slowest link |
+| Two idle moves over a round trip of 150 ms, where 16 streams get 156 MB/s | 32 and 56 MB/s |
+| A relay that was killed and restarted in the second of those | It kept 749 MB, and its receiver continued from another member within 0.3 s |
 
 The control windows were the noisier ones, so this shows only that the copy is below these machines' noise. The slowest commit of each second
 was 7 to 20 ms before the first move, 24 ms in the second of the checkpoint, 13 to 14 ms at the installation and 6 to 14 ms during the deletion.
@@ -45,7 +47,9 @@ On one 8-core VM that also runs the generator, a small shard's move still shows.
 | Adaptive | 25 ms; 10 ms | 29 ms; 6.0 ms | 1.2 s |
 | `--copy-rate 50MB` | 22 ms; 13 ms | 31 ms; 7.5 ms | 1.9 s |
 
-A third of the rate thus changes little, so the copied bytes are not the main cause there.
+A third of the rate thus changes little, so the copied bytes are not the main cause there. In a third run, the machine used 5.7 cores
+during copies and 4.3 otherwise. Of the difference, the JIT compilers took 0.6 cores, the transfer threads about as much, and reads of the stores and
+compactions most of the rest.
 
 With followers that apply 5 s late, the longest of five such moves took 1.6, 0.98 and 3.5 s on three builds. In the last, the copy phase took
 0.7 to 1.4 s: about 0.2 s until the primary was asked, 0.13 to 0.46 s for its checkpoint, 0.3 s for the bytes, and 0.05 to 0.2 s to verify and
@@ -63,3 +67,9 @@ open the copy. The wait for a small shard's followers was shortened afterwards, 
 - Faster copies exposed a race in the space check: the next copy started on a measurement from before the last one, and filled the volume.
 - Lagging followers that had been replaced still created their checkpoints 5 s later.
 - Chunks of 1 MiB did not change the slowest writes (24 against 27 ms), and made Netty's pool allocate and zero its arenas repeatedly.
+
+## Left open
+
+A distant link is not filled. The first 5 s include TCP's slow start, so the first distant move replaced two healthy senders and ended on the
+primary. It also advanced in bursts afterwards. A likely cause, not confirmed, is that chunks are spread evenly over the connections and written in
+order, so the slowest connection sets the rate. The next steps are to ignore the first sample, and to give each chunk to the least loaded connection.
