@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminCommand.BindPool;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.MoveStatus.Initiator;
 import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.MoveMessage;
@@ -128,6 +129,22 @@ class RegionTest extends PoolScenario {
 
         assertThat(listOwners("roaming")).containsOnly(1);
         assertThat(cluster.fetchStatus().moves()).hasSize(2);
+    }
+
+    /** The uneven load counts as sustained 8 s before the other region's majority does. */
+    @Test
+    void shardsThatAreAboutToLeaveAreNotBalancedFirst() {
+        createCluster(4, UNBOUND_POOL);
+        List.of(2, 3, 5).forEach(shardId -> scenario.completeMove(shardId, 0));
+        runReads(8, 200, 0);
+        runReads(10, 0, 200);
+        enableBalancer();
+        runReads(60, 0, 200);
+
+        assertThat(listOwners("roaming")).containsExactlyInAnyOrder(1, 1, 3, 3);
+        assertThat(cluster.fetchStatus().moves())
+                .filteredOn(move -> move.initiator() == Initiator.BALANCER && move.shardId() >= 2)
+                .hasSize(4);
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
 import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.RegionRules;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.coordinator.state.SustainedLoad;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
@@ -249,6 +250,15 @@ public final class Balancer {
                         .isEmpty();
     }
 
+    /** Returns whether the shard would soon follow its traffic from {@code groupId} to another region. */
+    private boolean wouldMoveAgain(int shardId, int groupId) {
+        TrafficOrigins.Majority majority = sampler.origins.findMajority(shardId);
+        return majority != null
+                && !requireNonNull(state.getGroups().get(groupId)).isInRegion(majority.region())
+                && RegionRules.listReceivingGroups(state, majority.region()).stream()
+                        .anyMatch(group -> isEligibleTarget(shardId, group.id));
+    }
+
     private int countOwnMoves() {
         return (int) tracker.listMoves().stream()
                 .filter(move -> move.initiator == Initiator.BALANCER && !move.hasEnded())
@@ -306,7 +316,8 @@ public final class Balancer {
                                         .map(group -> requireNonNull(estimates.get(group.id)))
                                         .toList(),
                                 sampler.getMinLoad(),
-                                (shard, target) -> isEligibleTarget(shard.shardId(), target.groupId))));
+                                (shard, target) -> isEligibleTarget(shard.shardId(), target.groupId)
+                                        && !wouldMoveAgain(shard.shardId(), target.groupId))));
         return models;
     }
 

@@ -26,6 +26,11 @@ final class TrafficOrigins {
 
     /** The consecutive intervals in which {@code region} has sent more than half of a shard's requests. */
     record Majority(String region, int intervalCount, double regionRequestCount, double totalRequestCount) {
+        boolean isSignificant() {
+            double standardDeviation = 0.5 / Math.sqrt(totalRequestCount);
+            return getShare() >= Math.max(MIN_SHARE, 0.5 + MIN_STANDARD_DEVIATIONS * standardDeviation);
+        }
+
         double getShare() {
             return regionRequestCount / totalRequestCount;
         }
@@ -38,18 +43,18 @@ final class TrafficOrigins {
         reportsByRouter.put(router, new ReceivedReport(report, nowMillis));
     }
 
-    /** Returns null unless one region's majority has lasted as long as a change of load must. */
+    /** Returns null unless one region has a significant majority, which may be recent. */
+    @Nullable
+    Majority findMajority(int shardId) {
+        Majority majority = majoritiesByShardId.get(shardId);
+        return majority != null && majority.isSignificant() ? majority : null;
+    }
+
+    /** Returns null unless that majority has lasted as long as a change of load must. */
     @Nullable
     Majority findSustainedMajority(int shardId) {
-        Majority majority = majoritiesByShardId.get(shardId);
-        return majority != null
-                        && majority.intervalCount() >= SustainedLoad.MAJORITY_COUNT
-                        && majority.getShare()
-                                >= Math.max(
-                                        MIN_SHARE,
-                                        0.5 + MIN_STANDARD_DEVIATIONS * 0.5 / Math.sqrt(majority.totalRequestCount()))
-                ? majority
-                : null;
+        Majority majority = findMajority(shardId);
+        return majority != null && majority.intervalCount() >= SustainedLoad.MAJORITY_COUNT ? majority : null;
     }
 
     void closeInterval(ClusterState state, long intervalMillis, long nowMillis) {
