@@ -27,8 +27,9 @@ public final class JvmOptions {
                 "-Xmx" + formatMebibytes(heapLimitBytes),
                 "-XX:ActiveProcessorCount=" + Math.max(2, resources.coreCount()),
                 "-XX:+ExitOnOutOfMemoryError",
-                // Otherwise the 128th use of a record's codec generates a class for each component, in a freeze too.
-                "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1"));
+                // Otherwise reflection uses method handles, and a codec's first uses generate a class for each
+                // component.
+                "-Djdk.reflect.useNativeAccessorOnly=true"));
         if (role == Role.COORDINATOR) {
             // A coordinator has no hot code that would repay the optimizing compiler's CPU time.
             options.add("-XX:TieredStopAtLevel=1");

@@ -4,41 +4,41 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a record as a message with one field for each component. Unknown fields are skipped. */
+/**
+ * Encodes a record as a message with one field for each component. Unknown fields are skipped. It uses reflection, because the JVM
+ * generates a class for each method handle that is invoked, which would stall the event loop in a process's first moves.
+ */
 final class ComponentsCodec implements ValueCodec {
-    private record Component(int index, MethodHandle accessor, FieldCodec field) {}
+    private record Component(int index, Method accessor, FieldCodec field) {}
 
     private final Class<?> type;
     private final List<Component> components = new ArrayList<>();
     private final TagTable<Component> componentsByTag = new TagTable<>();
-    private final MethodHandle constructor;
+    private final Constructor<?> constructor;
 
     ComponentsCodec(Class<?> type) {
         this.type = type;
         RecordComponent[] declarations = type.getRecordComponents();
         Class<?>[] parameterTypes = new Class<?>[declarations.length];
         try {
-            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+
             for (int i = 0; i < declarations.length; i++) {
                 parameterTypes[i] = declarations[i].getType();
-                components.add(new Component(
-                        i,
-                        lookup.unreflect(declarations[i].getAccessor()).asType(MethodType.genericMethodType(1)),
-                        FieldCodec.createForComponent(declarations[i])));
+                Method accessor = declarations[i].getAccessor();
+                accessor.setAccessible(true);
+                components.add(new Component(i, accessor, FieldCodec.createForComponent(declarations[i])));
                 componentsByTag.addValue(declarations[i], components.getLast());
             }
-            constructor = lookup.findConstructor(type, MethodType.methodType(void.class, parameterTypes))
-                    .asType(MethodType.genericMethodType(declarations.length))
-                    .asSpreader(Object[].class, declarations.length);
+            constructor = type.getDeclaredConstructor(parameterTypes);
+            constructor.setAccessible(true);
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("type=" + type.getName() + " is not accessible", e);
         }
@@ -55,8 +55,8 @@ final class ComponentsCodec implements ValueCodec {
         for (Component component : components) {
             Object componentValue;
             try {
-                componentValue = (Object) component.accessor().invokeExact(value);
-            } catch (Throwable e) {
+                componentValue = component.accessor().invoke(value);
+            } catch (ReflectiveOperationException e) {
                 throw new IllegalStateException(
                         "accessor of " + component.field().name() + " failed", e);
             }
@@ -79,10 +79,10 @@ final class ComponentsCodec implements ValueCodec {
             values[component.index()] = component.field().completeComponent(values[component.index()]);
         }
         try {
-            return (Object) constructor.invokeExact(values);
-        } catch (Throwable e) {
+            return constructor.newInstance(values);
+        } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException(
-                    "the constructor of " + type.getName() + " refused the decoded components", e);
+                    "the constructor of " + type.getName() + " refused the decoded components", e.getCause());
         }
     }
 }
