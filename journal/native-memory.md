@@ -57,3 +57,19 @@ Operations/s with 256 in flight, on the cluster of `larger-than-memory`, in thre
 
 Contention on the one lock was not measured on more than 8 cores, or with TLS. A router has no cache in `malloc`, and its
 event loops allocate for TLS concurrently, so it keeps two arenas, except in a local cluster.
+
+## Other allocators
+
+One arena makes all read threads share a lock, and jemalloc or mimalloc was estimated to save 5 to 8% of a cold operation. After the
+change to pages, the program of `store-compression.md` ran on 4 cores with Debian's libraries preloaded. Eight threads read 32,000 random
+players, and then one applied a million purchases. Three alternating runs:
+
+| Allocator | CPU of a player's read, µs | CPU of a purchase, µs | Anonymous RSS after the reads; the purchases, MB |
+|---|---|---|---|
+| glibc, 1 arena | 715, 618, 713 | 19.7, 20.1, 21.5 | 438 to 445; 535 to 550 |
+| glibc, 8 arenas | 533, 778, 731 | 18.8, 20.8, 20.4 | 442 to 449; 533 to 615 |
+| jemalloc 5.3 | 642, 791, 726 | 19.4, 21.7, 21.1 | 521 to 526; 539 to 605 |
+| mimalloc 2.0 | 647, 723, 695 | 19.6, 21.8, 20.8 | 445 to 453; 542 to 553 |
+
+None gains, so one arena stays and the package needs no further native library. A player is now about 25 rows instead of 1,900, and
+`malloc` with `free` has about 6% of its read. More than 4 cores were not measured.
