@@ -32,7 +32,12 @@ final class HashPages {
 
     private static final byte[] MARKER_ROW = FieldRows.encodeFragment(new byte[] {1}, List.of());
 
-    private record PositionedField(int position, Field field, boolean isChanged) {}
+    /** {@code bodyBytes} is 0 for a deletion. It is kept here so that splitting does not load each field again. */
+    private record PositionedField(int position, int bodyBytes, Field field, boolean isChanged) {
+        PositionedField(Field field, boolean isChanged) {
+            this(RowKeys.computeFieldPosition(field.name()), field.kind() == Field.Kind.DELETION ? 0 : field.getEncodedBytes(), field, isChanged);
+        }
+    }
 
     private final class Page implements Supplier<FieldRecord> {
         final byte[] key;
@@ -134,9 +139,9 @@ final class HashPages {
     void writePages(long node, List<Field> carriedFields, List<Field> changedFields) {
         List<PositionedField> fields = new ArrayList<>(carriedFields.size() + changedFields.size());
         carriedFields.forEach(
-                field -> fields.add(new PositionedField(RowKeys.computeFieldPosition(field.name()), field, false)));
+                field -> fields.add(new PositionedField(field, false)));
         changedFields.forEach(
-                field -> fields.add(new PositionedField(RowKeys.computeFieldPosition(field.name()), field, true)));
+                field -> fields.add(new PositionedField(field, true)));
         writeSubtree(node, fields);
     }
 
@@ -158,9 +163,8 @@ final class HashPages {
         int bodyBytes = 0;
         int fieldCount = 0;
         for (int i = 0; i < fields.size() && !needsSplit(node, bodyBytes, fieldCount); i++) {
-            Field field = fields.get(i).field();
-            bodyBytes += field.kind() == Field.Kind.DELETION ? 0 : field.getEncodedBytes();
-            fieldCount += field.kind() == Field.Kind.DELETION ? 0 : 1;
+            bodyBytes += fields.get(i).bodyBytes();
+            fieldCount += Integer.signum(fields.get(i).bodyBytes());
         }
         if (!needsSplit(node, bodyBytes, fieldCount)) {
             List<Field> carriedFields = new ArrayList<>();
