@@ -14,7 +14,7 @@ import java.util.Arrays;
 public final class ShardDigest {
     /** Visiting a row takes about as long as reading this many further bytes. */
     private static final int ROW_COST_BYTES = 64;
-    /** It is above every row key, whose first byte is a letter. */
+    /** It is above every row key, whose first byte is an ASCII character. */
     private static final byte[] END_KEY = {-1};
 
     private final MessageDigest hash;

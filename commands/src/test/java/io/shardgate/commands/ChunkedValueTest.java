@@ -82,9 +82,9 @@ class ChunkedValueTest {
         createHashWithFieldRows();
         executeWrite(stageWrite("HSET", "h", "save", VALUE));
         executeWrite(stageWrite("HSET", "h", "save", VALUE));
-        assertThat(shard.countRows("IJT")).isEqualTo(1 + CHUNK_COUNT);
+        assertThat(shard.countRows("@JT")).isEqualTo(1 + CHUNK_COUNT);
         shard.runLine(command);
-        assertThat(shard.countRows("IJT")).isEqualTo(expectedRowCount);
+        assertThat(shard.countRows("@JT")).isEqualTo(expectedRowCount);
     }
 
     @Test

@@ -40,7 +40,7 @@ class EngineModelTest {
             }
         }
         shard.runLine("DEL " + String.join(" ", KEYS));
-        assertThat(shard.countRows("HIJ"))
+        assertThat(shard.countRows("@HJ"))
                 .as("rows left after deleting every key")
                 .isZero();
     }

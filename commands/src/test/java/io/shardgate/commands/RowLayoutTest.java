@@ -116,7 +116,7 @@ class RowLayoutTest {
         assertThat(shard.runLine("DEL " + INVENTORY)).isEqualTo(":1");
         assertThat(shard.lastEntryBytes).isLessThan(140);
         assertThat(shard.discardedRanges).hasSize(1);
-        assertThat(shard.countRows("I")).isZero();
+        assertThat(shard.countRows("@")).isZero();
         assertThat(shard.scanCount).isZero();
     }
 
@@ -133,8 +133,8 @@ class RowLayoutTest {
         shard.lookupCount = 0;
 
         assertThat(shard.runLine("HGETALL " + INVENTORY)).startsWith("%100 ");
-        assertThat(shard.countRows("I")).isLessThanOrEqualTo(8);
-        assertThat(shard.lookupCount).isEqualTo(1 + shard.countRows("I"));
+        assertThat(shard.countRows("@")).isLessThanOrEqualTo(8);
+        assertThat(shard.lookupCount).isEqualTo(1 + shard.countRows("@"));
         assertThat(shard.scanCount).isZero();
     }
 
@@ -148,7 +148,7 @@ class RowLayoutTest {
 
         assertThat(shard.runLine("HGETALL copy").length()).isGreaterThan(300_000);
         assertThat(shard.rows
-                        .subMap(new byte[] {RowTables.PAGES}, new byte[] {RowTables.CHUNKS})
+                        .subMap(RowTables.createStartKey(RowTables.PAGES), RowTables.createEndKey(RowTables.PAGES))
                         .values())
                 .allMatch(row -> FieldRecord.foldRow(row).getBodyBytes() <= LayoutLimits.DEFAULT.pageBytes());
     }

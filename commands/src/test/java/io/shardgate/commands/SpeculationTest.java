@@ -104,7 +104,7 @@ class SpeculationTest {
     }
 
     private static List<String> listState(InMemoryShard source) {
-        List<String> state = new ArrayList<>(List.of("objectRowCount=" + source.countRows("IJ")));
+        List<String> state = new ArrayList<>(List.of("objectRowCount=" + source.countRows("@J")));
         for (int index = 0; index < KEY_COUNT; index++) {
             String key = "{p}" + index;
             List.of("KEYVERSION ", "HGETALL ", "GET ").forEach(name -> state.add(source.runLine(name + key)));

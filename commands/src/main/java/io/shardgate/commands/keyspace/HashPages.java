@@ -35,7 +35,11 @@ final class HashPages {
     /** {@code bodyBytes} is 0 for a deletion. It is kept here so that splitting does not load each field again. */
     private record PositionedField(int position, int bodyBytes, Field field, boolean isChanged) {
         PositionedField(Field field, boolean isChanged) {
-            this(RowKeys.computeFieldPosition(field.name()), field.kind() == Field.Kind.DELETION ? 0 : field.getEncodedBytes(), field, isChanged);
+            this(
+                    RowKeys.computeFieldPosition(field.name()),
+                    field.kind() == Field.Kind.DELETION ? 0 : field.getEncodedBytes(),
+                    field,
+                    isChanged);
         }
     }
 
@@ -138,10 +142,8 @@ final class HashPages {
     /** Writes the pages of {@code node}, which is new or replaces a page, and splits them as far as necessary. */
     void writePages(long node, List<Field> carriedFields, List<Field> changedFields) {
         List<PositionedField> fields = new ArrayList<>(carriedFields.size() + changedFields.size());
-        carriedFields.forEach(
-                field -> fields.add(new PositionedField(field, false)));
-        changedFields.forEach(
-                field -> fields.add(new PositionedField(field, true)));
+        carriedFields.forEach(field -> fields.add(new PositionedField(field, false)));
+        changedFields.forEach(field -> fields.add(new PositionedField(field, true)));
         writeSubtree(node, fields);
     }
 

@@ -8,14 +8,19 @@ import java.util.Arrays;
  * <em>tag prefix</em> of a key is its slot and 16 bits of the hash of its hash tag.
  */
 public final class RowTables {
-    /** It comes first and ascends with time, so compaction of newer rows does not rewrite the old records. */
+    /**
+     * It comes first and ascends with the creation of hashes. So the files that a bulk load flushes start after the earlier
+     * pages, and their compaction does not rewrite those.
+     */
+    public static final byte PAGES = '@';
+
+    /** It comes next and ascends with time, so old records are not rewritten either while no page changes. */
     public static final byte EXPIRING_REQUESTS = 'A';
 
     public static final byte FORMAT_1_BODIES = 'B';
     public static final byte DELETIONS = 'D';
     public static final byte FORMAT_1_FIELDS = 'F';
     public static final byte HEADS = 'H';
-    public static final byte PAGES = 'I';
     public static final byte CHUNKS = 'J';
     public static final byte FORMAT_1_HEADS = 'K';
     /** Its changes describe a write to readers of the log. No store holds them. */

@@ -5,7 +5,9 @@ import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.runtime.NodeContext;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +43,17 @@ final class CachePreloader {
         final LinkedHashMap<Integer, byte[]> rowKeysByTagPrefix = new LinkedHashMap<>();
 
         byte @Nullable [] nextRangeKey;
-        byte[] rangeEndKey = {};
+        /** The tables to load after that of {@code nextRangeKey}. */
+        final ArrayDeque<Byte> laterTables = new ArrayDeque<>();
+
         long remainingRangeBytes;
         boolean isLoadingRange;
         /** When the backlog was last short. */
         long shortNanos;
+
+        Optional<byte[]> pollTableStartKey() {
+            return Optional.ofNullable(laterTables.poll()).map(RowTables::createStartKey);
+        }
 
         boolean isLong() {
             return nextRangeKey != null || isLoadingRange || rowKeysByTagPrefix.size() > MAX_PLAYERS_PER_TASK / 4;
@@ -90,7 +98,10 @@ final class CachePreloader {
         backlog.remainingRangeBytes = context.cache().getCapacityBytes() / WHOLE_SHARD_DIVISOR;
         backlog.nextRangeKey = RowTables.createStartKey(RowTables.DELETIONS);
         boolean isSmall = replica.getSizeBytes() <= backlog.remainingRangeBytes;
-        backlog.rangeEndKey = RowTables.createEndKey(isSmall ? RowTables.PAGES : RowTables.DELETIONS);
+        backlog.laterTables.clear();
+        if (isSmall) {
+            Collections.addAll(backlog.laterTables, RowTables.HEADS, RowTables.PAGES);
+        }
         requestTasks();
     }
 
@@ -139,7 +150,7 @@ final class CachePreloader {
         if (fromKey == null) {
             return false;
         }
-        byte[] toKey = backlog.rangeEndKey;
+        byte[] toKey = RowTables.createEndKey(fromKey[0]);
         backlog.nextRangeKey = null;
         backlog.isLoadingRange = true;
         runTask(
@@ -148,7 +159,9 @@ final class CachePreloader {
                 (view, nextKey) -> {
                     backlog.isLoadingRange = false;
                     backlog.remainingRangeBytes -= view.getReadBytes();
-                    backlog.nextRangeKey = backlog.remainingRangeBytes > 0 ? nextKey.orElse(null) : null;
+                    backlog.nextRangeKey = backlog.remainingRangeBytes > 0
+                            ? nextKey.or(backlog::pollTableStartKey).orElse(null)
+                            : null;
                 });
         return true;
     }
