@@ -57,7 +57,11 @@ public final class DirectoryAdvice {
         Group owner = shard == null || !shard.isActivated()
                 ? null
                 : state.getGroups().get(shard.getRoute().groupId());
+        // A follower that has yet to apply a move reports no damage of its shard, so the primary must be intact too.
+        Node primary = owner == null ? null : owner.findServingPrimary();
         return owner != null
+                && primary != null
+                && !getHealth(primary).isDamaged(shardId)
                 && owner.isLive()
                 && owner.listNodes(member -> member.isVerified()
                                         && !getHealth(member).isDamaged(shardId))

@@ -41,7 +41,9 @@ public final class ReadEjection {
             return;
         }
         meanNanos += Math.min(latencyNanos - meanNanos, MAX_SAMPLE_EXCESS_NANOS) / SMOOTHING_DIVISOR;
-        if (other.meanNanos > 0 && meanNanos > MIN_RATIO * other.meanNanos + MIN_EXCESS_NANOS) {
+        // A lost packet can delay a read by a retransmission timeout, too rarely to raise the mean.
+        boolean isStalled = latencyNanos > MIN_RATIO * other.meanNanos + SilenceTimeout.SHORT_NANOS * 3 / 4;
+        if (other.meanNanos > 0 && (isStalled || meanNanos > MIN_RATIO * other.meanNanos + MIN_EXCESS_NANOS)) {
             boolean isRepeated = nowNanos - endNanos < periodNanos;
             periodNanos = isRepeated ? Math.min(2 * periodNanos, MAX_PERIOD_NANOS) : MIN_PERIOD_NANOS;
             endNanos = nowNanos + periodNanos;
