@@ -10,6 +10,7 @@
   <modules>
     <module>protocol</module>
     <module>core</module>
+    <module>testing</module>
     <module>commands</module>
     <module>storage</module>
     <module>disk</module>
@@ -51,6 +52,12 @@
         <groupId>io.shardgate</groupId>
         <artifactId>shardgate-protocol</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.shardgate</groupId>
+        <artifactId>shardgate-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.shardgate</groupId>

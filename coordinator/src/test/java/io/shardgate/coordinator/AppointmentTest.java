@@ -81,7 +81,7 @@ class AppointmentTest {
     void twoBlankMembersNeedForcedRecovery() {
         cluster.wipeNode("a0");
         cluster.wipeNode("b0");
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
         cluster.advanceTime(30_000);
         assertThat(cluster.getGroup(0).isServing()).isFalse();
 
@@ -99,7 +99,7 @@ class AppointmentTest {
 
     @Test
     void nothingIsFencedOrGrantedUntilTheStoreConfirms() {
-        cluster.environment.isStoreBlocked = true;
+        cluster.store.isStoreBlocked = true;
         FakeNode restarted = cluster.restartNode("a0");
         cluster.advanceTime(5_000);
 
@@ -118,7 +118,7 @@ class AppointmentTest {
         assertThat(restarted.listMessages(JoinGrant.class).getFirst().allocatedTerm())
                 .isEqualTo(2);
 
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
         cluster.getNode("b0").ignoresFences = false;
         cluster.getNode("c0").ignoresFences = false;
         cluster.advanceTime(1_000);
@@ -145,7 +145,7 @@ class AppointmentTest {
     void switchoverRunsOnceAcrossCoordinatorFailover() {
         AdminRequest request = new AdminRequest(77, new SwitchPrimary(0, ""));
         assertThat(cluster.executeCommand(request)).isInstanceOf(Done.class);
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
         assertThat(cluster.executeCommand(request)).isInstanceOf(Done.class);
 
         assertServing("b0", 2);

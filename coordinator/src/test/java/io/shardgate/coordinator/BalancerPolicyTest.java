@@ -121,7 +121,7 @@ class BalancerPolicyTest {
         cluster.addGroup(2);
         IntStream.range(0, 15).forEach(shardId -> cluster.executeCommand(new PinShard(shardId)));
         cluster.executeCommand(new UnpinShard(4));
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
         cluster.executeCommand(new SetBalancer(true));
         runLoad(500, 500, 2);
 

@@ -44,7 +44,7 @@ class ConcurrentCommandTest {
 
     @Test
     void cancellationEndsDrainThatAwaitsHeartbeats() {
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
         AdminRequest drain = startRequest(new DrainGroup(0));
         cluster.executeCommand(new CancelDrain(0));
 
@@ -192,7 +192,7 @@ class ConcurrentCommandTest {
         cluster.executeCommand(new CancelDrain(0));
 
         assertFailed(repeatRequest(drain, true), "was canceled");
-        assertThat(cluster.environment.contents.values()).hasSizeLessThan(300).allMatch(value -> value.length < 1_000);
+        assertThat(cluster.store.contents.values()).hasSizeLessThan(300).allMatch(value -> value.length < 1_000);
     }
 
     /** The first attempt only starts the survey. */
@@ -231,7 +231,7 @@ class ConcurrentCommandTest {
 
     private AdminResult repeatRequest(AdminRequest request, boolean hasFailover) {
         if (hasFailover) {
-            cluster.environment.reelectCoordinator();
+            cluster.store.reelectCoordinator();
         }
         return cluster.executeCommand(request);
     }

@@ -21,6 +21,7 @@ import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.core.topology.ShardRoute;
+import io.shardgate.testing.FakeEnvironment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,9 +32,10 @@ import java.util.TreeMap;
 final class FakeCluster {
     private static final long HEARTBEAT_MILLIS = 100;
 
-    final FakeEnvironment environment = new FakeEnvironment();
+    final FakeEnvironment environment = new FakeEnvironment(1);
+    final FakeMetadataStore store = new FakeMetadataStore(environment);
     final Coordinator coordinator =
-            new Coordinator(environment, environment, CoordinatorSettings.createDefault("coordinator-0"));
+            new Coordinator(environment, store, CoordinatorSettings.createDefault("coordinator-0"));
     /** Operations per second of each shard. */
     final Map<Integer, Long> loads = new HashMap<>();
 
@@ -47,7 +49,7 @@ final class FakeCluster {
 
     FakeCluster() {
         coordinator.handleStart();
-        environment.reelectCoordinator();
+        store.reelectCoordinator();
         runTick();
     }
 
@@ -105,7 +107,7 @@ final class FakeCluster {
     }
 
     void advanceTime(long millis) {
-        environment.advanceTime(millis);
+        environment.advanceMillis(millis);
     }
 
     long getMillis() {

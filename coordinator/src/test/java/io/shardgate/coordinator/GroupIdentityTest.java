@@ -119,7 +119,7 @@ class GroupIdentityTest {
     }
 
     private static void eraseMetadata(FakeCluster cluster) {
-        cluster.environment.reelectWith(Map.of());
+        cluster.store.reelectWith(Map.of());
         cluster.advanceTime(2_000);
     }
 

@@ -138,7 +138,7 @@ class MembershipTest {
     @Test
     void oldMetadataIsRepairedWithoutFailover() {
         FakeCluster cluster = FakeCluster.createRunning(2, 4);
-        assertRepaired(cluster, new TreeMap<>(cluster.environment.contents));
+        assertRepaired(cluster, new TreeMap<>(cluster.store.contents));
     }
 
     @Test
@@ -149,12 +149,12 @@ class MembershipTest {
     @Test
     void checkStopRequiresTwoRemainingMembersOrCoordinators() {
         FakeCluster cluster = FakeCluster.createRunning(1, 4);
-        cluster.environment.setCandidates("x", "y", "z");
+        cluster.store.setCandidates("x", "y", "z");
         assertThat(cluster.executeCommand(new CheckStop("a0"))).isInstanceOf(Done.class);
         assertThat(cluster.executeCommand(new CheckStop("x"))).isInstanceOf(Done.class);
 
         cluster.killNode("c0");
-        cluster.environment.setCandidates("x", "y");
+        cluster.store.setCandidates("x", "y");
 
         assertFails(cluster.executeCommand(new CheckStop("b0")), "c0 sends no heartbeats");
         assertThat(cluster.executeCommand(new CheckStop("c0"))).isInstanceOf(Done.class);
@@ -164,12 +164,12 @@ class MembershipTest {
     @Test
     void checkStopKeepsAQuorumOfFiveCoordinators() {
         FakeCluster cluster = FakeCluster.createRunning(1, 4);
-        cluster.environment.quorumSize = 3;
-        cluster.environment.reelectCoordinator();
-        cluster.environment.setCandidates("w", "x", "y", "z");
+        cluster.store.quorumSize = 3;
+        cluster.store.reelectCoordinator();
+        cluster.store.setCandidates("w", "x", "y", "z");
         assertThat(cluster.executeCommand(new CheckStop("x"))).isInstanceOf(Done.class);
 
-        cluster.environment.setCandidates("x", "y", "z");
+        cluster.store.setCandidates("x", "y", "z");
 
         assertFails(cluster.executeCommand(new CheckStop("x")), "quorumSize=3");
     }
@@ -182,7 +182,7 @@ class MembershipTest {
         cluster.executeCommand(new ReplaceNode("c0", "d0", false));
         ClusterStatus expected = cluster.getStatus();
 
-        cluster.environment.reelectWith(oldContents);
+        cluster.store.reelectWith(oldContents);
         assertThat(cluster.executeCommand(new InitCluster(4))).isInstanceOf(Done.class);
 
         assertThat(cluster.getStatus().clusterId()).isEqualTo(expected.clusterId());

@@ -52,7 +52,7 @@ class MetadataMigrationTest {
         assertThat(expected.moves())
                 .extracting(MoveStatus::phase)
                 .containsExactly(MoveProgress.Phase.COMPLETED, MoveProgress.Phase.ABORTED);
-        Map<String, byte[]> converted = new TreeMap<>(cluster.environment.contents);
+        Map<String, byte[]> converted = new TreeMap<>(cluster.store.contents);
         List<String> keys = List.copyOf(releasedContents.keySet());
 
         for (int subset = 0; subset < 1 << keys.size(); subset++) {
@@ -68,9 +68,9 @@ class MetadataMigrationTest {
     }
 
     private ClusterStatus electAndConvert(Map<String, byte[]> contents) {
-        cluster.environment.reelectWith(contents);
+        cluster.store.reelectWith(contents);
         cluster.advanceTime(10);
-        assertThat(cluster.environment.contents)
+        assertThat(cluster.store.contents)
                 .allSatisfy((key, value) -> assertThat(value[0]).as(key).isEqualTo((byte) 2));
         return cluster.getStatus();
     }

@@ -46,7 +46,7 @@ class MoveTrackingTest {
         assertThat(cluster.listMessages(HandoffNotice.class)).isEmpty();
 
         cluster.reportPhase(plan, Phase.SWITCHED);
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
         cluster.advanceTime(300);
         assertThat(cluster.getNode("a1").messages).contains(new HandoffNotice(plan.getIdentity(), 77, List.of()));
         assertThat(cluster.listMessages(ActivationNotice.class)).isEmpty();
@@ -68,7 +68,7 @@ class MoveTrackingTest {
         AdminRequest request = new AdminRequest(77, new MoveShard(0, 1));
         cluster.executeCommand(request);
         cluster.advanceCompletingMoves(1_000);
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
 
         assertThat(((AdminResult.Move) cluster.executeCommand(request)).move().phase())
                 .isEqualTo(Phase.COMPLETED);
@@ -79,7 +79,7 @@ class MoveTrackingTest {
     void abortSurvivesFailoverAndEndsAMoveThatNeverBegan() {
         MovePlan plan = startMove(0, 1);
         assertThat(cluster.executeCommand(new CancelMove(1))).isInstanceOf(Pending.class);
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
         cluster.getNode("a0").messages.clear();
         cluster.advanceTime(300);
         assertThat(cluster.listMessages(AbortMove.class)).isNotEmpty();
@@ -94,7 +94,7 @@ class MoveTrackingTest {
     @Test
     void runningMoveIsRestoredFromItsSource() {
         cluster.reportPhase(startMove(0, 1), Phase.CATCHING_UP);
-        cluster.environment.reelectWith(Map.of());
+        cluster.store.reelectWith(Map.of());
         cluster.advanceTime(500);
 
         assertThat(cluster.getStatus().moves()).extracting(MoveStatus::phase).containsExactly(Phase.CATCHING_UP);
@@ -145,7 +145,7 @@ class MoveTrackingTest {
             cluster.executeCommand(new MoveShard(0, i % 2));
             cluster.advanceCompletingMoves(500);
         }
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
 
         List<MoveStatus> moves = ((AdminResult.Moves) cluster.executeCommand(new ListMoves())).moves();
         assertThat(moves).hasSize(512);
@@ -161,7 +161,7 @@ class MoveTrackingTest {
 
         assertThat(cluster.executeCommand(new DrainGroup(0))).isInstanceOf(Done.class);
         assertThat(cluster.executeCommand(new RemoveGroup(0))).isInstanceOf(Done.class);
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
         cluster.advanceTime(1_000);
         assertThat(cluster.getStatus().groups())
                 .extracting(GroupStatus::shardCount)
@@ -195,7 +195,7 @@ class MoveTrackingTest {
         fullMap.groups().forEach(route -> checksums.replaceGroup(route.groupId(), null, route));
         cluster.executeCommand(new MoveShard(6, 1));
         cluster.advanceCompletingMoves(1_000);
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
 
         cluster.coordinator.handleMessage(
                 router, new MapSubscribe(fullMap.streamId(), fullMap.version(), checksums.listChecksums()));

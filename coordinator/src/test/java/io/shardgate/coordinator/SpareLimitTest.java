@@ -23,7 +23,7 @@ class SpareLimitTest {
 
         cluster.advanceTime(delayMillis);
         assertThat(cluster.getStatus().placement().spareIds()).containsExactly("spare-3");
-        cluster.environment.reelectCoordinator();
+        cluster.store.reelectCoordinator();
         cluster.advanceTime(delayMillis);
         assertThat(cluster.getStatus().problems())
                 .contains("group 3: the replacement of c3 waits: 3 members are being rebuilt, and the limit is 3");

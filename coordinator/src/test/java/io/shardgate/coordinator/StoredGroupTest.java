@@ -26,7 +26,7 @@ class StoredGroupTest {
         followers.forEach(node -> node.ignoresFences = true);
         cluster.killNode("a0");
         cluster.advanceTime(300);
-        cluster.environment.isStoreBlocked = true;
+        cluster.store.isStoreBlocked = true;
         followers.forEach(node -> node.ignoresFences = false);
         cluster.advanceTime(1_000);
 
@@ -36,11 +36,11 @@ class StoredGroupTest {
 
     @Test
     void appointedTermIsNotRepairedFromTheMembers() {
-        Map<String, byte[]> oldContents = new TreeMap<>(cluster.environment.contents);
+        Map<String, byte[]> oldContents = new TreeMap<>(cluster.store.contents);
         cluster.executeCommand(new SwitchPrimary(0, "b0"));
         cluster.killNode("c0");
         cluster.getNode("b0").excludedPosition = 2;
-        cluster.environment.reelectWith(oldContents);
+        cluster.store.reelectWith(oldContents);
         cluster.advanceTime(1_000);
         cluster.restartNode("b0");
         cluster.advanceTime(5_000);
@@ -87,7 +87,7 @@ class StoredGroupTest {
     @Test
     void migratedGroupIsRebuiltByEmptyCoordinators() {
         migrateCluster();
-        cluster.environment.reelectWith(Map.of());
+        cluster.store.reelectWith(Map.of());
         cluster.advanceTime(2_000);
 
         assertThat(cluster.getGroup(0).isHealthy()).isTrue();
@@ -96,7 +96,7 @@ class StoredGroupTest {
 
     /** Restarts every process on data without the fields that format 1 lacks. */
     private void migrateCluster() {
-        Map<String, byte[]> contents = new TreeMap<>(cluster.environment.contents);
+        Map<String, byte[]> contents = new TreeMap<>(cluster.store.contents);
         GroupRecord group = StoredMetadata.decodeEntries(contents).groups().getFirst();
         Membership membership = new Membership(
                 1,
@@ -109,6 +109,6 @@ class StoredGroupTest {
                         0, route.term(), 0, route.primary(), route.syncFollower(), route.asyncFollower(), 0));
         contents.put(group.getKey(), StoredMetadata.encodeEntry(migrated, FormatLevels.MIN_SUPPORTED));
         membership.members().forEach(member -> cluster.restartNode(member.nodeId()).membership = membership);
-        cluster.environment.reelectWith(contents);
+        cluster.store.reelectWith(contents);
     }
 }

@@ -57,7 +57,7 @@ class NearReadTest {
     }
 
     private void setLocations(Location primary, Location syncFollower, Location asyncFollower) {
-        fixture.environment.location = OWN_ZONE;
+        fixture.environment.setLocation(OWN_ZONE);
         GroupRoute route = new GroupRoute(
                 0,
                 1,

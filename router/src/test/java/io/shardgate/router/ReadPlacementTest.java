@@ -13,9 +13,9 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RouteRequest;
 import io.shardgate.core.message.DataMessage.RoutingHints;
-import io.shardgate.router.FakeEnvironment.SentMessage;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RouterSettings;
+import io.shardgate.testing.FakeEnvironment.SentMessage;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -36,9 +36,9 @@ class ReadPlacementTest {
 
     @Test
     void sendsEachBatchToOneFollowerUnlessThatIsBusy() {
-        fixture.environment.requestBatchNumber = 7;
+        fixture.environment.setRequestBatchNumber(7);
         assertThat(runReads(50, 5, Map.of())).containsOnlyKeys("a2");
-        fixture.environment.requestBatchNumber = 8;
+        fixture.environment.setRequestBatchNumber(8);
         assertThat(runReads(50, 5, Map.of())).containsOnlyKeys("a1");
         var readCounts = runReads(400, 5, Map.of("a1", new RoutingHints(1, 0, 5, false, 95, -1)));
         assertThat(readCounts.get("a1")).isBetween(10, 100);

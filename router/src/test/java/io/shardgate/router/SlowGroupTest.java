@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RouteRequest;
-import io.shardgate.router.FakeEnvironment.SentMessage;
 import io.shardgate.router.dispatch.CallResult.Status;
+import io.shardgate.testing.FakeEnvironment;
+import io.shardgate.testing.FakeEnvironment.SentMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

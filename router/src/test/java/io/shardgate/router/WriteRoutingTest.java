@@ -17,10 +17,11 @@ import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RouteRequest;
 import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.topology.ShardRoute;
-import io.shardgate.router.FakeEnvironment.SentMessage;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RouterSettings;
+import io.shardgate.testing.FakeEnvironment;
+import io.shardgate.testing.FakeEnvironment.SentMessage;
 import org.junit.jupiter.api.Test;
 
 class WriteRoutingTest {

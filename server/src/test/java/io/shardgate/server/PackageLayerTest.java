@@ -23,9 +23,13 @@ class PackageLayerTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
             coordinator | root > admin > pool > placement, health, balance > membership > recovery > move > state > runtime, zookeeper > metadata
+            core | file > disk > clock > runtime > message > admin > topology > row, migration > codec
+            transport | http > root > security, metrics
+            protocol | admission > command > root
+            storage | root > move, scrub, recovery > request > replication > repair > state > shard > cache, log > runtime
             disk | root > transfer > store, log > file
-            commands    | root > migration > execution, idempotency > keyspace
-            router      | server > connection > root > dispatch > routing
+            commands | root > migration > execution, idempotency > keyspace
+            router | server > connection > root > dispatch > routing
             """)
     void packagesUseOnlyLowerLayers(String moduleName, String layers) {
         JavaClasses classes = importModule(moduleName);

@@ -7,6 +7,7 @@ import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.TaskScope;
 
 /** The services of one elected coordinator. Its timers and write callbacks never run after {@link #cancelTasks}. */
 public final class CoordinatorContext {
@@ -20,11 +21,12 @@ public final class CoordinatorContext {
     public final int coordinatorCount;
     private final Environment environment;
     private final long electedAtNanos;
-    private boolean isStopped;
+    private final TaskScope tasks;
 
     public CoordinatorContext(
             Environment environment, MetadataStore store, CoordinatorSettings settings, CoordinatorMetrics metrics) {
         this.environment = environment;
+        this.tasks = new TaskScope(environment);
         this.settings = settings;
         this.metrics = metrics;
         this.electedAtNanos = environment.getNanoTime();
@@ -52,20 +54,14 @@ public final class CoordinatorContext {
     }
 
     public void scheduleTask(long delayMillis, Runnable task) {
-        environment.scheduleTask(MILLISECONDS.toNanos(delayMillis), () -> runUnlessStopped(task));
+        tasks.scheduleTask(MILLISECONDS.toNanos(delayMillis), task);
     }
 
     public CoalescedTask createCoalescedTask(Runnable task) {
-        return new CoalescedTask(environment, () -> runUnlessStopped(task));
+        return tasks.createCoalescedTask(task);
     }
 
     public void cancelTasks() {
-        isStopped = true;
-    }
-
-    private void runUnlessStopped(Runnable task) {
-        if (!isStopped) {
-            task.run();
-        }
+        tasks.cancelTasks();
     }
 }

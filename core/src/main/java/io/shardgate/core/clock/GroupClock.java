@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.topology.ClockReading;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

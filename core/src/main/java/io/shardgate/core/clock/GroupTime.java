@@ -1,5 +1,6 @@
 package io.shardgate.core.clock;
 
+import io.shardgate.core.topology.ClockReading;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

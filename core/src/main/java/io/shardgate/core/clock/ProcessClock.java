@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
+import io.shardgate.core.topology.ClockReading;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

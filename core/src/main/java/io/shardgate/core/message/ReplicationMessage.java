@@ -1,7 +1,7 @@
 package io.shardgate.core.message;
 
-import io.shardgate.core.clock.ClockReading;
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.ClockReading;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.RecoveryPoint;

@@ -20,7 +20,6 @@ import static io.shardgate.core.codec.DirectFields.writeNullableBytes;
 import static io.shardgate.core.codec.DirectFields.writeStart;
 
 import io.netty.buffer.ByteBuf;
-import io.shardgate.core.clock.ClockReading;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RoutingHints;
@@ -30,6 +29,7 @@ import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexRequest;
 import io.shardgate.core.message.TransferMessage.ChunkReply;
+import io.shardgate.core.topology.ClockReading;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package io.shardgate.core.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.topology.ClockReading;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;

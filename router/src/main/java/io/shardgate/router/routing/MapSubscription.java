@@ -7,6 +7,7 @@ import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.TaskScope;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class MapSubscription {
     private static final long ANSWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
 
     private final Environment environment;
+    private final TaskScope.RestartableTimer timer;
     private final List<String> coordinatorAddresses;
     private final RoutingTable routes;
     private final Runnable searchListener;
@@ -31,13 +33,11 @@ public final class MapSubscription {
     private long streamId;
     private long version;
 
-    /** Identifies the one timer that is still valid; {@link Environment} cannot cancel timers. */
-    private long timerId;
-
     /** {@code searchListener} runs whenever the router asks all coordinators, because it knows no elected one. */
     public MapSubscription(
             Environment environment, List<String> coordinatorAddresses, RoutingTable routes, Runnable searchListener) {
         this.environment = environment;
+        this.timer = new TaskScope(environment).createTimer(this::sendSubscription);
         this.coordinatorAddresses = coordinatorAddresses;
         this.routes = routes;
         this.searchListener = searchListener;
@@ -110,11 +110,6 @@ public final class MapSubscription {
     }
 
     private void setTimer(long meanDelayNanos) {
-        long expectedTimerId = ++timerId;
-        environment.scheduleTask(meanDelayNanos / 2 + environment.getRandom().nextLong(meanDelayNanos), () -> {
-            if (timerId == expectedTimerId) {
-                sendSubscription();
-            }
-        });
+        timer.restartTimer(meanDelayNanos / 2 + environment.getRandom().nextLong(meanDelayNanos));
     }
 }

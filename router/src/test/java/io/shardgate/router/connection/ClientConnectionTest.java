@@ -7,10 +7,10 @@ import static io.shardgate.router.RouterFixture.formatCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.protocol.SessionToken;
-import io.shardgate.router.FakeEnvironment;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
 import io.shardgate.router.dispatch.RouterSettings;
+import io.shardgate.testing.FakeEnvironment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -14,6 +14,7 @@ import io.shardgate.core.message.MoveMessage.MoveOffer;
 import io.shardgate.core.message.MoveMessage.SlowSenderReport;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.TaskScope;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MoveIdentity;
 import io.shardgate.core.topology.MovePlan;
@@ -49,7 +50,7 @@ public final class MoveManager implements ShardAccess {
 
     private final Map<Integer, @Nullable MoveProgress> finalProgressByShardId = new HashMap<>();
     private final CoalescedTask tickTask;
-    private boolean isClosed;
+    private final TaskScope tasks;
 
     public MoveManager(
             NodeContext node,
@@ -60,7 +61,8 @@ public final class MoveManager implements ShardAccess {
             Peer self) {
         this.context = new MoveContext(node, data, primary, requests, metrics, self);
         this.state = data.state();
-        this.tickTask = new CoalescedTask(node.environment(), this::handleTick);
+        this.tasks = new TaskScope(node.environment());
+        this.tickTask = tasks.createCoalescedTask(this::handleTick);
         state.listShards().forEach(this::handleShardChange);
     }
 
@@ -182,7 +184,7 @@ public final class MoveManager implements ShardAccess {
     }
 
     public void stopMoves() {
-        isClosed = true;
+        tasks.cancelTasks();
         outgoingMoves.values().forEach(OutgoingMove::stopMove);
         incomingMoves.values().forEach(IncomingMove::stopMove);
     }
@@ -241,11 +243,9 @@ public final class MoveManager implements ShardAccess {
     }
 
     private void handleTick() {
-        if (!isClosed) {
-            outgoingMoves.values().forEach(OutgoingMove::handleTick);
-            incomingMoves.values().forEach(IncomingMove::handleTick);
-            scheduleTick();
-        }
+        outgoingMoves.values().forEach(OutgoingMove::handleTick);
+        incomingMoves.values().forEach(IncomingMove::handleTick);
+        scheduleTick();
     }
 
     private void scheduleTick() {

@@ -11,6 +11,7 @@ import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.ReadLoadReport;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.TaskScope;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
@@ -52,6 +53,7 @@ public final class Primary implements Role {
     private final long term;
     private final List<Integer> initialShardIds;
     private final PoolCatalog initialPools;
+    private final TaskScope tasks;
     private final CoalescedTask flushTask;
     private final CoalescedTask lagCheckTask;
     private final CommitLatency commitLatency = new CommitLatency();
@@ -75,7 +77,6 @@ public final class Primary implements Role {
     private long confirmedProbeId;
 
     private int appendedFormatLevel;
-    private boolean isClosed;
 
     Primary(NodeContext context, MemberData data, Listener listener, PrimaryMetrics metrics, Appoint appointment) {
         this.context = context;
@@ -91,8 +92,9 @@ public final class Primary implements Role {
         ForcedRecovery recovery = appointment.recovery();
         this.recoveredLog = recovery == null ? null : new RecoveredLog(data, recovery);
 
-        this.flushTask = new CoalescedTask(context.environment(), this::flushBatch);
-        this.lagCheckTask = new CoalescedTask(context.environment(), this::checkLag);
+        this.tasks = new TaskScope(context.environment());
+        this.flushTask = tasks.createCoalescedTask(this::flushBatch);
+        this.lagCheckTask = tasks.createCoalescedTask(this::checkLag);
         this.commitSet = new CommitSet(state, this::appendControlEntry);
         Membership membership = data.member().getStoredMembership();
         this.links = membership.members().stream()
@@ -213,7 +215,7 @@ public final class Primary implements Role {
 
     /** Appends an entry to the next batch, and returns its index. */
     public long appendEntry(byte[] payload) {
-        if (isClosed) {
+        if (tasks.isCancelled()) {
             throw new IllegalStateException(
                     "the primary of term=" + term + " has ended, at lastIndex=" + log.getLastIndex());
         }
@@ -245,7 +247,7 @@ public final class Primary implements Role {
      */
     public void suspendSubmission() {
         isSubmissionSuspended = true;
-        context.environment().scheduleTask(SUSPENSION_NANOS, () -> {
+        tasks.scheduleTask(SUSPENSION_NANOS, () -> {
             isSubmissionSuspended = false;
             flushTask.deferRun();
         });
@@ -321,7 +323,7 @@ public final class Primary implements Role {
 
     @Override
     public void endRole() {
-        isClosed = true;
+        tasks.cancelTasks();
         log.setNeededIndex(Long.MAX_VALUE);
         links.forEach(FollowerLink::endSession);
     }
@@ -336,9 +338,6 @@ public final class Primary implements Role {
     }
 
     private void flushBatch() {
-        if (isClosed) {
-            return;
-        }
         boolean isPreviousCommitted = state.getCommitIndex() >= log.getSubmittedIndex();
         if (log.getSubmittedIndex() < log.getLastIndex()
                 && !isSubmissionSuspended
@@ -387,7 +386,7 @@ public final class Primary implements Role {
     }
 
     private void checkLag() {
-        if (isClosed) {
+        if (tasks.isCancelled()) {
             return;
         }
         if (followerRoles.updateRoles(state.getCommitIndex())) {

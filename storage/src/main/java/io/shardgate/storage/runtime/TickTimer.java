@@ -3,6 +3,7 @@ package io.shardgate.storage.runtime;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.TaskScope;
 
 /**
  * Runs a node's periodic work every 100 ms, and every 300 ms after a second without activity. The heartbeats follow the
@@ -25,17 +26,16 @@ public final class TickTimer {
         void handleTick();
     }
 
-    private final Environment environment;
+    private final TaskScope.RestartableTimer timer;
     private final Listener listener;
     private int nextStep;
     private int remainingActiveTickCount = STEPS_PER_SECOND;
     private boolean isIdle;
 
-    /** Identifies the one timer that is still valid; {@link Environment} cannot cancel timers. */
-    private long timerId;
+    private int pendingStepCount;
 
     public TickTimer(Environment environment, Listener listener) {
-        this.environment = environment;
+        this.timer = new TaskScope(environment).createTimer(() -> runTick(pendingStepCount));
         this.listener = listener;
     }
 
@@ -65,11 +65,7 @@ public final class TickTimer {
     }
 
     private void scheduleTick(int stepCount) {
-        long expectedTimerId = ++timerId;
-        environment.scheduleTask(stepCount * STEP_NANOS, () -> {
-            if (timerId == expectedTimerId) {
-                runTick(stepCount);
-            }
-        });
+        pendingStepCount = stepCount;
+        timer.restartTimer(stepCount * STEP_NANOS);
     }
 }

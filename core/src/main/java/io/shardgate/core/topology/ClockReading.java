@@ -1,5 +1,6 @@
-package io.shardgate.core.clock;
+package io.shardgate.core.topology;
 
+import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.codec.Tag;
 
 /**
@@ -15,12 +16,12 @@ public record ClockReading(
         @Tag(2) long stepMillis,
         @Tag(3) boolean isConfirmed) {
     /** Returns the earlier of the process clock and the wall clock. */
-    long getEarlierMillis() {
+    public long getEarlierMillis() {
         return timeMillis + Math.min(0, stepMillis);
     }
 
     /** Returns the later of the process clock and the wall clock. */
-    long getLaterMillis() {
+    public long getLaterMillis() {
         return timeMillis + Math.max(0, stepMillis);
     }
 }

@@ -1,7 +1,4 @@
-package io.shardgate.router;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+package io.shardgate.testing;
 
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
@@ -37,9 +34,9 @@ public final class FakeEnvironment implements Environment, Metrics {
     private final Map<String, Long> counters = new HashMap<>();
     private final List<SentMessage<Message>> sentMessages = new ArrayList<>();
     private final RandomGenerator random;
-    Location location = Location.UNKNOWN;
+    private Location location = Location.UNKNOWN;
 
-    long requestBatchNumber;
+    private long requestBatchNumber;
     private long nowNanos = -TimeUnit.SECONDS.toNanos(1);
     private long lastTimerId;
     private boolean arePeersWritable = true;
@@ -74,6 +71,14 @@ public final class FakeEnvironment implements Environment, Metrics {
                 .toList();
         sentMessages.removeIf(sent -> type.isInstance(sent.message()));
         return taken;
+    }
+
+    public void setLocation(Location location) {
+        this.location = location;
+    }
+
+    public void setRequestBatchNumber(long requestBatchNumber) {
+        this.requestBatchNumber = requestBatchNumber;
     }
 
     public void setPeersWritable(boolean isWritable) {
@@ -135,10 +140,14 @@ public final class FakeEnvironment implements Environment, Metrics {
 
     @Override
     public <T> void runBlocking(WorkerLane lane, Callable<T> task, Consumer<T> callback) {
-        assertThat(lane).isEqualTo(WorkerLane.CODEC);
-        scheduleTask(
-                TimeUnit.MILLISECONDS.toNanos(1),
-                () -> assertThatCode(() -> callback.accept(task.call())).doesNotThrowAnyException());
+
+        scheduleTask(TimeUnit.MILLISECONDS.toNanos(1), () -> {
+            try {
+                callback.accept(task.call());
+            } catch (Exception e) {
+                throw new AssertionError("a task of lane=" + lane + " failed", e);
+            }
+        });
     }
 
     @Override
