@@ -24,7 +24,9 @@ class RequestBatcherTest {
             client.environment.setBatchInterval(Duration.ofMillis(5));
             long sentCount = 0;
             for (int heldRoundCount = 0; heldRoundCount < 10; ) {
-                long batchNumber = client.environment.callAsync(client.environment::getRequestBatchNumber).join();
+                long batchNumber = client.environment
+                        .callAsync(client.environment::getRequestBatchNumber)
+                        .join();
                 heldRoundCount += batchNumber == 0 ? 0 : 1;
                 for (int index = 0; index < 10; index++) {
                     client.sendMessage(address, createRequest(sentCount++, 1));
@@ -32,7 +34,8 @@ class RequestBatcherTest {
                 Thread.sleep(2);
             }
             for (long callId = 0; callId < sentCount; callId++) {
-                assertThat(((DataRequest) takeElement(server.messages)).callId()).isEqualTo(callId);
+                assertThat(((DataRequest) takeElement(server.messages)).callId())
+                        .isEqualTo(callId);
             }
         }
     }
