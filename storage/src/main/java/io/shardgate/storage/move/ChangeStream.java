@@ -18,12 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a moving shard's committed writes to the target in sequence order. Its window only bounds the target's memory;
- * {@link ChangeImporter} sets the pace.
+ * {@link CatchUpRateController} and {@link ChangeImporter} set the pace.
  */
 final class ChangeStream {
     private static final int MAX_BATCH_BYTES = 64 << 10;
-    /** Without a limit in the plan, this rate spreads the batches over iterations of the event loop. */
-    private static final long MAX_BYTES_PER_SECOND = 400 << 20;
 
     private static final long LOCAL_FINAL_BYTES = 512 << 10;
     /** A handoff may also carry the writes that are in flight for one round trip at this rate. */
@@ -37,6 +35,7 @@ final class ChangeStream {
     private final MoveContext context;
     private final ShardState shard;
     private final MovePlan plan;
+    private final CatchUpRateController rate;
     private final long streamId;
     private final long startNanos;
     private final ShardWriteCursor cursor;
@@ -51,10 +50,17 @@ final class ChangeStream {
     private double meanWriteBytes;
     private boolean isClosed;
 
-    ChangeStream(MoveContext context, ShardState shard, MovePlan plan, Peer target, ImportStatus status) {
+    ChangeStream(
+            MoveContext context,
+            ShardState shard,
+            MovePlan plan,
+            CatchUpRateController rate,
+            Peer target,
+            ImportStatus status) {
         this.context = context;
         this.shard = shard;
         this.plan = plan;
+        this.rate = rate;
         this.target = target;
         this.streamId = status.streamId();
         this.startNanos = context.getNanoTime();
@@ -182,7 +188,8 @@ final class ChangeStream {
     }
 
     private void sendBatch(long nowNanos) {
-        long bytesPerSecond = plan.catchUpBytesPerSecond() == 0 ? MAX_BYTES_PER_SECOND : plan.catchUpBytesPerSecond();
+        long bytesPerSecond =
+                plan.catchUpBytesPerSecond() == 0 ? rate.getBytesPerSecond() : plan.catchUpBytesPerSecond();
         long previousSequence = cursor.getSequence();
         List<byte[]> writes = cursor.readWrites(
                 context.data().state().getCommitIndex(),

@@ -71,10 +71,12 @@ final class OutgoingMove {
     private final FreezePolicy freezePolicy;
     private final ProgressTimer progress;
     private final HandoffAnnouncer announcer;
+    private final long initialMedianCommitNanos;
     private final WriteGate gate;
     private final ConvergenceController convergence;
     private final List<Long> freezeDurations = new ArrayList<>();
     private @Nullable ImportStatus status;
+    private @Nullable CatchUpRateController catchUpRate;
     private @Nullable ChangeStream stream;
     private @Nullable MoveProgress finalProgress;
     private long importedSequence = -1;
@@ -91,6 +93,7 @@ final class OutgoingMove {
         this.checkpointSelector = new CheckpointSelector(context, shard, plan);
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.announcer = new HandoffAnnouncer(context, shard, plan);
+        this.initialMedianCommitNanos = context.primary().getMedianCommitLatencyNanos();
         this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos());
         this.convergence = new ConvergenceController(gate::setWritesPerSecond);
         long nowNanos = context.getNanoTime();
@@ -119,6 +122,11 @@ final class OutgoingMove {
     void handleTick() {
         if (stream != null) {
             stream.sendProbe();
+            requireNonNull(catchUpRate)
+                    .updateRate(
+                            context.primary().getMedianCommitLatencyNanos(),
+                            requireNonNull(status).medianCommitLatencyNanos(),
+                            convergence.getWritesPerSecond() * stream.getMeanWriteBytes());
             // The remaining writes are all that delays an overdue switch, and the throttle reduces them.
             convergence.updateRates(
                     context.getNanoTime(),
@@ -174,6 +182,7 @@ final class OutgoingMove {
         }
         boolean isFirst = status == null;
         status = newStatus;
+
         target.recordContact(sender);
         target.updateRoute(newStatus.target());
         importedSequence = Math.max(importedSequence, newStatus.committedSequence());
@@ -189,7 +198,8 @@ final class OutgoingMove {
         }
         if (stream == null || stream.getStreamId() != newStatus.streamId()) {
             closeStream();
-            stream = new ChangeStream(context, shard, plan, sender, newStatus);
+            catchUpRate = new CatchUpRateController(initialMedianCommitNanos, newStatus.medianCommitLatencyNanos());
+            stream = new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus);
             stream.sendProbe();
         }
         stream.handleStatus(sender, newStatus);

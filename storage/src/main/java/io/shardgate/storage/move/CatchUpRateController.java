@@ -1,0 +1,41 @@
+package io.shardgate.storage.move;
+
+/**
+ * Limits the rate of a move's change stream by the commit latency of both groups. The time budget of {@link ImportPacer} protects
+ * only the event loops, whereas an import also takes the disks, and the cores of worker and compaction threads.
+ */
+final class CatchUpRateController {
+    static final long MIN_BYTES_PER_SECOND = 8 << 20;
+    /** This rate still spreads the batches over iterations of the source's event loop. */
+    static final long MAX_BYTES_PER_SECOND = 400 << 20;
+
+    /** At this multiple of the write rate, the catch-up takes half as long as the copy. */
+    private static final int MIN_WRITE_RATE_MULTIPLE = 3;
+
+    private static final long LATENCY_MARGIN_NANOS = 500_000;
+    private static final double STEP_FACTOR = 1.5;
+
+    private final long maxSourceMedianNanos;
+    private final long maxTargetMedianNanos;
+    private double bytesPerSecond = MIN_BYTES_PER_SECOND;
+
+    /** The parameters are the groups' median commit latencies before the catch-up. */
+    CatchUpRateController(long sourceMedianNanos, long targetMedianNanos) {
+        this.maxSourceMedianNanos = 2 * sourceMedianNanos + LATENCY_MARGIN_NANOS;
+        this.maxTargetMedianNanos = 2 * targetMedianNanos + LATENCY_MARGIN_NANOS;
+    }
+
+    long getBytesPerSecond() {
+        return (long) bytesPerSecond;
+    }
+
+    /** Runs at each tick of the move. */
+    void updateRate(long sourceMedianNanos, long targetMedianNanos, double writeBytesPerSecond) {
+        boolean isCongested = sourceMedianNanos > maxSourceMedianNanos || targetMedianNanos > maxTargetMedianNanos;
+        bytesPerSecond = Math.max(
+                Math.min(
+                        isCongested ? bytesPerSecond / STEP_FACTOR : bytesPerSecond * STEP_FACTOR,
+                        MAX_BYTES_PER_SECOND),
+                Math.max(MIN_BYTES_PER_SECOND, MIN_WRITE_RATE_MULTIPLE * writeBytesPerSecond));
+    }
+}

@@ -1,0 +1,37 @@
+package io.shardgate.storage.move;
+
+import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatchUpRateControllerTest {
+    private final CatchUpRateController controller = new CatchUpRateController(MILLISECOND, 10 * MILLISECOND);
+
+    @Test
+    void rateRisesFromItsMinimumWhileCommitsStayNearTheirBaseline() {
+        assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
+
+        runTicks(2, 20);
+
+        assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MAX_BYTES_PER_SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 10", "1, 21"})
+    void slowCommitsOfEitherGroupLowerTheRateToThreeTimesTheWriteRate(long sourceMillis, long targetMillis) {
+        runTicks(1, 10);
+
+        runTicks(sourceMillis, targetMillis);
+
+        assertThat(controller.getBytesPerSecond()).isEqualTo(15_000_000);
+    }
+
+    private void runTicks(long sourceMillis, long targetMillis) {
+        for (int i = 0; i < 12; i++) {
+            controller.updateRate(sourceMillis * MILLISECOND, targetMillis * MILLISECOND, 5_000_000);
+        }
+    }
+}
