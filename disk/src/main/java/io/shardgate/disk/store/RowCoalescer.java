@@ -10,23 +10,38 @@ import java.util.List;
 final class RowCoalescer {
     private RowCoalescer() {}
 
+    /** A change with the first 16 bytes of its key, which decide most comparisons without loading the key. */
+    private record Entry(long highBits, long lowBits, RowChange change) {
+        Entry(RowChange change) {
+            this(readKeyBits(change.key(), 0), readKeyBits(change.key(), Long.BYTES), change);
+        }
+
+        int compareKeys(Entry other) {
+            if (highBits != other.highBits) {
+                return Long.compareUnsigned(highBits, other.highBits);
+            }
+            return lowBits != other.lowBits ? Long.compareUnsigned(lowBits, other.lowBits) : Arrays.compareUnsigned(change.key(), other.change.key());
+        }
+    }
+
     /** Returns the changes of rows in key order, and then the discarded ranges, which no later change writes to. */
     static List<RowChange> coalesceChanges(List<RowChange> changes) {
-        List<RowChange> rowChanges = new ArrayList<>(changes.size());
+        List<Entry> entries = new ArrayList<>(changes.size());
         List<RowChange> ranges = new ArrayList<>();
         for (RowChange change : changes) {
-            (change.kind() == RowChange.Kind.DISCARD_RANGE ? ranges : rowChanges).add(change);
+            if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
+                ranges.add(change);
+            } else {
+                entries.add(new Entry(change));
+            }
         }
         // The sort is stable, so the changes of a row keep their order.
-        rowChanges.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
-        List<RowChange> coalesced = new ArrayList<>();
+        entries.sort(Entry::compareKeys);
+        List<RowChange> coalesced = new ArrayList<>(changes.size());
         int startIndex = 0;
-        for (int index = 1; index <= rowChanges.size(); index++) {
-            if (index == rowChanges.size()
-                    || !Arrays.equals(
-                            rowChanges.get(index).key(),
-                            rowChanges.get(startIndex).key())) {
-                coalesced.add(combineChanges(rowChanges.subList(startIndex, index)));
+        for (int index = 1; index <= entries.size(); index++) {
+            if (index == entries.size() || entries.get(index).compareKeys(entries.get(startIndex)) != 0) {
+                coalesced.add(combineChanges(entries.subList(startIndex, index)));
                 startIndex = index;
             }
         }
@@ -34,22 +49,30 @@ final class RowCoalescer {
         return coalesced;
     }
 
-    private static RowChange combineChanges(List<RowChange> rowChanges) {
-        int baseIndex = rowChanges.size() - 1;
-        int valueBytes = rowChanges.getLast().value().length;
-        while (baseIndex > 0 && rowChanges.get(baseIndex).kind() == RowChange.Kind.APPEND) {
-            baseIndex--;
-            valueBytes += rowChanges.get(baseIndex).value().length;
+    private static RowChange combineChanges(List<Entry> rowEntries) {
+        int baseIndex = rowEntries.size() - 1;
+        RowChange base = rowEntries.get(baseIndex).change();
+        int appendedBytes = 0;
+        while (baseIndex > 0 && base.kind() == RowChange.Kind.APPEND) {
+            appendedBytes += base.value().length;
+            base = rowEntries.get(--baseIndex).change();
         }
-        RowChange base = rowChanges.get(baseIndex);
-        if (baseIndex == rowChanges.size() - 1) {
+        if (baseIndex == rowEntries.size() - 1) {
             return base;
         }
-        ByteBuffer value = ByteBuffer.allocate(valueBytes);
-        rowChanges.subList(baseIndex, rowChanges.size()).forEach(change -> value.put(change.value()));
-        return new RowChange(
-                base.kind() == RowChange.Kind.APPEND ? RowChange.Kind.APPEND : RowChange.Kind.PUT,
-                base.key(),
-                value.array());
+        ByteBuffer value = ByteBuffer.allocate(base.value().length + appendedBytes);
+        for (int index = baseIndex; index < rowEntries.size(); index++) {
+            value.put(rowEntries.get(index).change().value());
+        }
+        return new RowChange(base.kind() == RowChange.Kind.APPEND ? RowChange.Kind.APPEND : RowChange.Kind.PUT, base.key(), value.array());
+    }
+
+    /** Pads a short key with zeros. */
+    private static long readKeyBits(byte[] key, int offset) {
+        long bits = 0;
+        for (int index = offset; index < offset + Long.BYTES; index++) {
+            bits = bits << Byte.SIZE | (index < key.length ? key[index] & 0xFF : 0);
+        }
+        return bits;
     }
 }
