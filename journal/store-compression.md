@@ -74,6 +74,9 @@ because 5 allows a quarter more tables instead of a ninth.
 Keeping the appends in a table of their own was rejected by reasoning. It saves rewrites only while that table is small. Deltas are folded
 at half the size of their page, so it would grow to about the size of the compressed pages, and each login would need a second scan.
 
+Sorting a batch took a third of the apply thread. With the first 16 bytes of each key beside its reference, coalescing a purchase's three
+changes took 0.69 to 1.23 µs instead of 0.98 to 1.96, in five alternating runs of a microbenchmark.
+
 ## The log's syncs beside compaction
 
 A thread wrote and synced 8 KiB every millisecond, while the store took 30,000 purchases/s and four threads kept about half of the cores busy.
@@ -87,3 +90,39 @@ Sync p99 in ms, for the syncs within 50 ms of a flush's or compaction's write an
 | Direct I/O | 2.8, 2.6 | 1.7, 1.3 | 11.0, 7.3 |
 | Nice 19 for RocksDB's threads | 1.7, 1.4 | 1.4, 1.5 | 8.6, 8.6 |
 
+The existing pacing leaves about 0.5 ms at p99, and only nice 19 looked better. In a whole cluster on 8 cores with 25,000 purchases/s,
+nice 19 for the compaction threads was worse: write p99 was 12.3 and 18.2 ms, against 10.8 and 10.9. A saturated primary's compactions would
+also starve. Nothing was changed. Checkpoints and file deletions were not measured by themselves.
+
+## Bulk load
+
+`bench real-players` creates 32 players at a time. Every figure is one run, includes the JVMs' warm-up, and comes from hosts with up to 16%
+steal time. Other changes landed between the rows.
+
+| Setup | MB/s | 9a8acca | Limit |
+|---|---|---|---|
+| Whole cluster and generator on 8 cores, 6.5 GB | 75 | 37 | All cores busy in a similar run |
+| The same with pages in the first table, 3.6 GB | 55 | 47 | Not profiled; the rate was still rising at the end |
+| Three 4-core nodes, 12 GB | 63, with one timeout | | The primary's CPU. Three switchovers took it for slow. |
+| The same with pages in the first table, 7.2 GB | 46, with no timeout | | The router's one TCP connection: 3 MB queued, and paced at 510 Mbit/s by BBR over the tunnel. The nodes were half idle. |
+
+**The goal of 91 MB/s is not shown.** A store alone loads 200 to 300 MB/s. On the saturated primary, execution had 19% of the CPU,
+compaction 19%, compression and memtables 16%, the collector 16% and the event loop 14%. It allocates 10 bytes for each byte loaded.
+
+Ascending page keys did not prevent rewrites as expected. A flushed file reaches from the request records to the sequence row, so it
+overlaps every page of the next level. Under a backlog RocksDB drains that level last, and one primary logged 183 write stalls in 3 minutes.
+Pages are now the first table, so a flushed file starts after the older ones. In the store program that lowered the bytes written from 2.7 to 2.3.
+In consecutive loads of 95 s on three nodes, the compaction threads used 10 to 13 s of CPU instead of 26 to 36, and a node wrote 8.3 GB instead
+of 11.4, log included. Those loads were cut off by time, so their amounts may differ. The cost: beside page changes, request records are
+rewritten while they are in the first level. Without page changes they still are not.
+
+## Bytes written for each operation
+
+`tools/measure.py rows -- --phase saturation` on one 8-core machine, for three replicas with their logs, one run each:
+
+| Memory, data, duration | Now | 9a8acca | Ratio | Tables / data afterwards |
+|---|---|---|---|---|
+| 768 MiB, 6.5 GB, 90 s | 850 | 552 | 1.54 | 0.244 against 0.524 |
+| 1,536 MiB, 3.6 GB, 70 s | 828 | 544 | 1.52 | 0.281 against 0.522 |
+
+That just misses the limit of 1.5. The log's share was not separated, and these runs are too short for most pages to be folded.

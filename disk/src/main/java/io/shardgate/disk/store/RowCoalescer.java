@@ -20,7 +20,9 @@ final class RowCoalescer {
             if (highBits != other.highBits) {
                 return Long.compareUnsigned(highBits, other.highBits);
             }
-            return lowBits != other.lowBits ? Long.compareUnsigned(lowBits, other.lowBits) : Arrays.compareUnsigned(change.key(), other.change.key());
+            return lowBits != other.lowBits
+                    ? Long.compareUnsigned(lowBits, other.lowBits)
+                    : Arrays.compareUnsigned(change.key(), other.change.key());
         }
     }
 
@@ -64,7 +66,10 @@ final class RowCoalescer {
         for (int index = baseIndex; index < rowEntries.size(); index++) {
             value.put(rowEntries.get(index).change().value());
         }
-        return new RowChange(base.kind() == RowChange.Kind.APPEND ? RowChange.Kind.APPEND : RowChange.Kind.PUT, base.key(), value.array());
+        return new RowChange(
+                base.kind() == RowChange.Kind.APPEND ? RowChange.Kind.APPEND : RowChange.Kind.PUT,
+                base.key(),
+                value.array());
     }
 
     /** Pads a short key with zeros. */
