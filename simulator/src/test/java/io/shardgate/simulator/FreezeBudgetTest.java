@@ -175,6 +175,21 @@ class FreezeBudgetTest {
         assertCompletedWithinBudget(scenario.awaitMove(moveId));
     }
 
+    /** The target imports more slowly than the writes arrive, as one does whose code and caches are cold. */
+    @Test
+    void slowStartOfTheCatchUpRefusesNoWrite() {
+        delaySyncs(1, 100);
+        long moveId = scenario.startMove(0, 1);
+        HotShardLoad load = new HotShardLoad(scenario, 0, 8_000);
+        scenario.runUntilSent(hasType(ChangeBatch.class));
+        scenario.runForMillis(1_500);
+
+        delaySyncs(1, 0);
+
+        assertThat(load.stopLoad()).isLessThan(5 * MILLISECOND);
+        assertCompletedWithinBudget(scenario.awaitMove(moveId));
+    }
+
     /** Each commit of the target takes 4 ms, and the backlog has 24,000 writes. */
     @Test
     void catchUpTakesAFractionOfTheTimeInWhichItsBacklogArose() {

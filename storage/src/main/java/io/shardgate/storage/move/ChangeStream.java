@@ -75,6 +75,10 @@ final class ChangeStream {
         return streamId;
     }
 
+    long getAgeNanos() {
+        return context.getNanoTime() - startNanos;
+    }
+
     long getSentSequence() {
         return cursor.getSequence();
     }

@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
 final class OutgoingMove {
     private static final Logger LOGGER = LoggerFactory.getLogger(OutgoingMove.class);
     private static final long TARGET_TIMEOUT_NANOS = 10 * SECOND;
+    /** A target imports slowly until its code is compiled and its cache is loaded, and that needs no throttle. */
+    private static final long IMPORT_WARM_UP_NANOS = 3 * SECOND;
     /** Allows for creating and verifying a checkpoint, during which no byte is copied. */
     private static final long PROGRESS_TIMEOUT_NANOS_PER_BYTE = 10;
 
@@ -127,12 +129,13 @@ final class OutgoingMove {
                             context.primary().getMedianCommitLatencyNanos(),
                             requireNonNull(status).medianCommitLatencyNanos(),
                             convergence.getWritesPerSecond() * stream.getMeanWriteBytes());
+            boolean isTargetWarm = stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !status.isPreloading();
             // The remaining writes are all that delays an overdue switch, and the throttle reduces them.
             convergence.updateRates(
                     context.getNanoTime(),
                     getAppendedSequence(),
                     importedSequence,
-                    stream.isSaturated() || isSwitchOverdue());
+                    (isTargetWarm && stream.isSaturated()) || isSwitchOverdue());
         }
         if (isHandedOff()) {
             announcer.repeatNotice(target);
