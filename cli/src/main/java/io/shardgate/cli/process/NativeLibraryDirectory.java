@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Chooses the directory to which RocksDB, Netty and Snappy extract their native libraries. */
+/** Chooses the directory to which RocksDB, Zstandard, Netty and Snappy extract their native libraries. */
 final class NativeLibraryDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(NativeLibraryDirectory.class);
     private static final String PROPERTY_NAME = "java.io.tmpdir";
@@ -27,6 +27,8 @@ final class NativeLibraryDirectory {
         if (replacement != null && canHoldLibraries(replacement)) {
             LOGGER.info("{}={} is read-only or noexec; using {}", PROPERTY_NAME, temporaryDirectory, replacement);
             System.setProperty(PROPERTY_NAME, replacement.toString());
+            // zstd-jni would otherwise use the value that the JVM cached at its start.
+            System.setProperty("ZstdTempFolder", replacement.toString());
         } else {
             LOGGER.warn(
                     "No native library can be loaded: {}={} and dataDirectory={} are absent, read-only or noexec",
