@@ -41,6 +41,18 @@ to 11, and its one run on a new cluster had a write of 219 ms.
 After 25 s of load, the first move's slowest write was 72, 54, 59 and 33 ms with untaken branches compiled, and 1,855, 46, 874 and 29 ms with
 the default limits. The two outliers were on two machines at about the same time, and were not traced.
 
+## Classes generated by the codec
+
+A log of class loading showed 87 generated classes at the start of one source's first catch-up. Servers ran with
+`MethodHandle.CUSTOMIZE_THRESHOLD=-1` in order to prevent exactly that, but stack traces showed the JVM customizing the handles of
+`ComponentsCodec` regardless, apparently at their first call. The codec now uses reflection with the JVM's native accessors, and left the
+list of the most frequent generators. The first move's slowest write, in three alternating runs on each of two machines:
+
+| | Machine A, ms | Machine B, ms |
+|---|---|---|
+| Before | 54, 18, 39 | 69, 54, 54 |
+| After, with a few unrelated commits | 23, 34, 28 | 36, 39, 35 |
+
 ## Class archives
 
 The JVM ignores an archive of another JDK build, or of jars with other modification times. The launcher now compares a checksum of both, and

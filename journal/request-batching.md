@@ -43,6 +43,26 @@ little more. Coordinators take 20 µs of each figure instead of 10, and the comp
   latency showed no batching. The likely cause is that clients prefer the connection with the fewest pending calls, so a loop that batched
   alone lost its requests. The periods now follow the wall clock.
 
+With those periods and eight loops, one simultaneous pair took 236 µs with ticks and 269 without, at 0.9 and 0.8 ms more. Against 9a8acca,
+three pairs on another machine took 276, 281 and 295 µs against 240 to 244.
+
+## On 32 cores
+
+Three alternating runs on three groups and two routers with default options. 92ae396b has the new row layer, and the first `BatchingPolicy`.
+
+| | 9a8acca | 92ae396b |
+|---|---|---|
+| Saturation with moves: operations/s | 614,000 to 685,000 | 548,000 to 618,000 |
+| Per core-second | 35,000 to 38,200 | 29,100 to 31,900 |
+| Storage; routers, µs per operation | 16.2 to 17.8; 9.7 to 10.8 | 22.0 to 24.4; 8.9 to 9.6 |
+| Moves in those runs | 6 to 9 | 13 to 14 |
+| At 410,000/s with moves: read; write p99, ms | 5.1 to 10.5; 13 to 125 | 10.4 to 15.5; 20 to 37 |
+| At 19,200/s: per core-second | 5,100 to 5,230 | 4,380 to 4,620 |
+
+Ticks do not help a saturated loop: on 8 cores, one group took 23.4 and 22.5 µs with them, 21.9 and 21.7 without, and 9a8acca 16.1 and 15.1.
+The difference from 9a8acca is about 1 µs each in storage loops, apply threads, flushes and compilers, and 0.6 each in the collector, the router
+and the coordinators.
+
 ## Fewer router loops
 
 Plain `HGETALL` and `HINCRBY`, 85 to 15, from 256 unpipelined connections on two groups. One Valkey with `appendfsync always` took 15 to
@@ -54,10 +74,11 @@ Plain `HGETALL` and `HINCRBY`, 85 to 15, from 256 unpipelined connections on two
 | 8 loops, ticks | 83, 85 |
 | 8 loops, ticks, `LoopScaler` with a target utilization of 75% | 67, 81; later, with a profiler and the new row layer, 89, 93 |
 | 2 loops, the default on this machine | 59, 61 |
+| With the periods on the wall clock: 8 loops; 2 loops | 72; 69 |
 
 Assigning connections to few loops when they are accepted would be simpler, but a pool that connects while idle would then be limited to
 those loops. So idle connections migrate. Multiplexed ones do not: a busy one is never idle, and could not leave a saturated loop.
-Utilization includes waiting for a core and time spent on needlessly small batches, so the target was raised to 90%.
+Utilization includes waiting for a core and time spent on needlessly small batches, so the target was raised to 90%. That value was not measured.
 
 ## Replies and writes of 300 KB
 
