@@ -91,7 +91,7 @@ groups:
 
       - alert: ShardgateRefusals
         expr: |
-          sum by (reason) (rate(shardgate_router_refusals_total{reason=~"overloaded|disk_busy|throttled|stale_route"}[5m]))
+          sum by (reason) (rate(shardgate_router_refusals_total{reason=~"overloaded|expired|disk_busy|throttled|stale_route"}[5m]))
           / scalar(sum(rate(shardgate_router_request_duration_seconds_count[5m]))) > 0.01
         for: 10m
         labels: {severity: warning}

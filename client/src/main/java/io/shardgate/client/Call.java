@@ -91,14 +91,14 @@ final class Call<T extends @Nullable Object> {
     }
 
     /** {@code digits} is scratch space of at least 20 bytes. */
-    void encodeRequest(int callId, RespWriter output, byte[] digits, long nowNanos) {
+    void encodeRequest(int callId, RespWriter output, byte[] digits) {
         byte[][] arguments = command.data.arguments();
         output.writeArrayHeader(ENVELOPE_ARGUMENT_COUNT + (long) arguments.length)
                 .writeBulkString(CALL_NAME);
         writeDecimal(callId, output, digits);
         writeDecimal(sequence, output, digits);
         output.writeBulkString(command.isFresh ? TRUE : FALSE).writeBulkString(requestId);
-        writeDecimal(Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - nowNanos)), output, digits);
+        writeDecimal(Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime())), output, digits);
         for (byte[] argument : arguments) {
             output.writeBulkString(argument);
         }

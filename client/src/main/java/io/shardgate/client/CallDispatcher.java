@@ -341,7 +341,7 @@ final class CallDispatcher {
                 return 0;
             }
         }
-        return connection.writeCall(call, nowNanos);
+        return connection.writeCall(call);
     }
 
     private void sendBulkReads(long nowNanos) {
@@ -355,7 +355,7 @@ final class CallDispatcher {
             call.bulkBytes = replySizes.estimateBytes(call.shape);
             call.bulkSendNanos = nowNanos;
             bulkLimit.recordSend(call.bulkBytes, nowNanos);
-            connection.writeCall(call, nowNanos);
+            connection.writeCall(call);
             connection.flushOutput();
         }
     }

@@ -50,7 +50,7 @@ final class RouterConnection extends RespConnection {
     }
 
     /** Buffers the call until {@link #flushOutput}, and returns the number of buffered bytes. */
-    int writeCall(Call<?> call, long nowNanos) {
+    int writeCall(Call<?> call) {
         if (call.isFinished) {
             return getOutput().getSize();
         }
@@ -63,7 +63,7 @@ final class RouterConnection extends RespConnection {
         int callId = freeIds[pendingCount++];
         callsById[callId] = call;
         call.lastConnection = this;
-        call.encodeRequest(callId, getOutput(), digits, nowNanos);
+        call.encodeRequest(callId, getOutput(), digits);
         return getOutput().getSize();
     }
 
