@@ -9,16 +9,19 @@ import org.junit.jupiter.api.Test;
 class LoginBacklogTest {
     /** The router answers the first login only, and each purchase with the timeout that it carried. */
     @Test
+    @SuppressWarnings("FutureReturnValueIgnored") // These logins are never answered.
     void sendsPurchasesWithTheirDeadlineBesideMoreLoginsThanTheInFlightLimit() throws IOException {
         try (FakeRouter router = new FakeRouter(LoginBacklogTest::answerCall);
-                ShardgateClient client = ShardgateClient.connectToCluster(new ClientSettings(List.of(router.getAddress())).setMaxInFlightCount(4_000))) {
+                ShardgateClient client = ShardgateClient.connectToCluster(
+                        new ClientSettings(List.of(router.getAddress())).setMaxInFlightCount(4_000))) {
             Session session = client.createSession();
             session.executeCommand(Commands.getValue("{first}:inventory"));
             for (int batchIndex = 0; batchIndex < 50; batchIndex++) {
                 for (int index = 0; index < 100; index++) {
-                    var unused = session.submitCommand(Commands.getValue("{p" + index + "}:inventory"));
+                    session.submitCommand(Commands.getValue("{p" + index + "}:inventory"));
                 }
-                assertThat(session.executeCommand(Commands.incrementValue("gold", 1))).isBetween(1L, 10_000L);
+                assertThat(session.executeCommand(Commands.incrementValue("gold", 1)))
+                        .isBetween(1L, 10_000L);
             }
         }
     }

@@ -27,10 +27,6 @@ public enum TrafficClass {
         return (clientHash << CODE_BITS | code) & Integer.MAX_VALUE;
     }
 
-    public static boolean isSameClient(int flowId, int otherFlowId) {
-        return (flowId >>> CODE_BITS) == (otherFlowId >>> CODE_BITS);
-    }
-
     public boolean includesFlow(int flowId) {
         return (flowId & ((1 << CODE_BITS) - 1)) == code;
     }

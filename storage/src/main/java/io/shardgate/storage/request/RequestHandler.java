@@ -110,7 +110,6 @@ public final class RequestHandler {
     public void handleRequest(Peer router, DataRequest request) {
         Call call = new Call(router, request);
         call.recordArrival(context.getNanoTime());
-        writeContext.workers().recordArrival(call);
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (!responder.reserveMemory(call)) {

@@ -7,11 +7,8 @@ import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.FairQueue;
 import io.shardgate.protocol.admission.AdmissionLimits;
-import io.shardgate.protocol.admission.TrafficClass;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -34,9 +31,6 @@ final class WorkerQueues {
     /** What a command costs its flow besides the bytes that it reads. */
     private static final long TASK_COST_BYTES = AdmissionLimits.BULK_BYTES;
 
-    /** A cold login takes milliseconds of CPU time, so a job that ran more at once would take the event loops' cores. */
-    static final int MAX_SHARED_BULK_COUNT = 2;
-
     /** Lets one command use a worker thread. */
     final class Permit {
         final SizeClass sizeClass;
@@ -50,7 +44,6 @@ final class WorkerQueues {
         void releasePermit(long readBytes) {
             ClassQueue queue = queues.get(sizeClass.ordinal());
             queue.runningCount--;
-            queue.runningCountsByFlowId.computeIfPresent(flowId, (_, count) -> count == 1 ? null : count - 1);
             queue.tasks.chargeFlow(flowId, readBytes);
             startWaitingTasks(queue);
         }
@@ -64,7 +57,6 @@ final class WorkerQueues {
         /** The reads whose router was not writable at their turn. */
         final ArrayDeque<Task> blockedTasks = new ArrayDeque<>();
 
-        final Map<Integer, Integer> runningCountsByFlowId = new HashMap<>();
         int runningCount;
         boolean isStarting;
 
@@ -82,23 +74,9 @@ final class WorkerQueues {
     private final List<ClassQueue> queues =
             Stream.of(SizeClass.values()).map(ClassQueue::new).toList();
 
-    private int lastFlowId;
-
-    /** Until when the node counts as having several clients. */
-    private long sharedUntilNanos;
-
     WorkerQueues(Environment environment) {
-        sharedUntilNanos = environment.getNanoTime();
         this.environment = environment;
         retryTask = new CoalescedTask(environment, () -> queues.forEach(this::retryBlockedTasks));
-    }
-
-    /** Records any request, whether or not it needs a worker thread. */
-    void recordArrival(Call call) {
-        if (!TrafficClass.isSameClient(call.request.flowId(), lastFlowId)) {
-            lastFlowId = call.request.flowId();
-            sharedUntilNanos = call.readNanos + AdmissionLimits.MAX_BURST_NANOS;
-        }
     }
 
     /** Runs one of the two actions, possibly later. After {@code start}, the caller must release its permit. */
@@ -127,12 +105,6 @@ final class WorkerQueues {
                         && environment.getNanoTime() - queue.tasks.getNext().addedNanos > MAX_BURST_NANOS);
     }
 
-    private boolean isFlowAtLimit(ClassQueue queue, int flowId) {
-        return TrafficClass.BULK.includesFlow(flowId)
-                && queue.runningCountsByFlowId.getOrDefault(flowId, 0) >= MAX_SHARED_BULK_COUNT
-                && sharedUntilNanos - environment.getNanoTime() > 0;
-    }
-
     private void retryBlockedTasks(ClassQueue queue) {
         queue.blockedTasks.forEach(queue::addTask);
         queue.blockedTasks.clear();
@@ -145,7 +117,7 @@ final class WorkerQueues {
             return;
         }
         queue.isStarting = true;
-        while (queue.tasks.skipPausedFlows(flowId -> isFlowAtLimit(queue, flowId))) {
+        while (!queue.tasks.isEmpty()) {
             Task task = queue.tasks.getNext();
             long nowNanos = environment.getNanoTime();
             if (task.call.isExpired(nowNanos)) {
@@ -159,7 +131,6 @@ final class WorkerQueues {
                 retryTask.scheduleRun(MILLISECOND);
             } else {
                 queue.runningCount++;
-                queue.runningCountsByFlowId.merge(task.call.request.flowId(), 1, Integer::sum);
                 queue.tasks
                         .removeNext(TASK_COST_BYTES)
                         .start

@@ -8,10 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
-import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
-import io.shardgate.core.runtime.Peer;
-import io.shardgate.protocol.admission.TrafficClass;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -73,37 +70,6 @@ class WorkerQueuesTest {
         assertThat(refusals).containsExactly(RefusalReason.DISK_BUSY);
         submitTasks(1, SizeClass.ORDINARY);
         assertThat(refusals).hasSize(1);
-    }
-
-    @Test
-    void limitsTheLoginsOfOneClientOnlyBesideAnotherClient() {
-        Call login = createRead(TrafficClass.BULK.createFlowId(1));
-        Call otherLogin = createRead(TrafficClass.BULK.createFlowId(2));
-        queues.recordArrival(login);
-        queues.recordArrival(otherLogin);
-        for (int i = 0; i < 10; i++) {
-            queues.submitTask(login, SizeClass.ORDINARY, this::startTask, refusals::add);
-        }
-        queues.submitTask(otherLogin, SizeClass.ORDINARY, this::startTask, refusals::add);
-        assertThat(startedCount).isEqualTo(WorkerQueues.MAX_SHARED_BULK_COUNT + 1);
-
-        nowNanos += 4 * MAX_BURST_NANOS;
-        finishTasks(1);
-        assertThat(startedCount).isEqualTo(11);
-    }
-
-    private static Call createRead(int flowId) {
-        Peer writableRouter = new Peer() {
-            @Override
-            public void sendMessage(Message message) {}
-
-            @Override
-            public boolean isWritable() {
-                return true;
-            }
-        };
-        return new Call(
-                writableRouter, new DataRequest(0, 0, 0, 0, 0, 0, false, null, new byte[0][], 0, 0, false, flowId, 0));
     }
 
     private void submitTasks(int taskCount, SizeClass sizeClass) {
