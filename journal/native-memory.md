@@ -71,5 +71,22 @@ players, and then one applied a million purchases. Three alternating runs:
 | jemalloc 5.3 | 642, 791, 726 | 19.4, 21.7, 21.1 | 521 to 526; 539 to 605 |
 | mimalloc 2.0 | 647, 723, 695 | 19.6, 21.8, 20.8 | 445 to 453; 542 to 553 |
 
-None gains, so one arena stays and the package needs no further native library. A player is now about 25 rows instead of 1,900, and
-`malloc` with `free` has about 6% of its read. More than 4 cores were not measured.
+That looked like no gain, which was wrong. On 8 cores, with 194 MiB for RocksDB and 300 MB of tables, the lock more than halved the reads:
+
+| Allocator | Players read each second | CPU of each, µs | Anonymous RSS, MB |
+|---|---|---|---|
+| glibc, 1 arena | 3,792, 3,548, 2,746 | 1,260 to 1,383 | 273 to 280 |
+| glibc, 8 arenas | 8,650, 8,829, 8,692 | 781 to 808 | 315 to 345 |
+| jemalloc | 9,343, 8,657, 9,200 | 772 to 809 | 344 to 350 |
+| mimalloc | 8,813, 8,929, 9,009 | 785 to 820 | 321 to 344 |
+
+Neither library beats glibc with more arenas by much, so none is packaged. A whole cluster with real players and `--memory` of 1,536 MiB
+on one 8-core machine, one run each:
+
+| Arenas | Operations per core-second | CPU of a cold login | Peak RSS of the nodes, MiB |
+|---|---|---|---|
+| 1 | 9,750 | 3.43 ms | 1,673 to 1,688 |
+| 8 | 10,473 | 3.08 ms | 1,692 to 1,740 |
+
+One arena stays, because these nodes exceed `--memory` by a tenth even with it. That excess has not been attributed. Once the record
+cache leaves room for it and for about 50 MiB more, `MALLOC_ARENA_MAX=8` should be the default.
