@@ -59,18 +59,32 @@ The quick `failover` test does not reproduce the slow recovery after a kill: 9a8
 Three 4-core virtual machines store, and a fourth has the generator and the router. Each server has 1.5 GiB and 660 MiB of page cache, for
 12.9 GB. Each column is one run with 45 s of saturation, which is short for steady compaction. The machines had up to 28% steal time.
 
-| | 9a8acca | Kvrocks, durable | Kvrocks, asynchronous | MongoDB |
-|---|---|---|---|---|
-| Operations/s | 55,400 | 6,100 | 12,300 | 2,400 |
-| Per core-second | 6,700 | 2,500 | 4,200 | 460 |
-| Purchases/s | 11,400 | 2,100 | 5,700 | 800 |
-| Login p99, cached and cold, ms | 73, 53 | | 54, 72 | 51, 42 |
-| CPU of a cold login, ms | 6.4 | | 5.1 | 2.3 |
-| Tables, GB | 6.6 | 5.0 | 5.0 | 7.3 |
-| Bulk load, MB/s | 23 | | 36 | 55 |
-| Bytes written per operation | 460 | 940 | 400 | 36,000 |
+| | 9a8acca | Kvrocks, durable | Kvrocks, asynchronous | MongoDB | 324f476d |
+|---|---|---|---|---|---|
+| Operations/s | 55,400 | 6,100 | 12,300 | 2,400 | 63,100 |
+| Per core-second | 6,700 | 2,500 | 4,200 | 460 | 8,000 |
+| Purchases/s | 11,400 | 2,100 | 5,700 | 800 | 31,700 |
+| Login p99, cached and cold, ms | 73, 53 | | 54, 72 | 51, 42 | 42, 105 |
+| CPU of a cold login, ms | 6.4 | | 5.1 | 2.3 | 5.2 |
+| Tables, GB | 6.6 | 5.0 | 5.0 | 7.3 | 3.2 |
+| Bulk load, MB/s | 23 | | 36 | 55 | 47 |
+| Bytes written per operation | 460 | 940 | 400 | 36,000 | 770 |
 
 A first asynchronous run of Kvrocks, directly after its load, with 8 workers and `async_io`, reached only 6,500 operations/s. The table has 4
 workers (16 for durable writes) and no `async_io`; the three changes were not separated. MongoDB used Snappy and one document for each player.
 Several documents, and Zstandard on either peer, were not tried. Only the durable Kvrocks run had its history checked; it was valid.
 
+The first version of the new row layer, f9783af4, ran alternately with 9a8acca on four other machines: 2 GiB for 17.2 GB, 60 s of
+saturation, two runs each, histories not checked. A checked run of 13.9 million operations on one machine was valid.
+
+| | 9a8acca | f9783af4 |
+|---|---|---|
+| Operations/s | 69,200; 50,100 | 67,900; 61,900 |
+| Per core-second | 7,870; 6,450 | 9,080; 8,150 |
+| Purchases/s | 14,400; 17,500 | 28,100; 24,700 |
+| Cached login p99, ms | 80; 51 | 27; 27 |
+| Cold login p99, ms | 134; 60 | 43; 34 |
+| CPU of a cold login, ms | 8.0; 8.2 | 4.3; 4.3 |
+| Tables, GB | 8.8; 9.0 | 4.2; 4.4 |
+| Bulk load, MB/s, and its timeouts | 32, 672 | 63, 1 |
+| Bytes written per operation | 600; 390 | 800; 880 |
