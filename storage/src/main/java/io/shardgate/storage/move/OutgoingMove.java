@@ -129,13 +129,14 @@ final class OutgoingMove {
                             context.primary().getMedianCommitLatencyNanos(),
                             requireNonNull(status).medianCommitLatencyNanos(),
                             convergence.getWritesPerSecond() * stream.getMeanWriteBytes());
-            boolean isTargetWarm = stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !status.isPreloading();
+            boolean isDrainRateStable = plan.catchUpBytesPerSecond() > 0
+                    || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !status.isPreloading());
             // The remaining writes are all that delays an overdue switch, and the throttle reduces them.
             convergence.updateRates(
                     context.getNanoTime(),
                     getAppendedSequence(),
                     importedSequence,
-                    (isTargetWarm && stream.isSaturated()) || isSwitchOverdue());
+                    (isDrainRateStable && stream.isSaturated()) || isSwitchOverdue());
         }
         if (isHandedOff()) {
             announcer.repeatNotice(target);
