@@ -11,9 +11,29 @@ public final class Slots {
     private Slots() {}
 
     public static int computeSlot(byte[] key) {
+        int start = findByte(key, '{', 0) + 1;
+        int end = findByte(key, '}', start);
+        boolean hasHashTag = end > start && end < key.length;
+        return hasHashTag ? computeRangeSlot(key, start, end) : computeRangeSlot(key, 0, key.length);
+    }
+
+    /** Returns the slot of a result of {@link #getHashTag}. */
+    public static int computeTagSlot(byte[] hashTag) {
+        return computeRangeSlot(hashTag, 0, hashTag.length);
+    }
+
+    /** The lookups for four bytes are independent, so they take little longer than that for one. */
+    private static int computeRangeSlot(byte[] bytes, int start, int end) {
         int crc = 0;
-        for (byte next : getHashTag(key)) {
-            crc = ((crc << 8) ^ CRC16_TABLE[((crc >>> 8) ^ next) & 0xFF]) & 0xFFFF;
+        int index = start;
+        for (; index + 4 <= end; index += 4) {
+            crc = CRC16_TABLE[0x300 | (((crc >>> 8) ^ bytes[index]) & 0xFF)]
+                    ^ CRC16_TABLE[0x200 | ((crc ^ bytes[index + 1]) & 0xFF)]
+                    ^ CRC16_TABLE[0x100 | (bytes[index + 2] & 0xFF)]
+                    ^ CRC16_TABLE[bytes[index + 3] & 0xFF];
+        }
+        for (; index < end; index++) {
+            crc = ((crc << 8) ^ CRC16_TABLE[((crc >>> 8) ^ bytes[index]) & 0xFF]) & 0xFFFF;
         }
         return crc & (SLOT_COUNT - 1);
     }
@@ -46,14 +66,18 @@ public final class Slots {
         return index;
     }
 
+    /** Element {@code 256 * n + b} is the CRC of the byte {@code b} and {@code n} zero bytes. */
     private static int[] createCrc16Table() {
-        int[] table = new int[256];
-        for (int i = 0; i < table.length; i++) {
+        int[] table = new int[4 * 256];
+        for (int i = 0; i < 256; i++) {
             int crc = i << 8;
             for (int bit = 0; bit < 8; bit++) {
                 crc = (crc << 1) ^ ((crc & 0x8000) != 0 ? 0x1021 : 0);
             }
             table[i] = crc & 0xFFFF;
+        }
+        for (int i = 256; i < table.length; i++) {
+            table[i] = ((table[i - 256] << 8) ^ table[table[i - 256] >>> 8]) & 0xFFFF;
         }
         return table;
     }

@@ -24,7 +24,7 @@ public final class RequestKeys {
     static byte[] createExpiringKey(Uuid requestId, byte[] hashTag, long tagHash) {
         return ByteBuffer.allocate(EXPIRING_KEY_BYTES)
                 .put(RowTables.EXPIRING_REQUESTS)
-                .putLong(requestId.getTimeMillis() << Uuid.TIME_SHIFT | Slots.computeSlot(hashTag))
+                .putLong(requestId.getTimeMillis() << Uuid.TIME_SHIFT | Slots.computeTagSlot(hashTag))
                 .putLong(SipHash.computeHash(tagHash, createAnnotationKey(requestId)))
                 .array();
     }

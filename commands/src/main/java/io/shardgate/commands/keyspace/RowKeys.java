@@ -20,12 +20,13 @@ public final class RowKeys {
         byte[] hashTag = Slots.getHashTag(key);
         long keyHash = SipHash.computeHash(key);
         long tagHash = hashTag.length == key.length ? keyHash : SipHash.computeHash(hashTag);
-        return ScanCursors.computePosition(Slots.computeSlot(hashTag), tagHash, keyHash);
+        return ScanCursors.computePosition(Slots.computeTagSlot(hashTag), tagHash, keyHash);
     }
 
     /** Returns the first position of the keys of {@code hashTag}, or with {@code isLast} the last one. */
     public static long computeTagPosition(byte[] hashTag, boolean isLast) {
-        return ScanCursors.computePosition(Slots.computeSlot(hashTag), SipHash.computeHash(hashTag), isLast ? -1 : 0);
+        return ScanCursors.computePosition(
+                Slots.computeTagSlot(hashTag), SipHash.computeHash(hashTag), isLast ? -1 : 0);
     }
 
     /** Returns the unsigned position of a field in the order of {@code HSCAN}. */

@@ -21,6 +21,7 @@ public record FieldRecord(ByteBuffer bytes) {
     public static final int HEADER_OFFSET = 16;
 
     private static final int LENGTH_MASK = (1 << 20) - 1;
+    private static final int SMALL_ROW_BYTES = 2048;
     private static final long NOT_FOUND = -1;
 
     /** Returns a record without a header and fields that can grow by {@code freeBytes}. */
@@ -63,9 +64,9 @@ public record FieldRecord(ByteBuffer bytes) {
         return Field.decodeEntries(bytes, getBodyStart(), getBodyEnd());
     }
 
-    /** Returns whether the fragments that were appended to the stored row have reached half the size of its content. */
+    /** Returns whether the fragments that were appended to the stored row exceed a small row's content, or about half of a page's. */
     public boolean isRewriteDue() {
-        return bytes.getInt(DELTA_BYTES_OFFSET) > getBodyEnd() / 2;
+        return bytes.getInt(DELTA_BYTES_OFFSET) > Math.min(getBodyEnd(), (getBodyEnd() + SMALL_ROW_BYTES) / 2);
     }
 
     /** Notes that the result of {@link #encodeRow} replaces the stored row. */

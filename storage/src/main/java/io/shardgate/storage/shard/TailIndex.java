@@ -1,7 +1,5 @@
 package io.shardgate.storage.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.storage.cache.HeadFilter;
@@ -18,17 +16,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class TailIndex {
     private static final int BUCKET_COUNT = 4096;
+    private static final int HASH_BIT_COUNT = 8 * BUCKET_COUNT;
     /** A segment retains its changes until the last of them is stored. */
     private static final int MAX_SEGMENT_BYTES = 1 << 20;
 
     private static final class Segment {
         final @Nullable TailChange[] buckets = new TailChange[BUCKET_COUNT];
 
+        /** A bit for each change, so that the lookup of an unchanged row usually follows no pointer. */
+        final long[] hashBits = new long[HASH_BIT_COUNT / Long.SIZE];
+
         @Nullable
         TailChange newest;
 
+        long lastSequence;
         int changeCount;
         long byteCount;
+        boolean isSealed;
     }
 
     /** Oldest first. Each array is immutable. */
@@ -43,7 +47,10 @@ final class TailIndex {
 
     TailChange addChange(byte[] key, long sequence, RowChange change) {
         Segment segment = segments.length == 0 ? null : segments[segments.length - 1];
-        if (segment == null || segment.changeCount == BUCKET_COUNT || segment.byteCount >= MAX_SEGMENT_BYTES) {
+        if (segment == null
+                || segment.isSealed
+                || segment.changeCount == BUCKET_COUNT
+                || segment.byteCount >= MAX_SEGMENT_BYTES) {
             segment = new Segment();
             segments = Arrays.copyOf(segments, segments.length + 1);
             segments[segments.length - 1] = segment;
@@ -53,17 +60,26 @@ final class TailIndex {
         TailChange added = new TailChange(key, keyHash, sequence, change, segment.buckets[bucket], segment.newest);
         if (change.kind() != RowChange.Kind.DISCARD_RANGE) {
             segment.buckets[bucket] = added;
+            segment.hashBits[getHashBit(keyHash) / Long.SIZE] |= 1L << getHashBit(keyHash);
         }
         segment.newest = added;
+        segment.lastSequence = sequence;
         segment.changeCount++;
         segment.byteCount += change.value().length;
         return added;
     }
 
+    /** Puts later changes into a new segment, so that the present ones are freed, and cost no collection, once they are stored. */
+    void sealSegment() {
+        if (segments.length > 0) {
+            segments[segments.length - 1].isSealed = true;
+        }
+    }
+
     /** Frees some of the changes up to {@code sequence}. */
     void removeChangesUpTo(long sequence) {
         int removedCount = 0;
-        while (removedCount < segments.length && requireNonNull(segments[removedCount].newest).sequence <= sequence) {
+        while (removedCount < segments.length && segments[removedCount].lastSequence <= sequence) {
             removedCount++;
         }
         segments = Arrays.copyOfRange(segments, removedCount, segments.length);
@@ -76,7 +92,10 @@ final class TailIndex {
     List<TailChange> listChanges(
             byte[] key, long keyHash, long afterSequence, long sequence, Predicate<TailChange> isLast) {
         List<TailChange> changes = List.of();
-        for (int i = segments.length - 1; i >= 0 && requireNonNull(segments[i].newest).sequence > afterSequence; i--) {
+        for (int i = segments.length - 1; i >= 0 && segments[i].lastSequence > afterSequence; i--) {
+            if ((segments[i].hashBits[getHashBit(keyHash) / Long.SIZE] & 1L << getHashBit(keyHash)) == 0) {
+                continue;
+            }
             TailChange next = segments[i].buckets[(int) keyHash & (BUCKET_COUNT - 1)];
             for (; next != null && next.sequence > afterSequence; next = next.olderInBucket) {
                 if (next.keyHash == keyHash && next.sequence <= sequence && Arrays.equals(next.key, key)) {
@@ -116,5 +135,9 @@ final class TailIndex {
         }
         Collections.reverse(changes);
         return changes;
+    }
+
+    private static int getHashBit(long keyHash) {
+        return (int) (keyHash >>> Integer.SIZE) & (HASH_BIT_COUNT - 1);
     }
 }

@@ -128,6 +128,7 @@ final class WriteBack {
             return;
         }
         isWriting = true;
+        tail.getIndex().sealSegment();
         handle.runTask(WorkerLane.APPLY, store -> Optional.of(writeBatch(store, batch)), snapshot -> {
             isWriting = false;
             snapshot.ifPresent(rows -> finishBatch(batch, rows));
