@@ -50,6 +50,14 @@ public final class RecordCache {
     private static final int MAX_ACTIVE_EPOCHS = EPOCHS_PER_LAP / 2;
 
     private static final int ACTIVE_EPOCH_HALVINGS = 4;
+
+    /** Whole loads shorten the laps, so a hash tag that returns within this many may have been active all the time. */
+    private static final int REMEMBERED_LAPS = 16;
+
+    /** Such a hash tag is loaded whole again only if this many hits have paid for it. */
+    private static final int HITS_PER_RELOAD = 128;
+
+    private static final int MAX_HIT_CREDIT = 256 * HITS_PER_RELOAD;
     /** Eviction starts when only this part of the ring is free. */
     private static final int RESERVE_DIVISOR = 16;
     /** Each appended byte lets the eviction examine up to this many, which spreads its work evenly. */
@@ -67,13 +75,14 @@ public final class RecordCache {
     private final long maxRecordCount;
     /** The epoch of the last use of each hash tag, or row without one. A collision only retains more. */
     private final short[] tagEpochs;
-    /** The elements of {@link #tagEpochs} whose hash tag has lost a record within a lap of a use. */
-    private final BitSet evictedActiveTags;
+    /** The elements of {@link #tagEpochs} whose hash tag has lost a record since it was last loaded whole. */
+    private final BitSet evictedTags;
 
     // The positions count all bytes that were ever appended, and an address is a position modulo the capacity.
     private long oldestPosition;
     private long endPosition;
     private short epoch;
+private int hitCredit;
 
     public RecordCache(long capacityBytes, IntFunction<ByteBuffer> allocator, Worker worker) {
         ring = new SegmentRing(capacityBytes, allocator, worker);
@@ -81,7 +90,7 @@ public final class RecordCache {
         maxRecordCount = this.capacityBytes / MIN_BYTES_PER_RECORD;
         index = new RecordIndex(maxRecordCount);
         tagEpochs = new short[Integer.highestOneBit(Math.clamp(this.capacityBytes / BYTES_PER_TAG_SLOT, 1, 1 << 30))];
-        evictedActiveTags = new BitSet(tagEpochs.length);
+        evictedTags = new BitSet(tagEpochs.length);
         Arrays.fill(tagEpochs, (short) -EPOCHS_PER_LAP);
     }
 
@@ -110,11 +119,15 @@ public final class RecordCache {
      */
     public boolean recordMiss(int replicaId, byte[] key) {
         int tagSlot = getTagSlot(replicaId, key, 0);
-        if (getIdleEpochs(tagSlot) >= EPOCHS_PER_LAP) {
-            evictedActiveTags.clear(tagSlot);
+        int idleEpochs = getIdleEpochs(tagSlot);
+        if (idleEpochs >= REMEMBERED_LAPS * EPOCHS_PER_LAP) {
+            evictedTags.clear(tagSlot);
+        } else if (idleEpochs >= EPOCHS_PER_LAP && evictedTags.get(tagSlot) && hitCredit >= HITS_PER_RELOAD) {
+            hitCredit -= HITS_PER_RELOAD;
+            evictedTags.clear(tagSlot);
         }
         tagEpochs[tagSlot] = epoch;
-        return evictedActiveTags.get(tagSlot);
+        return evictedTags.get(tagSlot);
     }
 
     /** Returns a prefetcher, which the caller can reuse. */
@@ -185,6 +198,7 @@ public final class RecordCache {
     }
 
     private void markUsed(ByteBuffer segment, int offset) {
+hitCredit = Math.min(hitCredit + 1, MAX_HIT_CREDIT);
         segment.put(offset + IDLE_LAPS_OFFSET, (byte) 0);
         tagEpochs[segment.getInt(offset + TAG_SLOT_OFFSET)] = epoch;
     }
@@ -271,8 +285,8 @@ public final class RecordCache {
                         .put(ring.getOffset(newAddress), segment, offset, entryBytes)
                         .put(ring.getOffset(newAddress) + IDLE_LAPS_OFFSET, (byte) (idleLaps + 1));
                 index.addAddress(segment.getLong(offset + HASH_OFFSET), newAddress);
-            } else if (getIdleEpochs(tagSlot) < EPOCHS_PER_LAP) {
-                evictedActiveTags.set(tagSlot);
+            } else {
+                evictedTags.set(tagSlot);
             }
             freeEntry(address);
         }
