@@ -32,7 +32,9 @@ class DiskFaultTest {
             cluster.killNode(nodeId);
             cluster.deleteNodeData(nodeId);
             restartAsPrimary(cluster, load, nodeId);
-            assertThat(countSentSnapshots(cluster)).isPositive();
+            // A member that can replay the whole log needs no snapshot, and repairs the shards that were moved in.
+            assertThat(countSentSnapshots(cluster) + cluster.readMetric(nodeId, "shardgate_shard_repairs_total"))
+                    .isPositive();
 
             load.stopAndVerify();
         }

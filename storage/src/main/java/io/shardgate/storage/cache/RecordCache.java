@@ -82,7 +82,7 @@ public final class RecordCache {
     private long oldestPosition;
     private long endPosition;
     private short epoch;
-private int hitCredit;
+    private int hitCredit;
 
     public RecordCache(long capacityBytes, IntFunction<ByteBuffer> allocator, Worker worker) {
         ring = new SegmentRing(capacityBytes, allocator, worker);
@@ -198,7 +198,7 @@ private int hitCredit;
     }
 
     private void markUsed(ByteBuffer segment, int offset) {
-hitCredit = Math.min(hitCredit + 1, MAX_HIT_CREDIT);
+        hitCredit = Math.min(hitCredit + 1, MAX_HIT_CREDIT);
         segment.put(offset + IDLE_LAPS_OFFSET, (byte) 0);
         tagEpochs[segment.getInt(offset + TAG_SLOT_OFFSET)] = epoch;
     }
