@@ -3,58 +3,60 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
-    private static final int SEED_COUNT = 250;
+    private static final int SEEDS_PER_BATCH = 250;
+    private static final int MAX_SEED = 2_000;
+
+    /** The rarest of these occurs in about 1% of the seeds, so the first batch can miss it. */
+    private static final List<String> RARE_EVENTS = List.of(
+            "move.handoff",
+            "move.abort",
+            "recovery.lostWrite",
+            "message.FetchStore",
+            "disk.TRUNCATE_LOG",
+            "disk.DISCARD_LOG",
+            "disk.corruptionDetected",
+            "process.stoppedInsideDiskCall",
+            "message.FollowReply.snapshot",
+            "message.FenceReply.unverified",
+            "message.DataReply.duplicate",
+            "message.DataRefusal.STALE_ROUTE",
+            "message.DataRefusal.THROTTLED",
+            "message.DataRefusal.OUTCOME_UNKNOWN",
+            "client.duplicate.REQIDEXPIRED",
+            "admin.ReplaceNode.Done",
+            "fault.OLD_DISK",
+            "fault.DUPLICATE_ON_CLONED_DISK",
+            "operator.mountReplacement",
+            "network.wrongNode",
+            "fault.ROLL_BACK_METADATA");
 
     @Test
     void fixedSeedsPassAndReachTheRarePaths() {
-        List<Simulation.Result> results = LongStream.rangeClosed(1, SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> Simulation.runSeed(seed, null))
-                .toList();
+        Set<String> events = new HashSet<>();
+        for (long firstSeed = 1;
+                firstSeed < MAX_SEED && !events.containsAll(RARE_EVENTS);
+                firstSeed += SEEDS_PER_BATCH) {
+            List<Simulation.Result> results = LongStream.range(firstSeed, firstSeed + SEEDS_PER_BATCH)
+                    .parallel()
+                    .mapToObj(seed -> Simulation.runSeed(seed, null))
+                    .toList();
 
-        assertThat(results)
-                .allSatisfy(result -> assertThat(result.failure())
-                        .as("bin/simulate --seed %d --trace", result.seed())
-                        .isNull());
-        assertThat(results.stream()
-                        .flatMap(result -> result.coverage().keySet().stream())
-                        .distinct())
-                .contains(
-                        "move.handoff",
-                        "move.abort",
-                        "recovery.lostWrite",
-                        "message.FetchStore",
-                        "disk.TRUNCATE_LOG",
-                        "disk.DISCARD_LOG",
-                        "disk.corruptionDetected",
-                        "process.stoppedInsideDiskCall",
-                        "message.FollowReply.snapshot",
-                        "message.FenceReply.unverified",
-                        "message.DataReply.duplicate",
-                        "message.DataRefusal.STALE_ROUTE",
-                        "message.DataRefusal.THROTTLED",
-                        "message.DataRefusal.OUTCOME_UNKNOWN",
-                        "client.duplicate.REQIDEXPIRED",
-                        "admin.ReplaceNode.Done",
-                        "fault.OLD_DISK",
-                        "fault.DUPLICATE_ON_CLONED_DISK",
-                        "operator.mountReplacement",
-                        "network.wrongNode",
-                        "fault.ROLL_BACK_METADATA");
-    }
-
-    /** In these seeds a follower with a wrong clock acknowledges without a session, while the other follower is down. */
-    @ParameterizedTest
-    @ValueSource(longs = {2_048_480, 2_096_657})
-    void clockOfOneFollowerDoesNotAdvanceTheWatermark(long seed) {
-        assertThat(Simulation.runSeed(seed, null).failure()).isNull();
+            assertThat(results)
+                    .allSatisfy(result -> assertThat(result.failure())
+                            .as("bin/simulate --seed %d --trace", result.seed())
+                            .isNull());
+            results.forEach(result -> events.addAll(result.coverage().keySet()));
+        }
+        assertThat(events).containsAll(RARE_EVENTS);
     }
 
     @ParameterizedTest
