@@ -30,7 +30,9 @@ fresh reads/s. Its normal write p99 was 11 to 20 ms, and its read p99 9 to 18 ms
 | 10% packet loss, two trials | 2.4 and 2.7 s | 11 to 24 ms, and 54 ms in one window |
 | 100 ms of delay, three trials | 0.8 to 0.9 s | 14 to 22 ms |
 
-Blocked table files are covered by the simulator only.
+On one machine, a primary with 30,000 purchases/s that was stopped for half of every 20 ms was replaced after 2.3 s, and the queue was
+gone a second later. On the separate machines, one that was stopped for a third of the time stayed: it lost 17% of its throughput, and the
+probe's write p99 went from 27-32 to 33-36 ms. Blocked table files are covered by the simulator only.
 
 ## What failed
 
