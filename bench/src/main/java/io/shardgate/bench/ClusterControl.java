@@ -43,6 +43,13 @@ public interface ClusterControl extends AutoCloseable {
     @Override
     void close();
 
+    /** Opens the cluster that the command line names. */
+    interface Opener {
+        /** Returns null if the command line names no cluster. */
+        @Nullable
+        ClusterControl openCluster() throws IOException;
+    }
+
     enum Role {
         COORDINATOR,
         STORAGE,

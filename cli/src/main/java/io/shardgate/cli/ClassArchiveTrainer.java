@@ -1,5 +1,7 @@
 package io.shardgate.cli;
 
+import io.shardgate.cli.process.Logging;
+
 import io.shardgate.cli.local.ClusterLayout;
 import io.shardgate.cli.process.JvmOptions;
 import io.shardgate.server.ServerProcess;
@@ -39,7 +41,7 @@ public final class ClassArchiveTrainer {
     private ClassArchiveTrainer() {}
 
     public static void main(String[] arguments) throws IOException {
-        ShardgateCommand.executeCommandLine("--help");
+        new ShardgateCommand().executeCommandLine("--help");
         JsonMapper mapper = JsonMapper.shared();
         mapper.readValue(mapper.valueToTree(new ClusterLayout(1, 1, 1, 1)).toPrettyString(), ClusterLayout.class);
         Logging.configureServerLog(null, Level.ERROR);

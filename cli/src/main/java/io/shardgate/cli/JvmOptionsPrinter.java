@@ -1,5 +1,7 @@
 package io.shardgate.cli;
 
+import io.shardgate.cli.text.CliException;
+
 import io.shardgate.cli.process.JvmOptions;
 import io.shardgate.cli.process.ResourceOptions;
 import io.shardgate.cli.process.Role;
@@ -25,7 +27,7 @@ public final class JvmOptionsPrinter {
         try {
             new CommandLine(options).setUnmatchedArgumentsAllowed(true).parseArgs(arguments);
             return JvmOptions.listServerOptions(role, options.resolveResources(role));
-        } catch (CommandLine.ParameterException | CommandException exception) {
+        } catch (CommandLine.ParameterException | CliException exception) {
             // The command itself reports the invalid option.
             return JvmOptions.listServerOptions(role, new ResourceOptions().resolveResources(role));
         }

@@ -1,5 +1,7 @@
 package io.shardgate.cli;
 
+import io.shardgate.cli.text.CliException;
+
 import io.shardgate.bench.ByteSize;
 import io.shardgate.cli.admin.BalancerCommand;
 import io.shardgate.cli.admin.BenchCommands;
@@ -10,7 +12,7 @@ import io.shardgate.cli.admin.MoveCommand;
 import io.shardgate.cli.admin.NodeCommand;
 import io.shardgate.cli.admin.PoolCommand;
 import io.shardgate.cli.admin.StatusCommand;
-import io.shardgate.cli.local.ClusterCommand;
+import io.shardgate.cli.admin.ClusterCommand;
 import io.shardgate.cli.local.DemoCommand;
 import io.shardgate.cli.process.ServerCommand;
 import io.shardgate.cli.text.ProgressLine;
@@ -47,7 +49,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         sortSynopsis = false,
         abbreviateSynopsis = true,
         usageHelpWidth = 100)
-public final class ShardgateCommand implements CommandLine.IVersionProvider {
+public final class ShardgateCommand implements CommandLine.IVersionProvider, DemoCommand.CommandLineExecutor {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
@@ -70,17 +72,17 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider {
         // Otherwise numbers in file names, logs and reports would have the digits of the user's locale, in libraries
         // too.
         Locale.setDefault(Locale.ROOT);
-        System.exit(executeCommandLine(arguments));
+        System.exit(new ShardgateCommand().executeCommandLine(arguments));
     }
 
-    /** Returns the exit code. */
-    public static int executeCommandLine(String... arguments) {
+    @Override
+    public int executeCommandLine(String... arguments) {
         // Reflecting over the other subcommands would add to the startup time of every command.
         List<Class<?>> namedCommands = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
-        CommandLine commandLine = new CommandLine(new ShardgateCommand());
+        CommandLine commandLine = new CommandLine(this);
         (namedCommands.isEmpty() ? SUBCOMMANDS : namedCommands).forEach(commandLine::addSubcommand);
         return commandLine
                 .setExpandAtFiles(false)
@@ -137,7 +139,7 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider {
         switch (exception) {
             // Its message is only the file's name.
             case FileSystemException _ -> command.getErr().println("shardgate: " + exception);
-            case CommandException _,
+            case CliException _,
                     UnsupportedFormatException _,
                     IllegalArgumentException _,
                     IOException _,

@@ -12,7 +12,7 @@ import picocli.CommandLine.ExitCode;
 class ShardgateCommandTest {
     @Test
     void refusesAnOptionBeforeItsSubcommand() {
-        assertThat(ShardgateCommand.executeCommandLine("move", "--json", "list"))
+        assertThat(new ShardgateCommand().executeCommandLine("move", "--json", "list"))
                 .isEqualTo(ExitCode.USAGE);
     }
 
@@ -24,7 +24,7 @@ class ShardgateCommandTest {
 
         // Without the check, the invalid port fails the command after it has created the directory.
         int exitCode =
-                ShardgateCommand.executeCommandLine("cluster", "up", "--base-port=0", "--dir=" + directory, option);
+                new ShardgateCommand().executeCommandLine("cluster", "up", "--base-port=0", "--dir=" + directory, option);
 
         assertThat(exitCode).isEqualTo(ExitCode.SOFTWARE);
         assertThat(directory).doesNotExist();

@@ -35,14 +35,14 @@ final class MongoCluster extends PeerCluster {
             initiateReplicaSet(GROUP_PREFIX + groupId, listMembers(groupId));
         }
         for (Node router : listNodes("router")) {
-            waitUntil(
+            POLLER.waitUntil(
                     router.id() + " answers",
                     () -> !runCommand(router, new Document("ping", 1)).isEmpty());
         }
         runCommand(getRouter(), new Document("balancerStop", 1));
         for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
             List<Node> members = listMembers(groupId);
-            waitUntil(
+            POLLER.waitUntil(
                     "groupId=" + groupId + " has a primary",
                     () -> members.stream().anyMatch(this::isPrimary));
             String seed = GROUP_PREFIX + groupId + "/" + findPrimary(groupId).address();

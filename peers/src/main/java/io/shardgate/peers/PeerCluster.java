@@ -1,5 +1,6 @@
 package io.shardgate.peers;
 
+import io.shardgate.bench.Poller;
 import io.shardgate.bench.ClusterControl;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,8 +17,7 @@ abstract class PeerCluster implements ClusterControl {
     static final int GROUP_COUNT = 3;
     static final int SHARD_COUNT = 24;
 
-    private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    static final Poller POLLER = new Poller(Duration.ofMinutes(2), true);
 
     final Manifest manifest;
 
@@ -147,22 +147,5 @@ abstract class PeerCluster implements ClusterControl {
         return ProcessHandle.of(node.pid)
                 .flatMap(process -> process.info().command())
                 .isPresent();
-    }
-
-    /** Polls until {@code condition} returns true. An exception counts as false. */
-    static void waitUntil(String description, Callable<Boolean> condition) throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
-        Exception lastFailure = null;
-        while (System.nanoTime() - deadlineNanos < 0) {
-            try {
-                if (condition.call()) {
-                    return;
-                }
-            } catch (Exception e) {
-                lastFailure = e;
-            }
-            Thread.sleep(POLL_INTERVAL);
-        }
-        throw new IOException("timeout=" + WAIT_TIMEOUT + " expired while waiting until " + description, lastFailure);
     }
 }

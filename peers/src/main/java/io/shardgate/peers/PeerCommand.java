@@ -71,7 +71,7 @@ public final class PeerCommand {
         try (MongoCluster cluster =
                 new MongoCluster(new Manifest("mongodb", DEFAULT_ELECTION_TIMEOUT_MILLIS, members))) {
             cluster.initiateReplicaSet(name, members);
-            PeerCluster.waitUntil(
+            PeerCluster.POLLER.waitUntil(
                     "the replica set has a primary", () -> members.stream().anyMatch(cluster::isPrimary));
         }
     }

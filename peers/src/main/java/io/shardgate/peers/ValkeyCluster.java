@@ -30,7 +30,7 @@ final class ValkeyCluster extends PeerCluster {
     void initializeCluster() throws IOException, InterruptedException {
         List<Node> nodes = manifest.processes();
         for (Node node : nodes) {
-            waitUntil(node.id() + " answers", () -> callNode(node, Jedis::ping).equals("PONG"));
+            POLLER.waitUntil(node.id() + " answers", () -> callNode(node, Jedis::ping).equals("PONG"));
             callNode(node, client -> client.clusterSetConfigEpoch(nodes.indexOf(node) + 1L));
         }
         for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
@@ -53,14 +53,14 @@ final class ValkeyCluster extends PeerCluster {
             callNode(members.getFirst(), client -> client.functionLoad(library));
             String primaryId = callNode(members.getFirst(), Jedis::clusterMyId);
             for (Node replica : members.subList(1, members.size())) {
-                waitUntil(
+                POLLER.waitUntil(
                         replica.id() + " follows its primary",
                         () -> callNode(replica, client -> client.clusterReplicate(primaryId))
                                 .equals("OK"));
             }
         }
         for (Node node : nodes) {
-            waitUntil(node.id() + " is ready", () -> callNode(node, ValkeyCluster::isReady));
+            POLLER.waitUntil(node.id() + " is ready", () -> callNode(node, ValkeyCluster::isReady));
         }
     }
 
@@ -102,7 +102,7 @@ final class ValkeyCluster extends PeerCluster {
                     Integer.toString(Slots.getLastSlot(shardId, SHARD_COUNT)),
                     "NODE",
                     targetId);
-            waitUntil(
+            POLLER.waitUntil(
                     "the migration ends",
                     () -> FINAL_MIGRATION_STATES.contains(
                             readNewestMigration(source).get("state")));
@@ -111,7 +111,7 @@ final class ValkeyCluster extends PeerCluster {
                 throw new IOException("the migration failed: " + migration);
             }
         }
-        waitUntil("the new owner is known", () -> listShardGroupIds().get(shardId) == targetGroupId);
+        POLLER.waitUntil("the new owner is known", () -> listShardGroupIds().get(shardId) == targetGroupId);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.transport.Deadline;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.codec.FormatLevels;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /** The life cycle that the coordinator, storage and router processes share. {@link ProcessRunner} drives it. */
 public abstract class ServerProcess implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ServerProcess.class);
-    private static final long POLL_INTERVAL_MILLIS = 5;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
     private final ProcessSettings settings;
     private final ProcessIdentity identity;
@@ -128,22 +129,14 @@ public abstract class ServerProcess implements AutoCloseable {
     }
 
     /** Polls {@code condition} on the environment's thread. Returns false after {@code timeout} or a failure. */
-    static boolean waitUntil(NettyEnvironment environment, BooleanSupplier condition, Duration timeout) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    static boolean pollEventLoop(NettyEnvironment environment, BooleanSupplier condition, Duration timeout) {
+        Deadline deadline = new Deadline(timeout, POLL_INTERVAL);
         try {
-            while (!environment
+            return deadline.waitUntil(() -> environment
                     .callAsync(condition::getAsBoolean)
-                    .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    return false;
-                }
-                Thread.sleep(POLL_INTERVAL_MILLIS);
-            }
-            return true;
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            return false;
-        } catch (ExecutionException | TimeoutException e) {
+                    .orTimeout(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS)
+                    .join());
+        } catch (CompletionException e) {
             return false;
         }
     }

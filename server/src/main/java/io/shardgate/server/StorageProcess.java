@@ -209,11 +209,11 @@ public final class StorageProcess extends ServerProcess {
         });
         BooleanSupplier hasHandedOver = () ->
                 !node.isPrimary() && (!wasPrimary.get() || node.getStatus().route() != null);
-        if (!waitUntil(environment, hasHandedOver, HANDOVER_TIMEOUT)) {
+        if (!pollEventLoop(environment, hasHandedOver, HANDOVER_TIMEOUT)) {
             LOGGER.warn("Stopping although no other member became primary within {} s", HANDOVER_TIMEOUT.toSeconds());
         }
         environment.execute(node::requestFlush);
-        if (!waitUntil(environment, node::isFlushComplete, FLUSH_TIMEOUT)) {
+        if (!pollEventLoop(environment, node::isFlushComplete, FLUSH_TIMEOUT)) {
             LOGGER.warn(
                     "The stores were not flushed within {} s, so the next start replays the log",
                     FLUSH_TIMEOUT.toSeconds());

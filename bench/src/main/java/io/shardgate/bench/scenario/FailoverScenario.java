@@ -4,7 +4,7 @@ import static io.shardgate.bench.report.Check.createTarget;
 
 import io.shardgate.bench.ClusterControl.Group;
 import io.shardgate.bench.ClusterControl.Topology;
-import io.shardgate.bench.WorkloadOptions;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.load.LatencyLog;
 import io.shardgate.bench.load.LatencyLog.Interval;
 import io.shardgate.bench.load.LatencyLog.StreamLogs;

@@ -3,7 +3,7 @@ package io.shardgate.bench.scenario;
 import static io.shardgate.bench.report.Check.createRequirement;
 import static io.shardgate.bench.report.Check.createTarget;
 
-import io.shardgate.bench.WorkloadOptions;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.load.LoadContext;
 import io.shardgate.bench.load.LoadStream;

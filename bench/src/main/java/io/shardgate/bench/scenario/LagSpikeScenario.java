@@ -1,5 +1,7 @@
 package io.shardgate.bench.scenario;
 
+import io.shardgate.bench.options.LagMode;
+
 import io.shardgate.bench.ClusterControl.Group;
 import io.shardgate.bench.load.LoadContext;
 import io.shardgate.bench.load.LoadStream;

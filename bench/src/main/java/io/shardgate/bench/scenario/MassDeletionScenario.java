@@ -2,7 +2,7 @@ package io.shardgate.bench.scenario;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.shardgate.bench.WorkloadOptions;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Request.RequestType;
 import io.shardgate.bench.load.LoadContext;

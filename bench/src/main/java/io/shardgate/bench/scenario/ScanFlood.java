@@ -3,7 +3,7 @@ package io.shardgate.bench.scenario;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.shardgate.bench.ConnectionOptions;
+import io.shardgate.bench.options.ConnectionOptions;
 import io.shardgate.bench.driver.PipelinedConnection;
 import io.shardgate.bench.wide.Step;
 import io.shardgate.client.ClientSettings;

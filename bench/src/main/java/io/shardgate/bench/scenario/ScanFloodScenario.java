@@ -2,7 +2,7 @@ package io.shardgate.bench.scenario;
 
 import static io.shardgate.bench.report.Check.createRequirement;
 
-import io.shardgate.bench.WorkloadOptions;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Mix;
 import io.shardgate.bench.report.BenchReport;

@@ -166,8 +166,8 @@ final class StaleRoutersScenario implements Scenario {
             case KILL_PRIMARY -> {
                 String primaryId = findPrimaryId(run, groupId);
                 killed.killProcess(primaryId);
-                KilledProcesses.waitUntil(
-                        "a successor of primary=" + primaryId,
+                KilledProcesses.RECOVERY_POLLER.waitUntil(
+                        "primary=" + primaryId + " has a successor",
                         () -> !List.of("", primaryId).contains(findPrimaryId(run, groupId)));
                 // The appointment must reach the members before the coordinators are killed.
                 Thread.sleep(MAP_UPDATE_DELAY);

@@ -1,7 +1,9 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.cli.session.AdminSession;
+
 import io.shardgate.bench.ClusterControl;
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.local.LocalCluster;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.AdminCommand;
@@ -164,7 +166,7 @@ public final class BenchClusterControl implements ClusterControl {
             } finally {
                 idleSessions.add(session);
             }
-        } catch (CommandException exception) {
+        } catch (CliException exception) {
             throw new IOException(exception.getMessage(), exception);
         }
     }

@@ -1,6 +1,8 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.session.AdminSession;
+
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.local.LocalCluster;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.server.LearnedCoordinators;
@@ -47,7 +49,7 @@ public final class ClusterSelection {
     @Nullable
     LocalCluster findLocalCluster() {
         if (directory != null && coordinators != null) {
-            throw new CommandException("--dir and --coordinator exclude each other");
+            throw new CliException("--dir and --coordinator exclude each other");
         }
         return directory == null ? null : LocalCluster.openCluster(directory);
     }
@@ -58,7 +60,7 @@ public final class ClusterSelection {
             return cluster.openAdminSession(adminSecretFile, caFile, timeout, progress);
         }
         if (coordinators == null) {
-            throw new CommandException("name the cluster with --dir D or --coordinator HOST:PORT,...");
+            throw new CliException("name the cluster with --dir D or --coordinator HOST:PORT,...");
         }
         TlsSettings tls = caFile == null ? null : new TlsSettings(null, null, caFile);
         return new AdminSession(

@@ -1,6 +1,6 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.core.admin.AdminCommand;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class FaultCommand {
                     Duration syncDelay,
             @Mixin AdminOptions admin) {
         if (applyDelay == null && receiveDelay == null && syncDelay == null) {
-            throw new CommandException("fault lag needs --apply-delay, --receive-delay or --sync-delay");
+            throw new CliException("fault lag needs --apply-delay, --receive-delay or --sync-delay");
         }
         admin.executeAndPrint(new AdminCommand.SetLag(
                 nodeId, toDelayNanos(applyDelay), toDelayNanos(receiveDelay), toDelayNanos(syncDelay)));

@@ -1,6 +1,6 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Output;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
@@ -95,7 +95,7 @@ public final class GroupCommand {
                     List<Integer> shardIds,
             @Mixin AdminOptions admin) {
         if (!acceptsDataLoss && !isDryRun) {
-            throw new CommandException("recovering group " + group.id
+            throw new CliException("recovering group " + group.id
                     + " may lose acknowledged writes; start its missing members, or pass --accept-data-loss. "
                     + "--dry-run shows what would be kept");
         }

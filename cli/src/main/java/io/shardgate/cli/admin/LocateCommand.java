@@ -1,6 +1,6 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Output;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
@@ -25,12 +25,12 @@ public final class LocateCommand implements Runnable {
     @Override
     public void run() {
         if (key.indexOf('\uFFFD') >= 0) {
-            throw new CommandException("KEY is not valid text in the current locale; set LC_ALL=C.UTF-8");
+            throw new CliException("KEY is not valid text in the current locale; set LC_ALL=C.UTF-8");
         }
         ClusterStatus status = admin.executeCommand(new AdminCommand.GetStatus(), AdminResult.Status.class)
                 .status();
         if (status.shardCount() == 0) {
-            throw new CommandException("the cluster has no shards; run 'cluster init' first");
+            throw new CliException("the cluster has no shards; run 'cluster init' first");
         }
         int slot = Slots.computeSlot(key.getBytes(StandardCharsets.UTF_8));
         PoolTable pools = status.createPoolTable();
@@ -38,7 +38,7 @@ public final class LocateCommand implements Runnable {
         try {
             shardId = pools.computeShardId(key.getBytes(StandardCharsets.UTF_8));
         } catch (UnknownPoolException exception) {
-            throw new CommandException("KEY names an " + exception.getMessage());
+            throw new CliException("KEY names an " + exception.getMessage());
         }
         ObjectNode location = Output.createObject()
                 .put("slot", slot)

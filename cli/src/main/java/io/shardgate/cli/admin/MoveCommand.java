@@ -1,6 +1,9 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.session.AdminSession;
+import io.shardgate.cli.session.MoveReport;
+
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
@@ -56,10 +59,10 @@ public final class MoveCommand implements Runnable {
     @Override
     public void run() {
         if (shardId == null || targetGroupId == null) {
-            throw new CommandException("move needs --shard and --to-group, or a subcommand: list, status or abort");
+            throw new CliException("move needs --shard and --to-group, or a subcommand: list, status or abort");
         }
         if (maxFreeze.isZero()) {
-            throw new CommandException("--max-freeze must be greater than 0");
+            throw new CliException("--max-freeze must be greater than 0");
         }
         try (AdminSession session = admin.openSession()) {
             MoveStatus move = session.startMove(new AdminCommand.MoveShard(
@@ -71,7 +74,7 @@ public final class MoveCommand implements Runnable {
             move = session.waitForMove(move, progress -> {});
             admin.printResult(StatusJson.toJson(move), MoveReport.formatOutcome(move));
             if (move.phase() != MoveProgress.Phase.COMPLETED) {
-                throw new CommandException("move " + move.moveId() + " was aborted: " + move.reason());
+                throw new CliException("move " + move.moveId() + " was aborted: " + move.reason());
             }
         }
     }

@@ -1,5 +1,7 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.cli.session.MoveReport;
+
 import static io.shardgate.server.StatusJson.convertEmptyToNull;
 import static io.shardgate.server.StatusJson.getRoleName;
 

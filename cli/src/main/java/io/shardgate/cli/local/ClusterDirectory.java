@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.text.Output;
 import java.io.Closeable;
@@ -39,7 +39,7 @@ public final class ClusterDirectory {
 
     static ClusterDirectory createDirectory(Path root) throws IOException {
         if (Files.exists(root) && !Files.isDirectory(root)) {
-            throw new CommandException("--dir " + root + " is not a directory");
+            throw new CliException("--dir " + root + " is not a directory");
         }
         Files.createDirectories(root);
         return new ClusterDirectory(root);
@@ -48,7 +48,7 @@ public final class ClusterDirectory {
     public static ClusterDirectory openDirectory(Path root) {
         ClusterDirectory directory = new ClusterDirectory(root);
         if (!directory.hasCluster()) {
-            throw new CommandException(
+            throw new CliException(
                     "--dir " + root + " holds no cluster (launch.json is absent); create one with 'cluster up'");
         }
         return directory;
@@ -91,10 +91,10 @@ public final class ClusterDirectory {
         try {
             configuration = JsonMapper.shared().readValue(launchFile, LaunchConfiguration.class);
         } catch (JacksonException exception) {
-            throw new CommandException(launchFile + " is invalid: " + exception.getOriginalMessage(), exception);
+            throw new CliException(launchFile + " is invalid: " + exception.getOriginalMessage(), exception);
         }
         if (configuration.formatVersion() != LaunchConfiguration.FORMAT_VERSION) {
-            throw new CommandException("%s has formatVersion %d, but this build reads %d"
+            throw new CliException("%s has formatVersion %d, but this build reads %d"
                     .formatted(launchFile, configuration.formatVersion(), LaunchConfiguration.FORMAT_VERSION));
         }
         return configuration;

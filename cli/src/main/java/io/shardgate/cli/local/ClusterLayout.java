@@ -1,6 +1,6 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.process.Role;
 import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.topology.Location;
@@ -40,7 +40,7 @@ public record ClusterLayout(
                 placement.regions().stream().limit(groupCount).toList());
         int portCount = countPorts(groupCount, routerCount) + placement.spareCount() * Role.STORAGE.getPortCount();
         if (basePort < 1 || basePort > Ports.MAX_PORT - portCount + 1) {
-            throw new CommandException("--base-port is %d, but the cluster needs %d consecutive ports between 1 and %d"
+            throw new CliException("--base-port is %d, but the cluster needs %d consecutive ports between 1 and %d"
                     .formatted(basePort, portCount, Ports.MAX_PORT));
         }
     }
@@ -102,20 +102,20 @@ public record ClusterLayout(
         PoolTable table = PoolTable.createInitial(ClusterIds.createClusterId(1, true, 0), shardCount);
         for (PoolSpecification pool : pools) {
             if (!pool.region().isEmpty() && !groupRegions.contains(pool.region())) {
-                throw new CommandException(
+                throw new CliException(
                         "--pool is %s, but the groups are in the regions %s".formatted(pool, groupRegions));
             }
             try {
                 table = table.withPool(pool.name(), pool.shardCount());
             } catch (IllegalArgumentException exception) {
-                throw new CommandException("--pool is invalid: " + exception.getMessage());
+                throw new CliException("--pool is invalid: " + exception.getMessage());
             }
         }
     }
 
     private static void requireRange(String optionName, int value, int maximum) {
         if (value < 1 || value > maximum) {
-            throw new CommandException("%s is %d, but must be between 1 and %d".formatted(optionName, value, maximum));
+            throw new CliException("%s is %d, but must be between 1 and %d".formatted(optionName, value, maximum));
         }
     }
 }

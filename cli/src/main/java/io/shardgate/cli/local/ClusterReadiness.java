@@ -1,8 +1,8 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.CommandException;
-import io.shardgate.cli.Deadline;
-import io.shardgate.cli.admin.AdminSession;
+import io.shardgate.cli.text.CliException;
+import io.shardgate.transport.Deadline;
+import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
@@ -82,7 +82,7 @@ final class ClusterReadiness {
             cluster.checkStartedProcesses();
             ProgressLine.TERMINAL.showText("Waiting: " + problem.get());
             if (!deadline.waitForRetry()) {
-                throw new CommandException("the cluster is not ready after %s: %s; the logs are in %s"
+                throw new CliException("the cluster is not ready after %s: %s; the logs are in %s"
                         .formatted(
                                 Units.formatDuration(timeout),
                                 problem.get(),

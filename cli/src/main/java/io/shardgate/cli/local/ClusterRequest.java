@@ -1,6 +1,6 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.process.Machine;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.PoolSpecification;
@@ -44,7 +44,7 @@ record ClusterRequest(
         placement.requireUnchanged(layout.placement());
         if (basePort != null && basePort != layout.basePort()) {
             if (isRunning || !adoptsCoordinators) {
-                throw new CommandException(("--base-port is %d, but the cluster was created with %d; omit it, or use"
+                throw new CliException(("--base-port is %d, but the cluster was created with %d; omit it, or use"
                                 + " another --dir, or add %s while the cluster is stopped")
                         .formatted(basePort, layout.basePort(), RecordedCoordinators.ADOPT_OPTION));
             }
@@ -59,7 +59,7 @@ record ClusterRequest(
         if (isRunning) {
             settings.forEach((name, value) -> {
                 if (!value.equals(saved.settings().get(name))) {
-                    throw new CommandException("%s is %s, but the cluster is running with %s; run 'cluster down' first"
+                    throw new CliException("%s is %s, but the cluster is running with %s; run 'cluster down' first"
                             .formatted(name, value, saved.settings().getOrDefault(name, "the default")));
                 }
             });
@@ -91,7 +91,7 @@ record ClusterRequest(
 
     static <T> void requireUnchanged(String optionName, @Nullable T requested, T saved) {
         if (requested != null && !requested.equals(saved)) {
-            throw new CommandException("%s is %s, but the cluster was created with %s; omit it, or use another --dir"
+            throw new CliException("%s is %s, but the cluster was created with %s; omit it, or use another --dir"
                     .formatted(optionName, requested, saved));
         }
     }

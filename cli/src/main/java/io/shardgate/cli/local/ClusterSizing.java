@@ -6,7 +6,7 @@ import static io.shardgate.cli.text.Units.MEBIBYTE;
 import static io.shardgate.cli.text.Units.formatDistinctSize;
 import static java.util.Objects.requireNonNullElse;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.process.Machine;
 import io.shardgate.cli.process.ProcessResources;
 import io.shardgate.cli.process.ResourceOptions;
@@ -47,7 +47,7 @@ public record ClusterSizing(
         long minimumBytes = fixedBytes + shareCount * ResourceOptions.MIN_MEMORY_BYTES;
         long availableBytes = machine.availableMemoryBytes();
         if (minimumBytes > availableBytes || processCount > MAX_PROCESSES_PER_CORE * machine.coreCount()) {
-            throw new CommandException(("this machine is too small: %d processes need %s of memory and %d cores, but %s"
+            throw new CliException(("this machine is too small: %d processes need %s of memory and %d cores, but %s"
                             + " and %d cores are available; use fewer --groups or --routers")
                     .formatted(
                             processCount,
@@ -57,7 +57,7 @@ public record ClusterSizing(
                             machine.coreCount()));
         }
         if (requestedBytes != null && (requestedBytes < minimumBytes || requestedBytes > availableBytes)) {
-            throw new CommandException("--memory is %s, but %d processes need at least %s, and %s is available"
+            throw new CliException("--memory is %s, but %d processes need at least %s, and %s is available"
                     .formatted(
                             formatDistinctSize(requestedBytes, minimumBytes, availableBytes),
                             processCount,

@@ -1,6 +1,7 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.Deadline;
+
+import io.shardgate.transport.Deadline;
 import io.shardgate.cli.process.CommonServerOptions;
 import io.shardgate.cli.process.CoordinatorOptions;
 import io.shardgate.cli.process.PoolConverter;
@@ -39,7 +40,7 @@ import picocli.CommandLine.Spec;
             "Create or restart a local cluster, one process per node.",
             "A restart keeps the options given before. It does not restart a process that exits later."
         })
-final class ClusterUpCommand implements Callable<Integer> {
+public final class ClusterUpCommand implements Callable<Integer> {
     private static final int LISTED_ROUTER_COUNT = 4;
     private static final List<String> SERVER_OPTION_MIXINS =
             List.of("commonOptions", "coordinatorOptions", "storageOptions", "routerOptions");
@@ -48,7 +49,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     private CommandSpec spec;
 
     @Mixin
-    private ClusterCommand.DirectoryOption directory;
+    private DirectoryOption directory;
 
     @Option(
             names = "--groups",
@@ -125,7 +126,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         checkServerSettings();
-        LocalCluster cluster = new LocalCluster(ClusterDirectory.createDirectory(directory.path));
+        LocalCluster cluster = new LocalCluster(ClusterDirectory.createDirectory(directory.getPath()));
         if (!isDetached) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopIfStarted(cluster)));
         }
@@ -144,7 +145,7 @@ final class ClusterUpCommand implements Callable<Integer> {
         ProcessSettings process =
                 commonOptions.createSettings("local", address, address, List.of(address), resources, Location.UNKNOWN);
         coordinatorOptions.createPlacementSettings();
-        storageOptions.createSettings(process, directory.path, commonOptions);
+        storageOptions.createSettings(process, directory.getPath(), commonOptions);
         routerOptions.createSettings(process, resources, commonOptions);
     }
 

@@ -1,6 +1,6 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.ShardgateCommand;
+import picocli.CommandLine.ParentCommand;
 import io.shardgate.cli.text.Units;
 import io.shardgate.transport.Ports;
 import java.io.IOException;
@@ -35,6 +35,15 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--rate", paramLabel = "N", description = "Operations per second. Default: ${DEFAULT-VALUE}.")
     private int rate = Math.min(RATE_PER_CORE * Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_RATE);
 
+    @ParentCommand
+    private CommandLineExecutor parent;
+
+    /** The parent command, through which the demo runs {@code bench}. */
+    public interface CommandLineExecutor {
+        /** Returns the exit code. */
+        int executeCommandLine(String... arguments);
+    }
+
     @Override
     public Integer call() throws IOException {
         Path directory = Files.createTempDirectory("shardgate-demo-");
@@ -59,7 +68,7 @@ public final class DemoCommand implements Callable<Integer> {
         System.out.printf(
                 "Running %d operations/s for %s while shards move and followers lag%n",
                 rate, Units.formatDuration(duration));
-        return ShardgateCommand.executeCommandLine(
+        return parent.executeCommandLine(
                 "bench",
                 "--dir=" + directory,
                 "--rate=" + rate,

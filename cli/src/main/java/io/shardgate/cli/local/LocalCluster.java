@@ -1,8 +1,8 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.CommandException;
-import io.shardgate.cli.Deadline;
-import io.shardgate.cli.admin.AdminSession;
+import io.shardgate.cli.text.CliException;
+import io.shardgate.transport.Deadline;
+import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.server.RecordedCoordinators;
@@ -64,7 +64,7 @@ public final class LocalCluster {
             @Nullable Path adminSecretFile, @Nullable Path caFile, @Nullable Duration timeout, ProgressLine progress) {
         LaunchConfiguration configuration = directory.readConfiguration();
         if (findRunningProcesses().isEmpty()) {
-            throw new CommandException(
+            throw new CliException(
                     "the cluster in " + directory.getRoot() + " is not running; start it with 'cluster up'");
         }
         return new AdminSession(
@@ -108,19 +108,19 @@ public final class LocalCluster {
     public void killNode(String nodeId) {
         ProcessHandle process = findRunningProcesses().get(nodeId);
         if (process == null) {
-            throw new CommandException(nodeId + " is not running");
+            throw new CliException(nodeId + " is not running");
         }
         process.destroyForcibly();
         if (!new Deadline(LISTEN_TIMEOUT).waitUntil(() -> !NodeProcesses.isRunning(process))) {
-            throw new CommandException(nodeId + " survived SIGKILL with pid " + process.pid());
+            throw new CliException(nodeId + " survived SIGKILL with pid " + process.pid());
         }
     }
 
-    LocalNode getNode(String nodeId) {
+    public LocalNode getNode(String nodeId) {
         return listNodes().stream()
                 .filter(candidate -> candidate.id().equals(nodeId))
                 .findFirst()
-                .orElseThrow(() -> new CommandException("the cluster has no node '" + nodeId + "'; see cluster.json"));
+                .orElseThrow(() -> new CliException("the cluster has no node '" + nodeId + "'; see cluster.json"));
     }
 
     /** Returns once the process has opened its data directory and listens for other processes or clients. */
@@ -130,7 +130,7 @@ public final class LocalCluster {
             Map<String, ProcessHandle> running = findRunningProcesses();
             ProcessHandle existing = running.get(nodeId);
             if (existing != null) {
-                throw new CommandException(nodeId + " is already running with pid " + existing.pid());
+                throw new CliException(nodeId + " is already running with pid " + existing.pid());
             }
             // A node of a copied directory would otherwise join the original cluster, which runs on the same ports.
             requireFreePorts(running.isEmpty() ? listNodes() : List.of(node));
@@ -144,7 +144,7 @@ public final class LocalCluster {
             return readiness.findHttpProblem(node, "/started").isEmpty();
         });
         if (!isStarted) {
-            throw new CommandException("%s is still starting after %d s; see %s"
+            throw new CliException("%s is still starting after %d s; see %s"
                     .formatted(nodeId, LISTEN_TIMEOUT.toSeconds(), directory.getLogFile(node)));
         }
         return Objects.requireNonNull(startedProcesses.get(node)).pid();
@@ -176,7 +176,7 @@ public final class LocalCluster {
                 if (!NodeProcesses.waitForExit(running.values(), EXIT_TIMEOUT)
                         && !new Deadline(LISTEN_TIMEOUT)
                                 .waitUntil(() -> findRunningProcesses().isEmpty())) {
-                    throw new CommandException("these processes survived SIGKILL: " + findRunningProcesses());
+                    throw new CliException("these processes survived SIGKILL: " + findRunningProcesses());
                 }
                 return running.size();
             }
@@ -197,11 +197,11 @@ public final class LocalCluster {
     /** Throws if a process that this command started has exited. */
     synchronized void checkStartedProcesses() {
         if (isStopRequested) {
-            throw new CommandException("the cluster was stopped while it was starting");
+            throw new CliException("the cluster was stopped while it was starting");
         }
         startedProcesses.forEach((node, process) -> {
             if (!process.isAlive()) {
-                throw new CommandException(processes.describeExit(node, process));
+                throw new CliException(processes.describeExit(node, process));
             }
         });
     }
@@ -212,7 +212,7 @@ public final class LocalCluster {
             return Ports.isListening(node.getHttpPort());
         });
         if (!isListening) {
-            throw new CommandException("%s does not listen on port %d after %d s; see %s"
+            throw new CliException("%s does not listen on port %d after %d s; see %s"
                     .formatted(node.id(), node.getHttpPort(), LISTEN_TIMEOUT.toSeconds(), directory.getLogFile(node)));
         }
     }
@@ -248,7 +248,7 @@ public final class LocalCluster {
             for (int offset = 0; offset < node.role().getPortCount(); offset++) {
                 int port = node.port() + offset;
                 if (!deadline.waitUntil(() -> Ports.isFree(port))) {
-                    throw new CommandException(
+                    throw new CliException(
                             "port %d, which %s needs, is in use or not permitted; free it, or create the cluster with another --base-port"
                                     .formatted(port, node.id()));
                 }

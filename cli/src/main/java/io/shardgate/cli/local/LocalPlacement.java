@@ -1,6 +1,6 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.core.topology.Location;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +13,7 @@ public record LocalPlacement(int spareCount, List<String> zones, List<String> re
 
     public LocalPlacement {
         if (spareCount < 0 || spareCount > MAX_SPARE_COUNT) {
-            throw new CommandException(
+            throw new CliException(
                     "--spares is %d, but must be between 0 and %d".formatted(spareCount, MAX_SPARE_COUNT));
         }
         requireDistinct("--zones", zones);
@@ -41,7 +41,7 @@ public record LocalPlacement(int spareCount, List<String> zones, List<String> re
 
     private static void requireDistinct(String optionName, List<String> names) {
         if (Set.copyOf(names).size() != names.size()) {
-            throw new CommandException(
+            throw new CliException(
                     "%s is %s, but must not repeat a name".formatted(optionName, String.join(",", names)));
         }
     }

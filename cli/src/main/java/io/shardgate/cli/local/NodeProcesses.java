@@ -2,7 +2,7 @@ package io.shardgate.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shardgate.cli.Deadline;
+import io.shardgate.transport.Deadline;
 import io.shardgate.cli.process.JvmOptions;
 import io.shardgate.cli.process.ProcessResources;
 import io.shardgate.cli.process.Role;

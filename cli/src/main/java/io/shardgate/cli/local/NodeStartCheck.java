@@ -1,8 +1,8 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.CommandException;
-import io.shardgate.cli.Deadline;
-import io.shardgate.cli.admin.AdminSession;
+import io.shardgate.cli.text.CliException;
+import io.shardgate.transport.Deadline;
+import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.process.Role;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.ClusterStatus.NodeStatus;
@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.Optional;
 
 /** Follows a started process until the cluster has answered it, because that answer can still end the process. */
-final class NodeStartCheck {
+public final class NodeStartCheck {
     /** No answer comes while the coordinators are down, and a node must be able to start then. */
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
 
@@ -19,7 +19,7 @@ final class NodeStartCheck {
     private NodeStartCheck() {}
 
     /** Throws if the process exits. Returns the coordinator's reason if the process runs but may not join its group. */
-    static Optional<String> awaitAdmission(LocalCluster cluster, LocalNode node) {
+    public static Optional<String> awaitAdmission(LocalCluster cluster, LocalNode node) {
         long startNanos = System.nanoTime();
         Deadline deadline = new Deadline(ANSWER_TIMEOUT);
         ClusterReadiness readiness =
@@ -48,7 +48,7 @@ final class NodeStartCheck {
                             && status.isRunning()
                             && status.silenceMillis() < elapsedMillis)
                     .findFirst();
-        } catch (CommandException noElectedCoordinator) {
+        } catch (CliException noElectedCoordinator) {
             return Optional.empty();
         }
     }

@@ -1,6 +1,6 @@
 package io.shardgate.cli.process;
 
-import io.shardgate.cli.CommandException;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Units;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -31,20 +31,20 @@ public final class ResourceOptions {
 
     ProcessResources resolveResources(Role role, Machine machine) {
         if (memoryBytes != null && memoryBytes < MIN_MEMORY_BYTES) {
-            throw new CommandException("--memory is %s, but must be at least %s"
+            throw new CliException("--memory is %s, but must be at least %s"
                     .formatted(
                             Units.formatDistinctSize(memoryBytes, MIN_MEMORY_BYTES),
                             Units.formatDistinctSize(MIN_MEMORY_BYTES, memoryBytes)));
         }
         long limitBytes = machine.totalMemoryBytes();
         if (memoryBytes != null && memoryBytes > limitBytes) {
-            throw new CommandException("--memory is %s, but the memory limit of this machine or container is %s"
+            throw new CliException("--memory is %s, but the memory limit of this machine or container is %s"
                     .formatted(
                             Units.formatDistinctSize(memoryBytes, limitBytes),
                             Units.formatDistinctSize(limitBytes, memoryBytes)));
         }
         if (coreCount != null && coreCount < 1) {
-            throw new CommandException("--cores is " + coreCount + ", but must be at least 1");
+            throw new CliException("--cores is " + coreCount + ", but must be at least 1");
         }
         return new ProcessResources(
                 memoryBytes != null ? memoryBytes : ProcessResources.getDefaultMemoryBytes(role, machine),

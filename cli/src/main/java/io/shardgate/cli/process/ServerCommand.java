@@ -1,6 +1,5 @@
 package io.shardgate.cli.process;
 
-import io.shardgate.cli.Logging;
 import io.shardgate.core.topology.Location;
 import io.shardgate.server.CoordinatorProcess;
 import io.shardgate.server.CoordinatorProcessSettings;

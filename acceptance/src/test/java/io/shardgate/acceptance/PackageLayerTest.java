@@ -1,4 +1,4 @@
-package io.shardgate.server;
+package io.shardgate.acceptance;
 
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Enforces the layers of each module. A package may use only the packages after the next {@code >}, so those separated by a
- * comma are independent. {@code root} is the module's own package.
+ * comma are independent. {@code root} is the module's own package. The test is in this module because no
+ * other one depends on all modules.
  */
 class PackageLayerTest {
     @ParameterizedTest(name = "{0}")
@@ -30,6 +31,9 @@ class PackageLayerTest {
             disk | root > transfer > store, log > file
             commands | root > migration > execution, idempotency > keyspace
             router | server > connection > root > dispatch > routing
+            cli | root > admin > local > session, process > text
+            bench | command > scenario > options, report > load, verify, wide > history > driver, root
+            simulator | root > fleet, recovery > fault, workload > check > cluster > disk > runtime
             """)
     void packagesUseOnlyLowerLayers(String moduleName, String layers) {
         JavaClasses classes = importModule(moduleName);

@@ -1,4 +1,5 @@
-package io.shardgate.cli;
+package io.shardgate.cli.process;
+
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,7 +1,7 @@
-package io.shardgate.cli.admin;
+package io.shardgate.cli.session;
 
-import io.shardgate.cli.CommandException;
-import io.shardgate.cli.Deadline;
+import io.shardgate.cli.text.CliException;
+import io.shardgate.transport.Deadline;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.AdminCommand;
@@ -57,7 +57,7 @@ public final class AdminSession implements AutoCloseable {
         AdminResult result = callElectedCoordinator(request);
         while (result instanceof AdminResult.Pending(String reason)) {
             if (deadline.hasExpired()) {
-                throw new CommandException("timed out after %s, and the command may still take effect: %s"
+                throw new CliException("timed out after %s, and the command may still take effect: %s"
                         .formatted(Units.formatDuration(pendingTimeout), reason));
             }
             progress.showText("Waiting: " + reason);
@@ -65,7 +65,7 @@ public final class AdminSession implements AutoCloseable {
         }
         progress.eraseLine();
         if (result instanceof AdminResult.Failed(String reason)) {
-            throw new CommandException(reason);
+            throw new CliException(reason);
         }
         return resultType.cast(result);
     }
@@ -75,17 +75,17 @@ public final class AdminSession implements AutoCloseable {
                 .status();
     }
 
-    MoveStatus startMove(AdminCommand.MoveShard command) {
+    public MoveStatus startMove(AdminCommand.MoveShard command) {
         return executeCommand(command, AdminResult.Move.class).move();
     }
 
     /** Returns the state in which the move ended. {@code listener} receives the earlier states. */
-    MoveStatus waitForMove(MoveStatus startedMove, Consumer<MoveStatus> listener) {
+    public MoveStatus waitForMove(MoveStatus startedMove, Consumer<MoveStatus> listener) {
         Deadline deadline = new Deadline(Objects.requireNonNullElse(timeout, NO_TIMEOUT));
         MoveStatus move = startedMove;
         while (!move.hasEnded()) {
             if (deadline.hasExpired()) {
-                throw new CommandException("timed out, and the move continues. " + MoveReport.formatProgress(move));
+                throw new CliException("timed out, and the move continues. " + MoveReport.formatProgress(move));
             }
             listener.accept(move);
             progress.showText(MoveReport.formatProgress(move));
@@ -112,7 +112,7 @@ public final class AdminSession implements AutoCloseable {
                 hasContactedCoordinator = true;
                 return result;
             } catch (HandshakeException refusal) {
-                throw new CommandException("the connection was refused: " + refusal.getMessage()
+                throw new CliException("the connection was refused: " + refusal.getMessage()
                         + ". Check --admin-secret-file or " + SecuritySettings.ADMIN_SECRET_VARIABLE
                         + ", and --tls-ca");
             } catch (IOException e) {
@@ -120,7 +120,7 @@ public final class AdminSession implements AutoCloseable {
             }
             progress.showText("Waiting for an elected coordinator");
         } while (deadline.waitForRetry());
-        throw new CommandException("no elected coordinator answered within %s: %s"
+        throw new CliException("no elected coordinator answered within %s: %s"
                 .formatted(Units.formatDuration(contactTimeout), failure.getMessage()));
     }
 }

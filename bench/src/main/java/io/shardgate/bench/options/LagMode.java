@@ -1,4 +1,4 @@
-package io.shardgate.bench.scenario;
+package io.shardgate.bench.options;
 
 /** Which delays are injected into each group. */
 public enum LagMode {

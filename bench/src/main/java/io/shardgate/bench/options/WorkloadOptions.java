@@ -1,6 +1,8 @@
-package io.shardgate.bench;
+package io.shardgate.bench.options;
 
-import static io.shardgate.bench.OptionChecks.checkRange;
+import io.shardgate.bench.ByteSize;
+
+import static io.shardgate.bench.options.OptionChecks.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.bench.driver.Dataset;
@@ -287,7 +289,7 @@ public final class WorkloadOptions {
                 0);
     }
 
-    int getThreadCount() {
+    public int getThreadCount() {
         double neededCount = getConcurrency() > 0
                 ? (double) getConcurrency() / CONCURRENCY_PER_THREAD
                 : getRate(0) / RATE_PER_THREAD;
@@ -295,7 +297,7 @@ public final class WorkloadOptions {
         return requireNonNullElse(threadCount, Math.clamp((long) Math.ceil(neededCount), 1, maxCount));
     }
 
-    Dataset createDataset() {
+    public Dataset createDataset() {
         String name = requireNonNullElse(datasetName, HexFormat.of().toHexDigits(new SecureRandom().nextInt()));
         ByteSize size = requireNonNullElse(saveSize, hasRealPlayers() ? REAL_SAVE_SIZE : new ByteSize(0));
         return new Dataset(new Dataset.Parameters(
@@ -306,7 +308,7 @@ public final class WorkloadOptions {
                 playerSize.toSaturatedInt()));
     }
 
-    void checkOptions() {
+    public void checkOptions() {
         checkRange("--rate", getRate(1), 1, 100_000_000);
         checkRange("--concurrency", requireNonNullElse(concurrency, 1), 1, 10_000_000);
         checkRange("--duration in milliseconds", getDuration().toMillis(), 1, Integer.MAX_VALUE);

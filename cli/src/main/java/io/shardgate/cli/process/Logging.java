@@ -1,4 +1,6 @@
-package io.shardgate.cli;
+package io.shardgate.cli.process;
+
+import io.shardgate.cli.text.CliException;
 
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
@@ -50,7 +52,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
         appender.setEncoder(encoder);
         appender.start();
         if (!appender.isStarted()) {
-            throw new CommandException("cannot write --log-file " + file);
+            throw new CliException("cannot write --log-file " + file);
         }
 
         // An event loop must not block on a busy disk or a full pipe, so a full queue drops events.

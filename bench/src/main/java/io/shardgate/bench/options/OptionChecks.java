@@ -1,4 +1,4 @@
-package io.shardgate.bench;
+package io.shardgate.bench.options;
 
 /** Validates the values of options. */
 final class OptionChecks {

@@ -1,4 +1,6 @@
-package io.shardgate.bench;
+package io.shardgate.bench.options;
+
+import io.shardgate.bench.ClusterControl;
 
 import io.shardgate.bench.ClusterControl.ServerProcess;
 import io.shardgate.bench.driver.Dataset;
@@ -65,11 +67,11 @@ public final class ConnectionOptions {
         return callTimeout;
     }
 
-    boolean hasRouters() {
+    public boolean hasRouters() {
         return !routers.isEmpty();
     }
 
-    List<String> listRouters(@Nullable ClusterControl cluster) throws IOException {
+    public List<String> listRouters(@Nullable ClusterControl cluster) throws IOException {
         List<String> addresses = hasRouters() || cluster == null
                 ? routers
                 : cluster.listProcesses().stream()

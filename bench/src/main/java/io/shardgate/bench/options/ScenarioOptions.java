@@ -1,9 +1,10 @@
-package io.shardgate.bench;
+package io.shardgate.bench.options;
 
-import static io.shardgate.bench.OptionChecks.checkRange;
+import io.shardgate.bench.ByteSize;
+
+import static io.shardgate.bench.options.OptionChecks.checkRange;
 
 import io.shardgate.bench.ClusterControl.MoveRequest;
-import io.shardgate.bench.scenario.LagMode;
 import io.shardgate.bench.wide.WideCase;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -185,7 +186,7 @@ public final class ScenarioOptions {
         return new MoveRequest(movedShardId, targetGroupId, maxFreeze, copyRate.byteCount(), catchUpRate.byteCount());
     }
 
-    void checkOptions() {
+    public void checkOptions() {
         checkRange("--move-count", moveCount, 1, 1_000_000);
         checkRange("--trial-count", trialCount, 1, 1_000);
         checkRange("--read-rate", getReadRate(0), 0, 100_000_000);

@@ -1,14 +1,14 @@
-package io.shardgate.cli;
+package io.shardgate.cli.text;
 
 /** An expected failure of a command. The user sees its message without a stack trace. */
-public final class CommandException extends RuntimeException {
+public final class CliException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    public CommandException(String message) {
+    public CliException(String message) {
         super(message);
     }
 
-    public CommandException(String message, Throwable cause) {
+    public CliException(String message, Throwable cause) {
         super(message, cause);
     }
 }

@@ -1,6 +1,10 @@
-package io.shardgate.cli.local;
+package io.shardgate.cli.admin;
 
-import io.shardgate.cli.admin.AdminOptions;
+import io.shardgate.cli.local.DirectoryOption;
+import io.shardgate.cli.local.ClusterUpCommand;
+import io.shardgate.cli.local.LocalCluster;
+import io.shardgate.cli.local.NodeStartCheck;
+
 import io.shardgate.cli.process.PoolConverter;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
@@ -22,18 +26,13 @@ import picocli.CommandLine.Parameters;
         description = "Run a local cluster, or initialize or upgrade a deployed one.",
         subcommands = ClusterUpCommand.class)
 public final class ClusterCommand {
-    static final class DirectoryOption {
-        @Option(names = "--dir", required = true, paramLabel = "D", description = "The directory of the local cluster.")
-        Path path;
-    }
-
     @Command(name = "start-node", description = "Start one stopped process of a local cluster.")
     void startNode(
             @Parameters(paramLabel = "NODE_ID", description = "An ID from cluster.json.") String nodeId,
             @Mixin DirectoryOption directory,
             @Mixin Output output)
             throws IOException {
-        LocalCluster cluster = LocalCluster.openCluster(directory.path);
+        LocalCluster cluster = LocalCluster.openCluster(directory.getPath());
         long pid = cluster.startNode(nodeId);
         Optional<String> refusal = NodeStartCheck.awaitAdmission(cluster, cluster.getNode(nodeId));
         output.printResult(
@@ -46,7 +45,7 @@ public final class ClusterCommand {
 
     @Command(name = "down", description = "Stop all processes of a local cluster, and keep the data.")
     void stopCluster(@Mixin DirectoryOption directory, @Mixin Output output) throws IOException {
-        int stoppedCount = LocalCluster.openCluster(directory.path).stopCluster();
+        int stoppedCount = LocalCluster.openCluster(directory.getPath()).stopCluster();
         output.printResult(
                 Output.createObject().put("stoppedProcessCount", stoppedCount),
                 "Stopped " + stoppedCount + " processes");

@@ -1,4 +1,4 @@
-package io.shardgate.cli.admin;
+package io.shardgate.cli.session;
 
 import static io.shardgate.cli.text.Units.formatDuration;
 import static io.shardgate.cli.text.Units.formatSize;
@@ -14,11 +14,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Renders moves as text. */
-final class MoveReport {
+public final class MoveReport {
 
     private MoveReport() {}
 
-    static String formatList(List<MoveStatus> moves) {
+    public static String formatList(List<MoveStatus> moves) {
         Table table = new Table("MOVE", "SHARD", "GROUPS", "PHASE", "COPIED", "BACKLOG", "TIME", "FREEZES", "REASON");
         for (MoveStatus move : moves) {
             table.addRow(
@@ -35,7 +35,7 @@ final class MoveReport {
         return table.toString();
     }
 
-    static String formatDetails(MoveStatus move) {
+    public static String formatDetails(MoveStatus move) {
         boolean isThrottled = move.throttleBytesPerSecond() > 0;
         return new Table("Move", move.moveId() + " (" + formatName(move.initiator()) + ")")
                 .addRow("Shard", move.shardId())
@@ -55,14 +55,14 @@ final class MoveReport {
                 .toString();
     }
 
-    static String formatProgress(MoveStatus move) {
+    public static String formatProgress(MoveStatus move) {
         String detail = move.reason().isEmpty()
                 ? "copied " + formatCopiedBytes(move) + ", backlog " + formatSize(move.backlogBytes())
                 : move.reason();
         return "Move " + move.moveId() + " " + formatName(move.phase()) + ": " + detail;
     }
 
-    static String formatOutcome(MoveStatus move) {
+    public static String formatOutcome(MoveStatus move) {
         boolean isBudgetMissed =
                 move.phase() == MoveProgress.Phase.COMPLETED && !move.reason().isEmpty();
         return "Move %d of shard %d from group %d to group %d %s after %s; copied %s; freezes: %s"

@@ -1,0 +1,2 @@
+/** Checks recorded histories against the promises. */
+package io.shardgate.bench.verify;

@@ -1,0 +1,2 @@
+/** The options, JVM settings and logging of one server process. */
+package io.shardgate.cli.process;

@@ -1,0 +1,2 @@
+/** The administrative commands, their results and the status of a cluster. */
+package io.shardgate.core.admin;

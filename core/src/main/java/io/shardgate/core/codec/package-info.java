@@ -1,0 +1,2 @@
+/** Encodes tagged records for the network and the disk. docs/formats.md describes the encoding. */
+package io.shardgate.core.codec;

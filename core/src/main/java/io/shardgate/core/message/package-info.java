@@ -1,0 +1,2 @@
+/** The messages between routers, storage nodes and coordinators. */
+package io.shardgate.core.message;

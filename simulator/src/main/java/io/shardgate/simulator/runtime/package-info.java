@@ -1,0 +1,2 @@
+/** The seeded scheduler, network and processes. */
+package io.shardgate.simulator.runtime;

@@ -1,0 +1,2 @@
+/** Simulated clients, which check each reply. */
+package io.shardgate.simulator.workload;

@@ -1,0 +1,2 @@
+/** The manual clock and network of unit tests. */
+package io.shardgate.testing;

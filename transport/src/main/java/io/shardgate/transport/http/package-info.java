@@ -1,0 +1,2 @@
+/** The HTTP port of a process. */
+package io.shardgate.transport.http;

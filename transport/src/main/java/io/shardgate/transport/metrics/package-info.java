@@ -1,0 +1,2 @@
+/** The Prometheus metrics of a process. */
+package io.shardgate.transport.metrics;

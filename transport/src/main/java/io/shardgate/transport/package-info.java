@@ -1,0 +1,2 @@
+/** The production event loops, and the connections between processes, on Netty. */
+package io.shardgate.transport;

@@ -1,0 +1,2 @@
+/** The secrets and TLS settings of a process. */
+package io.shardgate.transport.security;
