@@ -17,7 +17,8 @@ import picocli.CommandLine.Mixin;
         })
 public abstract class BenchCommand implements Callable<Integer> {
     @Mixin
-    private final Execution execution = ServiceLoader.load(Execution.class).findFirst().orElseThrow();
+    private final Execution execution =
+            ServiceLoader.load(Execution.class).findFirst().orElseThrow();
 
     /** The service that declares the command's options and executes it. */
     public interface Execution {

@@ -1,9 +1,8 @@
 package io.shardgate.cli;
 
-import io.shardgate.cli.process.Logging;
-
 import io.shardgate.cli.local.ClusterLayout;
 import io.shardgate.cli.process.JvmOptions;
+import io.shardgate.cli.process.Logging;
 import io.shardgate.server.ServerProcess;
 import io.shardgate.transport.AdminClient;
 import io.shardgate.transport.metrics.MetricRegistry;

@@ -1,10 +1,9 @@
 package io.shardgate.cli;
 
-import io.shardgate.cli.text.CliException;
-
 import io.shardgate.cli.process.JvmOptions;
 import io.shardgate.cli.process.ResourceOptions;
 import io.shardgate.cli.process.Role;
+import io.shardgate.cli.text.CliException;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine;

@@ -1,10 +1,9 @@
 package io.shardgate.cli;
 
-import io.shardgate.cli.text.CliException;
-
 import io.shardgate.bench.ByteSize;
 import io.shardgate.cli.admin.BalancerCommand;
 import io.shardgate.cli.admin.BenchCommands;
+import io.shardgate.cli.admin.ClusterCommand;
 import io.shardgate.cli.admin.FaultCommand;
 import io.shardgate.cli.admin.GroupCommand;
 import io.shardgate.cli.admin.LocateCommand;
@@ -12,9 +11,9 @@ import io.shardgate.cli.admin.MoveCommand;
 import io.shardgate.cli.admin.NodeCommand;
 import io.shardgate.cli.admin.PoolCommand;
 import io.shardgate.cli.admin.StatusCommand;
-import io.shardgate.cli.admin.ClusterCommand;
 import io.shardgate.cli.local.DemoCommand;
 import io.shardgate.cli.process.ServerCommand;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.codec.UnsupportedFormatException;

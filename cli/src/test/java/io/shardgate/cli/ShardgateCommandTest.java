@@ -23,8 +23,8 @@ class ShardgateCommandTest {
         Path directory = parent.resolve("cluster");
 
         // Without the check, the invalid port fails the command after it has created the directory.
-        int exitCode =
-                new ShardgateCommand().executeCommandLine("cluster", "up", "--base-port=0", "--dir=" + directory, option);
+        int exitCode = new ShardgateCommand()
+                .executeCommandLine("cluster", "up", "--base-port=0", "--dir=" + directory, option);
 
         assertThat(exitCode).isEqualTo(ExitCode.SOFTWARE);
         assertThat(directory).doesNotExist();

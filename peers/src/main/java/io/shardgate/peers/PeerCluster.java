@@ -1,13 +1,12 @@
 package io.shardgate.peers;
 
-import io.shardgate.bench.Poller;
 import io.shardgate.bench.ClusterControl;
+import io.shardgate.bench.Poller;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tools.jackson.databind.json.JsonMapper;

@@ -30,7 +30,8 @@ final class ValkeyCluster extends PeerCluster {
     void initializeCluster() throws IOException, InterruptedException {
         List<Node> nodes = manifest.processes();
         for (Node node : nodes) {
-            POLLER.waitUntil(node.id() + " answers", () -> callNode(node, Jedis::ping).equals("PONG"));
+            POLLER.waitUntil(
+                    node.id() + " answers", () -> callNode(node, Jedis::ping).equals("PONG"));
             callNode(node, client -> client.clusterSetConfigEpoch(nodes.indexOf(node) + 1L));
         }
         for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {

@@ -1,11 +1,11 @@
 package io.shardgate.server;
 
-import io.shardgate.transport.Deadline;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.topology.Location;
 import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.transport.Deadline;
 import io.shardgate.transport.LinkFaultAgent;
 import io.shardgate.transport.MessageSamples;
 import io.shardgate.transport.NettyEnvironment;
@@ -18,11 +18,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

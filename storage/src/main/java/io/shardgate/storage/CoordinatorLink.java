@@ -20,7 +20,7 @@ final class CoordinatorLink {
     private final CoalescedTask sendTask;
     private final CoalescedTask reportTask;
     private @Nullable Peer elected;
-    private long heardNanos;
+    private long lastMessageNanos;
     private boolean needsShardReports;
 
     /** {@code heartbeatFactory} takes whether to include the shard reports. */
@@ -32,7 +32,7 @@ final class CoordinatorLink {
     }
 
     boolean isReachable() {
-        return elected != null && context.getNanoTime() - heardNanos < SILENCE_NANOS;
+        return elected != null && context.getNanoTime() - lastMessageNanos < SILENCE_NANOS;
     }
 
     void recordContact(Peer sender) {
@@ -40,7 +40,7 @@ final class CoordinatorLink {
             needsShardReports = true;
         }
         elected = sender;
-        heardNanos = context.getNanoTime();
+        lastMessageNanos = context.getNanoTime();
     }
 
     /** Drops {@code message} while no coordinator is known to be elected. */

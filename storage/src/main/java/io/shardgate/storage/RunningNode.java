@@ -329,7 +329,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         pools.createProposedStores();
         timings.handleTick();
         coordinator.requestHeartbeat(false);
-        if (role == null || !role.isSettled() || !isReady() || isShuttingDown || hasRunningMoves()) {
+        if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves()) {
             ticks.recordActivity();
         }
     }

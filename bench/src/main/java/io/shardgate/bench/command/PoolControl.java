@@ -1,7 +1,6 @@
 package io.shardgate.bench.command;
 
 import io.shardgate.bench.ClusterControl;
-
 import io.shardgate.bench.ClusterControl.MoveRequest;
 import io.shardgate.bench.ClusterControl.MoveState;
 import io.shardgate.bench.ClusterControl.ServerProcess;

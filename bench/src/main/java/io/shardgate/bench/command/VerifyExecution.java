@@ -1,14 +1,13 @@
 package io.shardgate.bench.command;
 
 import io.shardgate.bench.ClusterControl;
-import io.shardgate.bench.options.ConnectionOptions;
 import io.shardgate.bench.VerifyCommand;
-
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
 import io.shardgate.bench.history.Operation;
 import io.shardgate.bench.load.BlockingRequests;
 import io.shardgate.bench.load.LoadContext;
+import io.shardgate.bench.options.ConnectionOptions;
 import io.shardgate.bench.report.ReportFormatter;
 import io.shardgate.bench.scenario.BenchRun;
 import io.shardgate.bench.verify.HistoryVerifier;
@@ -19,9 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;

@@ -1,7 +1,6 @@
 package io.shardgate.bench.options;
 
 import io.shardgate.bench.ClusterControl;
-
 import io.shardgate.bench.ClusterControl.ServerProcess;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;

@@ -1,9 +1,8 @@
 package io.shardgate.bench.options;
 
-import io.shardgate.bench.ByteSize;
-
 import static io.shardgate.bench.options.OptionChecks.checkRange;
 
+import io.shardgate.bench.ByteSize;
 import io.shardgate.bench.ClusterControl.MoveRequest;
 import io.shardgate.bench.wide.WideCase;
 import java.time.Duration;

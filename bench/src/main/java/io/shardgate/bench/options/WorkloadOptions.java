@@ -1,10 +1,9 @@
 package io.shardgate.bench.options;
 
-import io.shardgate.bench.ByteSize;
-
 import static io.shardgate.bench.options.OptionChecks.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
+import io.shardgate.bench.ByteSize;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.load.ActivePlayers;
 import io.shardgate.bench.load.LoadContext;

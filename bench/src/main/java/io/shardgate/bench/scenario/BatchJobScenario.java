@@ -3,12 +3,12 @@ package io.shardgate.bench.scenario;
 import static io.shardgate.bench.report.Check.createRequirement;
 import static io.shardgate.bench.report.Check.createTarget;
 
-import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.driver.Driver;
 import io.shardgate.bench.load.ActivePlayers;
 import io.shardgate.bench.load.LoadContext;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Mix;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import io.shardgate.bench.report.PhaseReport;

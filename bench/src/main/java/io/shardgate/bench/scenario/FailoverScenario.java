@@ -4,11 +4,11 @@ import static io.shardgate.bench.report.Check.createTarget;
 
 import io.shardgate.bench.ClusterControl.Group;
 import io.shardgate.bench.ClusterControl.Topology;
-import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.load.LatencyLog;
 import io.shardgate.bench.load.LatencyLog.Interval;
 import io.shardgate.bench.load.LatencyLog.StreamLogs;
 import io.shardgate.bench.load.LoadStream;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import io.shardgate.bench.report.Latency;

@@ -1,9 +1,8 @@
 package io.shardgate.bench.scenario;
 
-import io.shardgate.bench.options.LagMode;
-
-import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.load.LoadStream;
+import io.shardgate.bench.options.LagMode;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import java.io.IOException;

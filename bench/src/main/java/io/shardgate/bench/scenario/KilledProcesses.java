@@ -2,7 +2,6 @@ package io.shardgate.bench.scenario;
 
 import io.shardgate.bench.Poller;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,9 +1,8 @@
 package io.shardgate.bench.scenario;
 
-import io.shardgate.bench.options.LagMode;
-
 import io.shardgate.bench.ClusterControl;
 import io.shardgate.bench.ClusterControl.Group;
+import io.shardgate.bench.options.LagMode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Queue;

@@ -1,10 +1,9 @@
 package io.shardgate.bench.scenario;
 
-import io.shardgate.bench.options.LagMode;
-
 import io.shardgate.bench.ClusterControl.Group;
 import io.shardgate.bench.load.LoadContext;
 import io.shardgate.bench.load.LoadStream;
+import io.shardgate.bench.options.LagMode;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import io.shardgate.bench.report.PhaseReport;

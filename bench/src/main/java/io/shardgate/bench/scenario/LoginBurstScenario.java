@@ -2,11 +2,11 @@ package io.shardgate.bench.scenario;
 
 import static io.shardgate.bench.report.Check.createRequirement;
 
-import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.load.LatencyLog.Interval;
 import io.shardgate.bench.load.LoadContext;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Mix;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import io.shardgate.bench.report.PhaseReport;

@@ -2,11 +2,11 @@ package io.shardgate.bench.scenario;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Request.RequestType;
 import io.shardgate.bench.load.LoadContext;
 import io.shardgate.bench.load.LoadStream;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import io.shardgate.bench.report.DiskUsage;

@@ -2,9 +2,9 @@ package io.shardgate.bench.scenario;
 
 import static io.shardgate.bench.report.Check.createRequirement;
 
-import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Mix;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.shardgate.bench.scenario;
 
-import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.load.LoadStream;
+import io.shardgate.bench.options.WorkloadOptions;
 import io.shardgate.bench.report.BenchReport;
 import io.shardgate.bench.report.Check;
 import java.io.IOException;

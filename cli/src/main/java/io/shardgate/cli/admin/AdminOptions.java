@@ -1,9 +1,8 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.session.AdminSession;
-
 import io.shardgate.cli.local.LocalCluster;
 import io.shardgate.cli.process.Role;
+import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.AdminCommand;

@@ -1,10 +1,9 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.session.AdminSession;
-
 import io.shardgate.bench.ClusterControl;
-import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.local.LocalCluster;
+import io.shardgate.cli.session.AdminSession;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;

@@ -1,17 +1,15 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.local.DirectoryOption;
 import io.shardgate.cli.local.ClusterUpCommand;
+import io.shardgate.cli.local.DirectoryOption;
 import io.shardgate.cli.local.LocalCluster;
 import io.shardgate.cli.local.NodeStartCheck;
-
 import io.shardgate.cli.process.PoolConverter;
 import io.shardgate.cli.text.Output;
 import io.shardgate.cli.text.Table;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.PoolSpecification;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -2,7 +2,6 @@ package io.shardgate.cli.admin;
 
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.session.MoveReport;
-
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.AdminCommand;

@@ -1,10 +1,9 @@
 package io.shardgate.cli.admin;
 
-import io.shardgate.cli.session.MoveReport;
-
 import static io.shardgate.server.StatusJson.convertEmptyToNull;
 import static io.shardgate.server.StatusJson.getRoleName;
 
+import io.shardgate.cli.session.MoveReport;
 import io.shardgate.cli.text.Table;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.BalancerStatus;

@@ -7,8 +7,8 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.process.Role;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Output;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.process.Role;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.topology.Location;
 import io.shardgate.protocol.ClusterIds;

@@ -1,15 +1,15 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.text.CliException;
-import io.shardgate.transport.Deadline;
-import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.process.Role;
+import io.shardgate.cli.session.AdminSession;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
+import io.shardgate.transport.Deadline;
 import io.shardgate.transport.security.TlsContext;
 import java.io.IOException;
 import java.net.HttpURLConnection;

@@ -1,7 +1,7 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.process.Machine;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.protocol.Slots;

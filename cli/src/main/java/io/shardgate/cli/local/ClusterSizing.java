@@ -6,11 +6,11 @@ import static io.shardgate.cli.text.Units.MEBIBYTE;
 import static io.shardgate.cli.text.Units.formatDistinctSize;
 import static java.util.Objects.requireNonNullElse;
 
-import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.process.Machine;
 import io.shardgate.cli.process.ProcessResources;
 import io.shardgate.cli.process.ResourceOptions;
 import io.shardgate.cli.process.Role;
+import io.shardgate.cli.text.CliException;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package io.shardgate.cli.local;
 
-
-import io.shardgate.transport.Deadline;
 import io.shardgate.cli.process.CommonServerOptions;
 import io.shardgate.cli.process.CoordinatorOptions;
 import io.shardgate.cli.process.PoolConverter;
@@ -16,6 +14,7 @@ import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.topology.Location;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.server.RecordedCoordinators;
+import io.shardgate.transport.Deadline;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.Ports;
 import java.io.IOException;

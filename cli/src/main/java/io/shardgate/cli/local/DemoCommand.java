@@ -1,6 +1,5 @@
 package io.shardgate.cli.local;
 
-import picocli.CommandLine.ParentCommand;
 import io.shardgate.cli.text.Units;
 import io.shardgate.transport.Ports;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParentCommand;
 
 @Command(
         name = "demo",

@@ -1,12 +1,12 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.text.CliException;
-import io.shardgate.transport.Deadline;
-import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.process.Role;
+import io.shardgate.cli.session.AdminSession;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.server.RecordedCoordinators;
 import io.shardgate.transport.CoordinatorDirectory;
+import io.shardgate.transport.Deadline;
 import io.shardgate.transport.Ports;
 import java.io.Closeable;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package io.shardgate.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shardgate.transport.Deadline;
 import io.shardgate.cli.process.JvmOptions;
 import io.shardgate.cli.process.ProcessResources;
 import io.shardgate.cli.process.Role;
+import io.shardgate.transport.Deadline;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package io.shardgate.cli.local;
 
-import io.shardgate.cli.text.CliException;
-import io.shardgate.transport.Deadline;
-import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.process.Role;
+import io.shardgate.cli.session.AdminSession;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.ClusterStatus.NodeStatus;
+import io.shardgate.transport.Deadline;
 import java.time.Duration;
 import java.util.Optional;
 

@@ -1,7 +1,5 @@
 package io.shardgate.cli.process;
 
-import io.shardgate.cli.text.CliException;
-
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -17,6 +15,7 @@ import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.util.Duration;
 import ch.qos.logback.core.util.FileSize;
+import io.shardgate.cli.text.CliException;
 import io.shardgate.server.ProcessRunner;
 import java.io.File;
 import java.nio.file.Path;

@@ -1,7 +1,6 @@
 package io.shardgate.cli.session;
 
 import io.shardgate.cli.text.CliException;
-import io.shardgate.transport.Deadline;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Units;
 import io.shardgate.core.admin.AdminCommand;
@@ -11,6 +10,7 @@ import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.AdminMessage;
 import io.shardgate.transport.AdminClient;
 import io.shardgate.transport.CoordinatorDirectory;
+import io.shardgate.transport.Deadline;
 import io.shardgate.transport.ElectedCoordinatorClient;
 import io.shardgate.transport.HandshakeException;
 import io.shardgate.transport.security.SecuritySettings;

@@ -1,6 +1,5 @@
 package io.shardgate.cli.process;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.LoggerContext;

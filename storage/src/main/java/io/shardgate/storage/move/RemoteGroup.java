@@ -14,12 +14,12 @@ final class RemoteGroup {
     private final MoveContext context;
     private GroupRoute route;
     private @Nullable Peer primary;
-    private long heardNanos;
+    private long lastMessageNanos;
 
     RemoteGroup(MoveContext context, GroupRoute route) {
         this.context = context;
         this.route = route;
-        this.heardNanos = context.getNanoTime();
+        this.lastMessageNanos = context.getNanoTime();
     }
 
     GroupRoute getRoute() {
@@ -27,7 +27,7 @@ final class RemoteGroup {
     }
 
     long getSilenceNanos() {
-        return context.getNanoTime() - heardNanos;
+        return context.getNanoTime() - lastMessageNanos;
     }
 
     void updateRoute(GroupRoute other) {
@@ -38,7 +38,7 @@ final class RemoteGroup {
 
     void recordContact(Peer sender) {
         primary = sender;
-        heardNanos = context.getNanoTime();
+        lastMessageNanos = context.getNanoTime();
     }
 
     /** A primary that is cut off from its group stays silent, so that the other group looks for its successor. */

@@ -48,7 +48,7 @@ public final class StoreFetcher {
     private int backoffFactor = 1;
 
     private long nextRequestNanos;
-    private long heardNanos;
+    private long lastMessageNanos;
 
     public StoreFetcher(NodeContext context, LocalMember member) {
         this(context, member, () -> PeerReports.listPeers(member));
@@ -82,7 +82,7 @@ public final class StoreFetcher {
         } else if (nowNanos - nextRequestNanos >= 0) {
             if (attempt == null) {
                 attempt = createAttempt(target, bytesPerSecond);
-                heardNanos = nowNanos;
+                lastMessageNanos = nowNanos;
             }
             nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
             attempt.peer().sendMessage(attempt.request());
@@ -112,7 +112,7 @@ public final class StoreFetcher {
         if (attempt == null || attempt.request().requestId() != reply.requestId() || copy != null) {
             return;
         }
-        heardNanos = context.getNanoTime();
+        lastMessageNanos = context.getNanoTime();
         if (reply.isRefused()) {
             handleFailedAttempt();
         } else if (reply.checkpoint() != null) {
@@ -147,7 +147,7 @@ public final class StoreFetcher {
             return copy.getState() == CheckpointCopy.State.FAILED;
         }
         return attempt != null
-                && (nowNanos - heardNanos > backoffFactor * MIN_REPLY_TIMEOUT_NANOS
+                && (nowNanos - lastMessageNanos > backoffFactor * MIN_REPLY_TIMEOUT_NANOS
                         || nowNanos - attempt.startNanos() > backoffFactor * MIN_CHECKPOINT_TIMEOUT_NANOS);
     }
 

@@ -79,7 +79,7 @@ final class CommitSet {
         return isExcluded(link)
                 && link.isStreaming()
                 && !link.isBlank()
-                && (other.isLost() || other.isBlank() || commitStallNanos >= NEW_TERM_STALL_NANOS);
+                && (other.isUnreachable() || other.isBlank() || commitStallNanos >= NEW_TERM_STALL_NANOS);
     }
 
     /** A follower is excluded from the append of its exclusion until the commit of its readmission. */

@@ -117,8 +117,8 @@ public final class Follower implements Role {
     }
 
     @Override
-    public boolean isSettled() {
-        return session.isSettled()
+    public boolean isQuiescent() {
+        return session.isQuiescent()
                 && !primary.isDisconnected()
                 && context.getNanoTime() - primary.getContactNanos() < OVERDUE_HEARTBEAT_NANOS;
     }

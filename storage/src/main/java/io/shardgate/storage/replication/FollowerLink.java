@@ -63,7 +63,7 @@ final class FollowerLink {
     private int sentRoleVersion;
     private boolean sentAsyncFollowerLagging;
     private long sentNanos;
-    private long heardNanos;
+    private long lastMessageNanos;
 
     private long pendingProbeId;
     private long confirmedProbeId;
@@ -77,8 +77,8 @@ final class FollowerLink {
         this.position = position;
         this.member = member;
         this.peer = context.environment().getPeer(member.nodeId(), member.address());
-        this.heardNanos = context.getNanoTime();
-        this.window = new SendWindow(heardNanos);
+        this.lastMessageNanos = context.getNanoTime();
+        this.window = new SendWindow(lastMessageNanos);
     }
 
     Member getMember() {
@@ -109,7 +109,7 @@ final class FollowerLink {
     }
 
     long getSilenceNanos() {
-        return context.getNanoTime() - heardNanos;
+        return context.getNanoTime() - lastMessageNanos;
     }
 
     long getDurableIndex() {
@@ -129,7 +129,7 @@ final class FollowerLink {
         return confirmedProbeId;
     }
 
-    boolean isLost() {
+    boolean isUnreachable() {
         return isDisconnected || getSilenceNanos() > SILENCE_NANOS;
     }
 
@@ -138,7 +138,7 @@ final class FollowerLink {
     }
 
     boolean isStreaming() {
-        return session != null && snapshot == null && !isLost();
+        return session != null && snapshot == null && !isUnreachable();
     }
 
     /** Returns for how long the follower has lacked an entry that the primary had submitted. */
@@ -170,7 +170,7 @@ final class FollowerLink {
         } else {
             return false;
         }
-        heardNanos = context.getNanoTime();
+        lastMessageNanos = context.getNanoTime();
         isDisconnected = false;
         return true;
     }
@@ -180,7 +180,7 @@ final class FollowerLink {
     }
 
     void handleTick() {
-        if (retainedIndex != 0 && retainedIndex < log.getFirstIndex() && isLost()) {
+        if (retainedIndex != 0 && retainedIndex < log.getFirstIndex() && isUnreachable()) {
             LogBudget budget = log.getBudget();
             LOGGER.warn(
                     "Keeping no more log for {}, which will be rebuilt: it lags by more than limitBytes={}, with freeBytes={}",
@@ -197,7 +197,7 @@ final class FollowerLink {
         if (session != null && context.getNanoTime() - sentNanos >= HEARTBEAT_INTERVAL_NANOS && peer.isWritable()) {
             sendAppend(List.of());
         }
-        if (session == null || isLost()) {
+        if (session == null || isUnreachable()) {
             peer.sendMessage(new PrimaryAnnouncement(
                     primary.getRoute().term(),
                     data.member().getClusterId(),

@@ -65,7 +65,7 @@ final class FollowerRoles {
         return isAsyncFollowerLagging;
     }
 
-    boolean isSettled() {
+    boolean isQuiescent() {
         return syncLink.isStreaming() && !isAsyncFollowerLagging;
     }
 
@@ -121,7 +121,7 @@ final class FollowerRoles {
         }
         long maxLagNanos =
                 context.getNanoTime() - swapNanos < SWAP_HYSTERESIS_NANOS ? REPORTED_LAG_NANOS : SWAP_LAG_NANOS;
-        return syncLink.isLost()
+        return syncLink.isUnreachable()
                 || !commitSet.isCounted(syncLink)
                 || (syncLink.getLagNanos() > maxLagNanos && asyncLink.getDurableIndex() > syncLink.getDurableIndex());
     }

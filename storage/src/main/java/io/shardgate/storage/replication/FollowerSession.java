@@ -118,7 +118,7 @@ final class FollowerSession {
         return state != State.STREAMING || knownCommitIndex > matchIndex;
     }
 
-    boolean isSettled() {
+    boolean isQuiescent() {
         return !isBehind() && knownCommitIndex == acknowledgedIndex;
     }
 

@@ -137,7 +137,7 @@ public final class Primary implements Role {
 
     /** Returns whether neither follower answers, which is also how a replaced member sees its former group. */
     public boolean isIsolated() {
-        return firstLink.isLost() && secondLink.isLost();
+        return firstLink.isUnreachable() && secondLink.isUnreachable();
     }
 
     public long getUncommittedBytes() {
@@ -300,8 +300,8 @@ public final class Primary implements Role {
     }
 
     @Override
-    public boolean isSettled() {
-        return state.getCommitIndex() == log.getLastIndex() && followerRoles.isSettled();
+    public boolean isQuiescent() {
+        return state.getCommitIndex() == log.getLastIndex() && followerRoles.isQuiescent();
     }
 
     @Override

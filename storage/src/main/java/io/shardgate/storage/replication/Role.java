@@ -38,7 +38,7 @@ public sealed interface Role permits Primary, Follower {
     void handleDurable();
 
     /** Returns whether the log is committed and the heartbeats arrive in time, so that slow ticks suffice. */
-    boolean isSettled();
+    boolean isQuiescent();
 
     /** Runs every 100 ms, or every 300 ms while the node is idle. */
     void handleTick();

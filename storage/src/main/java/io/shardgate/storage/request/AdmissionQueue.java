@@ -33,18 +33,18 @@ final class AdmissionQueue {
     private final Environment environment;
     private final int batchSize;
     private final long maxWaitNanos;
-    private final Consumer<List<Call>> dispatcher;
-    private final BiConsumer<Call, RefusalReason> refuser;
+    private final Consumer<List<StorageRequest>> dispatcher;
+    private final BiConsumer<StorageRequest, RefusalReason> refuser;
     private final IntPredicate isFlowPaused;
     private final CoalescedTask pauseEndTask;
     private final CoalescedTask batchTask;
     private final CoalescedTask nextBatchTask;
 
     /** The requests of this event batch. They bypass {@link #backlog} while that is empty. */
-    private final ArrayDeque<Call> arrivals = new ArrayDeque<>();
+    private final ArrayDeque<StorageRequest> arrivals = new ArrayDeque<>();
 
-    private final FairQueue<Call> backlog = new FairQueue<>();
-    private final List<Call> group = new ArrayList<>();
+    private final FairQueue<StorageRequest> backlog = new FairQueue<>();
+    private final List<StorageRequest> group = new ArrayList<>();
     private long backlogStartNanos;
 
     /** Since when a request has waited for the next batch. */
@@ -55,8 +55,8 @@ final class AdmissionQueue {
             Environment environment,
             int batchSize,
             long maxWaitNanos,
-            Consumer<List<Call>> dispatcher,
-            BiConsumer<Call, RefusalReason> refuser,
+            Consumer<List<StorageRequest>> dispatcher,
+            BiConsumer<StorageRequest, RefusalReason> refuser,
             IntPredicate isFlowPaused) {
         this.isFlowPaused = isFlowPaused;
         this.environment = environment;
@@ -70,7 +70,7 @@ final class AdmissionQueue {
     }
 
     /** Passes {@code call} to the refuser, or to the dispatcher at the end of an event batch. */
-    void submitCall(Call call, long nowNanos) {
+    void submitCall(StorageRequest call, long nowNanos) {
         call.queuedNanos = nowNanos;
         if (arrivals.isEmpty()) {
             waitStartNanos = backlog.isEmpty() ? nowNanos : waitStartNanos;
@@ -127,12 +127,12 @@ final class AdmissionQueue {
     private void collectGroup(int maxCount, long nowNanos) {
         while (group.size() < maxCount && hasReadyCall()) {
             boolean isFromBacklog = !backlog.isEmpty();
-            Call next = isFromBacklog ? backlog.getNext() : arrivals.element();
+            StorageRequest next = isFromBacklog ? backlog.getNext() : arrivals.element();
             boolean isBulk = TrafficClass.BULK.includesFlow(next.request.flowId());
             if (isBulk && !group.isEmpty()) {
                 return;
             }
-            Call call = isFromBacklog ? backlog.removeNext(MIN_COST_NANOS) : arrivals.remove();
+            StorageRequest call = isFromBacklog ? backlog.removeNext(MIN_COST_NANOS) : arrivals.remove();
             if (isFromBacklog && call.isExpired(nowNanos)) {
                 refuser.accept(call, RefusalReason.EXPIRED);
             } else if (isOverloaded(nowNanos) && nowNanos - call.queuedNanos > maxWaitNanos) {
@@ -151,7 +151,7 @@ final class AdmissionQueue {
     }
 
     private void moveArrivalsToBacklog() {
-        for (Call call = arrivals.poll(); call != null; call = arrivals.poll()) {
+        for (StorageRequest call = arrivals.poll(); call != null; call = arrivals.poll()) {
             backlog.addRequest(call, call.request.flowId(), call.deadlineNanos);
             if (backlog.getSize() > MAX_QUEUE_LENGTH + batchSize) {
                 refuser.accept(backlog.removeExcess(), RefusalReason.OVERLOADED);

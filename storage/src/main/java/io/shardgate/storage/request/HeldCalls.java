@@ -18,12 +18,12 @@ final class HeldCalls {
 
     private final NodeContext context;
     private final Responder responder;
-    private final Consumer<Call> dispatcher;
+    private final Consumer<StorageRequest> dispatcher;
     private final CoalescedTask retryTask;
     private final CoalescedTask delayedRetryTask;
-    private List<Call> calls = new ArrayList<>();
+    private List<StorageRequest> calls = new ArrayList<>();
 
-    HeldCalls(NodeContext context, Responder responder, Consumer<Call> dispatcher) {
+    HeldCalls(NodeContext context, Responder responder, Consumer<StorageRequest> dispatcher) {
         this.context = context;
         this.responder = responder;
         this.dispatcher = dispatcher;
@@ -32,7 +32,7 @@ final class HeldCalls {
     }
 
     /** Holds {@code call} for another dispatch, or refuses it with {@code reason} if it has waited too long. */
-    void holdCall(Call call, RefusalReason reason) {
+    void holdCall(StorageRequest call, RefusalReason reason) {
         if (calls.size() >= MAX_CALL_COUNT || call.measureWaitNanos(context.getNanoTime()) > MAX_WAIT_NANOS) {
             responder.sendRefusal(call, reason);
         } else {
@@ -49,7 +49,7 @@ final class HeldCalls {
 
     /** Dispatches every held call again, now. */
     void retryCalls() {
-        List<Call> retriedCalls = calls;
+        List<StorageRequest> retriedCalls = calls;
         calls = new ArrayList<>();
         retriedCalls.forEach(dispatcher);
     }

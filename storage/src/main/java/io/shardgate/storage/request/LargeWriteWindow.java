@@ -43,11 +43,11 @@ final class LargeWriteWindow {
 
     private final Environment environment;
     private final Supplier<Backlog> backlogGetter;
-    private final Consumer<Call> dispatcher;
-    private final BiConsumer<Call, RefusalReason> refuser;
+    private final Consumer<StorageRequest> dispatcher;
+    private final BiConsumer<StorageRequest, RefusalReason> refuser;
     private final CoalescedTask deferredReleaseTask;
     private final CoalescedTask timedReleaseTask;
-    private final FairQueue<Call> waitingWrites = new FairQueue<>();
+    private final FairQueue<StorageRequest> waitingWrites = new FairQueue<>();
     private int runningStepCount;
     private long lastStepNanos;
     private long lastSmallWriteNanos;
@@ -55,8 +55,8 @@ final class LargeWriteWindow {
     LargeWriteWindow(
             Environment environment,
             Supplier<Backlog> backlogGetter,
-            Consumer<Call> dispatcher,
-            BiConsumer<Call, RefusalReason> refuser) {
+            Consumer<StorageRequest> dispatcher,
+            BiConsumer<StorageRequest, RefusalReason> refuser) {
         this.environment = environment;
         this.backlogGetter = backlogGetter;
         this.dispatcher = dispatcher;
@@ -72,7 +72,7 @@ final class LargeWriteWindow {
     }
 
     /** Returns true if the next step of {@code call} may run now. Otherwise the call is dispatched again or refused later. */
-    boolean beginStep(Call call) {
+    boolean beginStep(StorageRequest call) {
         long nowNanos = environment.getNanoTime();
         if (call.largeWriteStep == Step.ADMITTED || (waitingWrites.isEmpty() && hasCapacity(nowNanos))) {
             call.largeWriteStep = Step.RUNNING;
@@ -86,7 +86,7 @@ final class LargeWriteWindow {
     }
 
     /** A step ends when its write is dispatched again or answered. */
-    void endStep(Call call) {
+    void endStep(StorageRequest call) {
         if (call.largeWriteStep == Step.RUNNING) {
             call.largeWriteStep = Step.NONE;
             runningStepCount--;
@@ -120,9 +120,9 @@ final class LargeWriteWindow {
                         || (call.operation == null && nowNanos - call.readNanos > MAX_QUEUE_WAIT_NANOS))
                 .forEach(call -> refuser.accept(call, RefusalReason.EXPIRED));
         while (!waitingWrites.isEmpty() && hasCapacity(nowNanos)) {
-            Call next = waitingWrites.getNext();
+            StorageRequest next = waitingWrites.getNext();
             // The first step is charged for the whole write.
-            Call call = waitingWrites.removeNext(next.operation == null ? next.requestBytes : 1);
+            StorageRequest call = waitingWrites.removeNext(next.operation == null ? next.requestBytes : 1);
             call.largeWriteStep = Step.ADMITTED;
             dispatcher.accept(call);
             if (call.largeWriteStep == Step.ADMITTED) {

@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 final class PendingReplies {
     private static final int REPLY_OVERHEAD_BYTES = 256;
 
-    private record PendingReply(long index, Call call, WriteResult result, long sizeBytes) {}
+    private record PendingReply(long index, StorageRequest call, WriteResult result, long sizeBytes) {}
 
     private final Responder responder;
     private final long maxBytes;
@@ -32,7 +32,7 @@ final class PendingReplies {
     }
 
     /** Holds the reply until the log entry at {@code index} has committed. */
-    void addReply(long index, Call call, WriteResult result) {
+    void addReply(long index, StorageRequest call, WriteResult result) {
         // The responder already limits the reserved bytes of large requests.
         long sizeBytes = REPLY_OVERHEAD_BYTES + call.requestBytes - call.reservedBytes + result.reply().length;
         usedBytes += sizeBytes;

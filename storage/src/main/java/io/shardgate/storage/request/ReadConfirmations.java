@@ -26,11 +26,11 @@ final class ReadConfirmations {
     private final GroupState state;
     private final RoleManager roles;
     private final Responder responder;
-    private final Consumer<Call> continuation;
+    private final Consumer<StorageRequest> continuation;
     private final CoalescedTask startTask;
 
-    private List<Call> waitingCalls = new ArrayList<>();
-    private List<Call> confirmingCalls = List.of();
+    private List<StorageRequest> waitingCalls = new ArrayList<>();
+    private List<StorageRequest> confirmingCalls = List.of();
     private long batchId;
     private long batchStartNanos;
 
@@ -39,7 +39,7 @@ final class ReadConfirmations {
             GroupState state,
             RoleManager roles,
             Responder responder,
-            Consumer<Call> continuation) {
+            Consumer<StorageRequest> continuation) {
         this.context = context;
         this.state = state;
         this.roles = roles;
@@ -48,7 +48,7 @@ final class ReadConfirmations {
         this.startTask = new CoalescedTask(context.environment(), this::startExchange);
     }
 
-    void addCall(Call call) {
+    void addCall(StorageRequest call) {
         if (waitingCalls.size() >= MAX_CALL_COUNT) {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
         } else {
@@ -61,7 +61,7 @@ final class ReadConfirmations {
         if (confirmedBatchId != batchId || confirmingCalls.isEmpty()) {
             return;
         }
-        List<Call> calls = confirmingCalls;
+        List<StorageRequest> calls = confirmingCalls;
         confirmingCalls = List.of();
         startTask.deferRun();
         if (readIndex > state.getCommitIndex()) {
@@ -85,8 +85,8 @@ final class ReadConfirmations {
     }
 
     /** Removes the calls that have no read index yet, for example because the exchange's term has ended. */
-    List<Call> removeUnconfirmedCalls() {
-        List<Call> calls = new ArrayList<>(confirmingCalls);
+    List<StorageRequest> removeUnconfirmedCalls() {
+        List<StorageRequest> calls = new ArrayList<>(confirmingCalls);
         calls.addAll(waitingCalls);
         confirmingCalls = List.of();
         waitingCalls = new ArrayList<>();

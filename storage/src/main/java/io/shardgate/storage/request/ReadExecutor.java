@@ -51,7 +51,7 @@ final class ReadExecutor {
     }
 
     /** Reads the shard as it is committed now. */
-    void executeRead(Call call, ShardState shard) {
+    void executeRead(StorageRequest call, ShardState shard) {
         ShardReplica replica = shard.getReplica();
         byte[][] arguments = call.request.arguments();
         if (isCommand(arguments, "SHARDSCAN")) {
@@ -67,7 +67,7 @@ final class ReadExecutor {
     }
 
     /** Returns null if the read is answered. */
-    private @Nullable CacheMissException readFromCache(Call call, ShardState shard, ShardReplica replica) {
+    private @Nullable CacheMissException readFromCache(StorageRequest call, ShardState shard, ShardReplica replica) {
         byte[][] arguments = call.request.arguments();
         long maxBytes = !call.router.isWritable()
                 ? MAX_UNWRITABLE_READ_BYTES
@@ -85,7 +85,11 @@ final class ReadExecutor {
 
     /** A read that has to wait sees a later committed state of the same replica, which passes the same checks. */
     private void submitToWorker(
-            Call call, ShardState shard, ShardReplica replica, SizeClass sizeClass, @Nullable CacheMissException miss) {
+            StorageRequest call,
+            ShardState shard,
+            ShardReplica replica,
+            SizeClass sizeClass,
+            @Nullable CacheMissException miss) {
         // Another command may cache the records while this one waits.
         boolean retriesCache = miss != null && (workers.isBusy(sizeClass) || !call.router.isWritable());
         replica.retainStore();
@@ -104,7 +108,7 @@ final class ReadExecutor {
     }
 
     private void readOnWorker(
-            Call call,
+            StorageRequest call,
             ShardState shard,
             ShardReplica replica,
             WorkerQueues.Permit permit,
@@ -141,7 +145,7 @@ final class ReadExecutor {
         return arguments.length > 0 && Arguments.isKeyword(arguments[0], name);
     }
 
-    private void sendResult(Call call, ShardState shard, long sequence, ReadResult result) {
+    private void sendResult(StorageRequest call, ShardState shard, long sequence, ReadResult result) {
         readCounter.accept(1);
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);

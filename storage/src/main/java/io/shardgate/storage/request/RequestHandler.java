@@ -108,7 +108,7 @@ public final class RequestHandler {
     }
 
     public void handleRequest(Peer router, DataRequest request) {
-        Call call = new Call(router, request);
+        StorageRequest call = new StorageRequest(router, request);
         call.recordArrival(context.getNanoTime());
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
@@ -146,7 +146,7 @@ public final class RequestHandler {
     public void warmUpRowFetches(ShardState shard) {
         if (serving != null && !areRowFetchesWarm && !shard.isDamaged()) {
             areRowFetchesWarm = true;
-            for (Call call : WarmUpCalls.createWrites(shard.getShardId())) {
+            for (StorageRequest call : WarmUpCalls.createWrites(shard.getShardId())) {
                 serving.writes().executeWithoutLogging(call, shard.getReplica());
             }
         }
@@ -213,7 +213,7 @@ public final class RequestHandler {
         }
     }
 
-    private void dispatchCalls(List<Call> calls) {
+    private void dispatchCalls(List<StorageRequest> calls) {
         for (int i = 0; i < calls.size() && calls.size() > 1; i++) {
             DataRequest request = calls.get(i).request;
             ShardState shard = data.state().findShard(request.shardId());
@@ -227,7 +227,7 @@ public final class RequestHandler {
         }
     }
 
-    private void dispatchCall(Call call) {
+    private void dispatchCall(StorageRequest call) {
         if (call.isWrite()) {
             dispatchWrite(call);
         } else if (call.isConfirmed) {
@@ -239,7 +239,7 @@ public final class RequestHandler {
     }
 
     /** Checks the epoch and the shard's state, and logs the write, without an intervening wait. */
-    private void dispatchWrite(Call call) {
+    private void dispatchWrite(StorageRequest call) {
         largeWrites.endStep(call);
         DataRequest request = call.request;
         ShardState shard = data.state().findShard(request.shardId());
@@ -292,7 +292,7 @@ public final class RequestHandler {
     }
 
     /** A result from a worker thread ends a step. It is valid only in this event, so it cannot wait. */
-    private boolean isLargeStepDue(Call call) {
+    private boolean isLargeStepDue(StorageRequest call) {
         return writeContext.isLarge(call) && (call.operation == null || call.operation.getResult() == null);
     }
 
@@ -317,12 +317,12 @@ public final class RequestHandler {
                 : Backlog.NONE;
     }
 
-    private void refuseCall(Call call, RefusalReason reason) {
+    private void refuseCall(StorageRequest call, RefusalReason reason) {
         responder.sendRefusal(call, reason);
     }
 
     /** A follower names its primary, unless that primary is gone or older than the router's; then a new one is near. */
-    private void refuseOrHoldOnNonPrimary(Call call) {
+    private void refuseOrHoldOnNonPrimary(StorageRequest call) {
         if (!data.member().hasJoined()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (roles.getRole() instanceof Follower
@@ -334,7 +334,7 @@ public final class RequestHandler {
         }
     }
 
-    private void dispatchRead(Call call) {
+    private void dispatchRead(StorageRequest call) {
         DataRequest request = call.request;
         ShardState shard = data.state().findShard(request.shardId());
         Role role = roles.getRole();
@@ -359,7 +359,7 @@ public final class RequestHandler {
         }
     }
 
-    private void queueConfirmed(Call call) {
+    private void queueConfirmed(StorageRequest call) {
         if (call.isWrite()) {
             continueConfirmed(call);
         } else {
@@ -369,7 +369,7 @@ public final class RequestHandler {
     }
 
     /** Continues a request once the committed state includes everything acknowledged before the request arrived. */
-    private void continueConfirmed(Call call) {
+    private void continueConfirmed(StorageRequest call) {
         DataRequest request = call.request;
         ShardState shard = data.state().findShard(request.shardId());
         if (isMovedAway(shard, request)) {
@@ -385,7 +385,7 @@ public final class RequestHandler {
         }
     }
 
-    private void executeRead(Call call, ShardState shard) {
+    private void executeRead(StorageRequest call, ShardState shard) {
         if (InternalCommands.isPoolRead(call.request.arguments())) {
             responder.sendReply(call, data.state().getPools().encodeReply(), shard.getSequence(), false);
         } else if (shard.isSequenceLost(call.request.tokenSequence())) {

@@ -21,7 +21,7 @@ final class RequestIdClock {
     }
 
     /** Records the time of the router of {@code call}, and returns the bounds by which its request ID is judged. */
-    TimeBounds computeBounds(Call call) {
+    TimeBounds computeBounds(StorageRequest call) {
         GroupTime group = groupClock.getTime();
         long uptimeMillis = groupClock.getUptimeMillis();
         long routerMillis = call.request.routerTimeMillis();

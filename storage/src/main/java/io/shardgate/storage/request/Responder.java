@@ -29,12 +29,12 @@ final class Responder {
     private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
-    private final Consumer<Call> answerListener;
+    private final Consumer<StorageRequest> answerListener;
     private final List<LongConsumer> refusalCounters = new ArrayList<>();
     private final LongConsumer staleEpochCounter;
     private long reservedBytes;
 
-    Responder(NodeContext context, MemberData data, RoleManager roles, Consumer<Call> answerListener) {
+    Responder(NodeContext context, MemberData data, RoleManager roles, Consumer<StorageRequest> answerListener) {
         this.answerListener = answerListener;
         this.context = context;
         this.data = data;
@@ -49,7 +49,7 @@ final class Responder {
     }
 
     /** Returns false if the unanswered large requests are at their limit. Small ones are bounded by their number. */
-    boolean reserveMemory(Call call) {
+    boolean reserveMemory(StorageRequest call) {
         long byteCount = 0;
         for (byte[] argument : call.request.arguments()) {
             byteCount += ARGUMENT_OVERHEAD_BYTES + argument.length;
@@ -66,7 +66,7 @@ final class Responder {
         return true;
     }
 
-    void sendReply(Call call, byte[] reply, long sequence, boolean isDuplicate) {
+    void sendReply(StorageRequest call, byte[] reply, long sequence, boolean isDuplicate) {
         releaseCall(call);
         ShardState shard = data.state().findShard(call.request.shardId());
         // The version of a kept write must not become a token that this node refuses.
@@ -74,7 +74,7 @@ final class Responder {
         call.router.sendMessage(new DataReply(call.request.callId(), reply, entry, isDuplicate, createHints(shard)));
     }
 
-    void sendRefusal(Call call, RefusalReason reason) {
+    void sendRefusal(StorageRequest call, RefusalReason reason) {
         releaseCall(call);
         refusalCounters.get(reason.ordinal()).accept(1);
         if (reason == RefusalReason.STALE_ROUTE && call.isWrite()) {
@@ -96,7 +96,7 @@ final class Responder {
                 new DataRefusal(call.request.callId(), reason, shardRoute, groupRoute, createHints(shard)));
     }
 
-    private void releaseCall(Call call) {
+    private void releaseCall(StorageRequest call) {
         reservedBytes -= call.reservedBytes;
         answerListener.accept(call);
         if (call.operation != null) {

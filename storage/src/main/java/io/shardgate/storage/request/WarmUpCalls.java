@@ -26,11 +26,11 @@ final class WarmUpCalls {
 
     private WarmUpCalls() {}
 
-    static List<Call> createWrites(int shardId) {
+    static List<StorageRequest> createWrites(int shardId) {
         byte[] name = "warm-up".getBytes(US_ASCII);
         byte[][] arguments = {"INCR".getBytes(US_ASCII), name};
         DataRequest request = new DataRequest(0, 0, shardId, 0, 0, DataMessage.NO_SEQUENCE, false, name, arguments);
-        return Stream.generate(() -> new Call(NO_ROUTER, request))
+        return Stream.generate(() -> new StorageRequest(NO_ROUTER, request))
                 .limit(CALL_COUNT)
                 .toList();
     }

@@ -49,7 +49,8 @@ final class WorkerQueues {
         }
     }
 
-    private record Task(Call call, long addedNanos, Consumer<Permit> start, Consumer<RefusalReason> refusal) {}
+    private record Task(
+            StorageRequest call, long addedNanos, Consumer<Permit> start, Consumer<RefusalReason> refusal) {}
 
     private static final class ClassQueue {
         final SizeClass sizeClass;
@@ -80,7 +81,7 @@ final class WorkerQueues {
     }
 
     /** Runs one of the two actions, possibly later. After {@code start}, the caller must release its permit. */
-    void submitTask(Call call, SizeClass sizeClass, Consumer<Permit> start, Consumer<RefusalReason> refusal) {
+    void submitTask(StorageRequest call, SizeClass sizeClass, Consumer<Permit> start, Consumer<RefusalReason> refusal) {
         ClassQueue queue = queues.get(sizeClass.ordinal());
         boolean isFull = isDiskBusy(queue, call);
         queue.addTask(new Task(call, environment.getNanoTime(), start, refusal));
@@ -99,7 +100,7 @@ final class WorkerQueues {
         return queues.get(sizeClass.ordinal()).runningCount >= sizeClass.maxRunningCount;
     }
 
-    private boolean isDiskBusy(ClassQueue queue, Call call) {
+    private boolean isDiskBusy(ClassQueue queue, StorageRequest call) {
         return queue.tasks.getSize() + queue.blockedTasks.size() >= MAX_WAITING_COUNT
                 || (queue.tasks.getSize() >= (call.isWrite() ? MIN_WRITE_SHEDDING_COUNT : MIN_READ_SHEDDING_COUNT)
                         && environment.getNanoTime() - queue.tasks.getNext().addedNanos > MAX_BURST_NANOS);

@@ -16,9 +16,9 @@ record WriteContext(
         WriteMetrics metrics,
         WorkerQueues workers,
         WriteLocks locks,
-        Consumer<Call> dispatcher) {
+        Consumer<StorageRequest> dispatcher) {
     /** Returns whether {@code call} has too many arguments to execute on the event loop. */
-    boolean isLarge(Call call) {
+    boolean isLarge(StorageRequest call) {
         return call.requestBytes >= node.settings().getLargeWriteBytes();
     }
 }

@@ -42,7 +42,7 @@ final class WriteExecutor {
     }
 
     /** Logs {@code call}, which has just passed its checks, or else starts the next wait of its {@link WriteOperation}. */
-    void executeWrite(Call call, ShardState shard) {
+    void executeWrite(StorageRequest call, ShardState shard) {
         WriteLocks.Lock lock = context.locks().findLock(call);
         if (lock != null && !getOperation(call).holdsLock(lock)) {
             getOperation(call).waitForLock(lock);
@@ -73,7 +73,7 @@ final class WriteExecutor {
     }
 
     /** Executes {@code call} on a worker thread and discards the result. */
-    void executeWithoutLogging(Call call, ShardReplica replica) {
+    void executeWithoutLogging(StorageRequest call, ShardReplica replica) {
         WriteContext isolated = new WriteContext(
                 context.node(),
                 context.engine(),
@@ -105,14 +105,14 @@ final class WriteExecutor {
         maintenance.startConversion(shard, isWritable);
     }
 
-    private WriteOperation getOperation(Call call) {
+    private WriteOperation getOperation(StorageRequest call) {
         if (call.operation == null) {
             call.operation = new WriteOperation(context, call);
         }
         return call.operation;
     }
 
-    private void logNextChunk(Call call, ShardState shard, ChunkedValue value, RecordReader reader) {
+    private void logNextChunk(StorageRequest call, ShardState shard, ChunkedValue value, RecordReader reader) {
         if (!refuseWithoutSpace(call)) {
             appender.logChanges(shard, value.createNextEntry(reader));
             context.metrics().chunkCounter().accept(1);
@@ -121,7 +121,8 @@ final class WriteExecutor {
     }
 
     /** {@code workerPayload} is the entry of a result from a worker thread, which may be of an earlier sequence. */
-    private void finishWrite(Call call, ShardState shard, WriteResult executed, byte @Nullable [] workerPayload) {
+    private void finishWrite(
+            StorageRequest call, ShardState shard, WriteResult executed, byte @Nullable [] workerPayload) {
         WriteResult result = executed.rebaseResult(shard.getReplica().getAppendedSequence() + 1);
         if (!result.changes().isEmpty()) {
             if (refuseWithoutSpace(call)) {
@@ -147,7 +148,7 @@ final class WriteExecutor {
      * Returns whether {@code call} was refused. This follows the lookup of its request ID, so a retry still gets its stored
      * reply, and precedes the log entry, so a refused ID stays unused.
      */
-    private boolean refuseWithoutSpace(Call call) {
+    private boolean refuseWithoutSpace(StorageRequest call) {
         SpaceLevel level = context.node().space().getGroupLevel();
         if (level == SpaceLevel.NORMAL
                 || (level == SpaceLevel.LOW && !call.getWriteRequest().mayAddData())) {

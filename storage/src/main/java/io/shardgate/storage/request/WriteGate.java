@@ -24,10 +24,10 @@ public final class WriteGate {
 
     private final NodeContext context;
     private final Responder responder;
-    private final Consumer<Call> dispatcher;
+    private final Consumer<StorageRequest> dispatcher;
     private final long maxThrottleWaitNanos;
     private final CoalescedTask releaseTask;
-    private final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
+    private final ArrayDeque<StorageRequest> queuedCalls = new ArrayDeque<>();
     private State state = State.OPEN;
     private long freezeStartNanos;
     /** The time between admitted writes; 0 without a throttle. */
@@ -35,7 +35,8 @@ public final class WriteGate {
 
     private long nextAdmissionNanos;
 
-    WriteGate(NodeContext context, Responder responder, Consumer<Call> dispatcher, long maxThrottleWaitNanos) {
+    WriteGate(
+            NodeContext context, Responder responder, Consumer<StorageRequest> dispatcher, long maxThrottleWaitNanos) {
         this.context = context;
         this.responder = responder;
         this.dispatcher = dispatcher;
@@ -72,7 +73,7 @@ public final class WriteGate {
     }
 
     /** Returns true if the write may execute now. Otherwise it has been queued or refused. */
-    boolean admitCall(Call call, boolean isLarge, long uncommittedBytes) {
+    boolean admitCall(StorageRequest call, boolean isLarge, long uncommittedBytes) {
         long nowNanos = context.getNanoTime();
         if (state == State.SWITCHING && (isLarge || uncommittedBytes > MAX_SWITCH_UNCOMMITTED_BYTES)) {
             transitionTo(State.FROZEN);
@@ -114,7 +115,7 @@ public final class WriteGate {
 
     private void releaseCalls() {
         while (state != State.FROZEN && !queuedCalls.isEmpty() && takeAdmission(context.getNanoTime())) {
-            Call call = queuedCalls.remove();
+            StorageRequest call = queuedCalls.remove();
             call.isAdmitted = true;
             dispatcher.accept(call);
         }

@@ -43,7 +43,7 @@ final class WriteLocks {
         }
 
         /** Runs {@code waiter} when this lock is released, or refuses {@code call}. */
-        void addWaiter(Call call, Runnable waiter) {
+        void addWaiter(StorageRequest call, Runnable waiter) {
             if (waitingCount >= MAX_WAITING_COUNT) {
                 responder.sendRefusal(call, RefusalReason.DISK_BUSY);
             } else {
@@ -72,7 +72,7 @@ final class WriteLocks {
 
     /** Returns the lock that covers {@code call}, if there is one. */
     @Nullable
-    Lock findLock(Call call) {
+    Lock findLock(StorageRequest call) {
         if (locksByScope.isEmpty()) {
             return null;
         }
@@ -90,7 +90,7 @@ final class WriteLocks {
     }
 
     /** No other write may hold that lock. */
-    Lock lockHashTag(Call call) {
+    Lock lockHashTag(StorageRequest call) {
         return acquireLock(createTagScope(call));
     }
 
@@ -100,7 +100,7 @@ final class WriteLocks {
         return lock;
     }
 
-    private static Scope createTagScope(Call call) {
+    private static Scope createTagScope(StorageRequest call) {
         return new Scope(call.getShardId(), false, call.getWriteRequest().estimateTagHash());
     }
 }

@@ -67,7 +67,7 @@ final class WriteOperation {
     }
 
     private final WriteContext context;
-    private final Call call;
+    private final StorageRequest call;
     private Phase phase = Phase.DISPATCHING;
     /** The set that lists this operation for as long as its logged chunks are in use. */
     private @Nullable Set<WriteOperation> chunkOwners;
@@ -77,12 +77,12 @@ final class WriteOperation {
     private @Nullable Lock heldLock;
     private @Nullable Permit heldPermit;
 
-    WriteOperation(WriteContext context, Call call) {
+    WriteOperation(WriteContext context, StorageRequest call) {
         this.context = context;
         this.call = call;
     }
 
-    Call getCall() {
+    StorageRequest getCall() {
         return call;
     }
 

@@ -139,14 +139,14 @@ class AdmissionQueueTest {
     }
 
     private void submitCall(int id, int flowId, int timeoutMillis) {
-        Call call = new Call(
+        StorageRequest call = new StorageRequest(
                 null,
                 new DataRequest(id, 1, 0, 1, 1, 0, false, null, new byte[0][], 0, 0, false, flowId, timeoutMillis));
         call.recordArrival(loop.nowNanos);
         queue.submitCall(call, loop.nowNanos);
     }
 
-    private void executeCall(Call call) {
+    private void executeCall(StorageRequest call) {
         dispatchedIds.add((int) call.request.callId());
         loop.nowNanos += call.request.flowId() == BULK_FLOW_ID ? MILLISECOND / 2 : 0;
     }

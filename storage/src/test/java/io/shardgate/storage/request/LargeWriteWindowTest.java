@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class LargeWriteWindowTest {
     private final ManualEventLoop loop = new ManualEventLoop();
-    private final List<Call> startedCalls = new ArrayList<>();
-    private final List<Call> refusedCalls = new ArrayList<>();
+    private final List<StorageRequest> startedCalls = new ArrayList<>();
+    private final List<StorageRequest> refusedCalls = new ArrayList<>();
     private Backlog backlog = Backlog.NONE;
     private final LargeWriteWindow window = new LargeWriteWindow(
             loop.createEnvironment(), () -> backlog, this::dispatchWrite, (call, _) -> refusedCalls.add(call));
@@ -67,13 +67,14 @@ class LargeWriteWindowTest {
 
     private void submitWrites(int writeCount) {
         for (int callId = 0; callId < writeCount; callId++) {
-            Call call = new Call(null, new DataRequest(callId, 1, 0, 1, 1, 0, false, new byte[] {1}, new byte[0][]));
+            StorageRequest call = new StorageRequest(
+                    null, new DataRequest(callId, 1, 0, 1, 1, 0, false, new byte[] {1}, new byte[0][]));
             call.recordArrival(loop.nowNanos);
             dispatchWrite(call);
         }
     }
 
-    private void dispatchWrite(Call call) {
+    private void dispatchWrite(StorageRequest call) {
         if (window.beginStep(call)) {
             startedCalls.add(call);
         }

@@ -20,7 +20,7 @@ class WorkerQueuesTest {
 
     private final List<RefusalReason> refusals = new ArrayList<>();
     private final WorkerQueues queues = new WorkerQueues(createEnvironment());
-    private final Call write = WarmUpCalls.createWrites(0).getFirst();
+    private final StorageRequest write = WarmUpCalls.createWrites(0).getFirst();
     private final ArrayDeque<WorkerQueues.Permit> permits = new ArrayDeque<>();
     private long nowNanos;
     private int startedCount;
@@ -64,7 +64,8 @@ class WorkerQueuesTest {
     void refusesReadsBeforeWrites() {
         submitTasks(RUNNING_COUNT + MIN_READ_SHEDDING_COUNT, SizeClass.ORDINARY);
         nowNanos += 2 * MAX_BURST_NANOS;
-        Call read = new Call(write.router, new DataRequest(0, 0, 0, 0, 0, 0, false, null, new byte[0][]));
+        StorageRequest read =
+                new StorageRequest(write.router, new DataRequest(0, 0, 0, 0, 0, 0, false, null, new byte[0][]));
 
         queues.submitTask(read, SizeClass.ORDINARY, this::startTask, refusals::add);
         assertThat(refusals).containsExactly(RefusalReason.DISK_BUSY);

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A router's request, while the node works on it. */
-public final class Call {
+public final class StorageRequest {
     final Peer router;
     final DataRequest request;
     /** When the node read the request. */
@@ -46,7 +46,7 @@ public final class Call {
     /** The heap size of a large request, until it is answered. */
     long reservedBytes;
 
-    Call(Peer router, DataRequest request) {
+    StorageRequest(Peer router, DataRequest request) {
         this.router = router;
         this.request = request;
     }
