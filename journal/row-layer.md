@@ -64,3 +64,6 @@ Purchases on 3,900 cold players had no error while three members shared 9,000 IO
   that indexed the log's payloads in place would avoid that.
 - The ring's copying is 15% of the event loop when the active players fill three quarters of the cache.
 - A node whose active players do not fit is slower than 9a8acca: a miss decompresses a page of 12 KB instead of reading one field.
+  With 768 MiB nodes, `tools/measure.py moves --quick` served only about half of its 8,000 writes/s on one 8-core VM, even without a move.
+- With 2 GiB nodes on that VM, the control's write p99 was 9 ms, but the move throttled the shard during its catch-up, and 1,220 writes failed after 10 s. This
+  is one run. The target's preloading probably competed with its import for the shared cores; that was not profiled.
