@@ -18,6 +18,7 @@ EXPECTED_STATUSES = {
     "invalidated_write": ("REJECTED", "TIMEOUT"),
     "unauthenticated_write": ("NOAUTH",),
     "tag_pipeline": ("OK", "TIMEOUT"),
+    "inventory_write": ("OK", "TIMEOUT"),
 }
 # The allowed difference between the clocks of the load and of the storage nodes.
 CLOCK_SKEW_SECONDS = 1
@@ -230,6 +231,12 @@ def check_tag_pipelines(attempts: list[Attempt]) -> Iterator[Violation]:
             yield Violation("pipeline out of order", [attempt])
 
 
+def check_inventories(attempts: list[Attempt]) -> Iterator[Violation]:
+    for attempt in attempts:
+        if attempt.expected_digest not in ("", attempt.content_digest):
+            yield Violation("inventory differs from its model", [attempt])
+
+
 def check_key_scans(attempts: list[Attempt], players: dict[str, PlayerChecker]) -> Iterator[Violation]:
     scans = [attempt for attempt in attempts if attempt.kind == "key_scan" and attempt.outcome == "OK"]
     for player, checker in players.items():
@@ -248,6 +255,7 @@ def check_history(settings: RunSettings, attempts: list[Attempt]) -> list[Violat
         *check_errors(settings, attempts),
         *check_key_scans(attempts, players),
         *check_tag_pipelines(attempts),
+        *check_inventories(attempts),
     ]
     for checker in players.values():
         violations += checker.check_all()

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Literal
 
 SLOT_COUNT = 16384
+RETRYABLE_STATUSES = ("TRYAGAIN", "TIMEOUT", "DISCONNECTED", "NOSPACE")
 
 Kind = Literal[
     "write",
@@ -21,6 +22,9 @@ Kind = Literal[
     "merge",
     "tag_pipeline",
     "data_loss",
+    "inventory_write",
+    "inventory_read",
+    "inventory_scan",
 ]
 
 
@@ -63,6 +67,9 @@ class Attempt:
     content_write_id: str | None = None
     patch_write_id: str | None = None
     content_version: int | None = None
+    # An inventory's key and write count, and the content_digest that its model predicts for the reply.
+    inventory_state: str = ""
+    expected_digest: str = ""
     is_large: bool = False
     is_multiplexed: bool = False
     # Ledger: write_id to application count. Key scan: player to occurrence count.

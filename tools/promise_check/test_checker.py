@@ -49,6 +49,7 @@ def create_valid_history() -> dict[str, Attempt]:
         "pipelined_read": create_attempt("read", 10, 4, pipeline="p", pipeline_index=1),
         "batched_read": create_attempt("read", 10, 4, pipeline="p", pipeline_index=2, key_version=None),
         "tag_pipeline": create_attempt("tag_pipeline", 10, player="", key_versions=[41, 41, 43]),
+        "inventory": create_attempt("inventory_read", 10, player="", content_digest="d1", expected_digest="d1"),
         "ledger_scan": create_attempt("ledger_scan", 11, entries={"w1": 1, "w2": 1, "w4": 1}),
         "key_scan": create_attempt("key_scan", 11, player="", entries={"p1": 1}),
         "late_duplicate": create_attempt("write", 40, write_id="w2", outcome="REQIDEXPIRED", request_id_age=38),
@@ -73,6 +74,7 @@ def create_ledger(**changed_counts: int) -> dict[str, Any]:
 
 # The expected rule, the attempt to change, and its new fields.
 SEEDED_VIOLATIONS: list[tuple[str, str, dict[str, Any]]] = [
+    ("inventory differs from its model", "inventory", {"content_digest": "d2"}),
     ("acknowledged write lost", "ledger", create_ledger(w2=0)),
     ("write applied twice", "ledger", create_ledger(w3=2)),
     ("write applied twice", "duplicate", {"position": 3, "mirror_position": 3, "key_version": 30}),

@@ -27,7 +27,8 @@ from .content import (
     select_large_content,
     select_small_content,
 )
-from .history import Attempt, RunSettings
+from .history import RETRYABLE_STATUSES, Attempt, RunSettings
+from .inventory import InventoryWorker
 from .pipelines import send_tag_reads, send_tag_writes
 from .resp import CONNECTION_ERRORS, Command, ErrorReply, Router, describe_disconnection
 
@@ -37,7 +38,7 @@ HOT_PLAYER_COUNT = 8
 LARGE_PLAYER_RANGE = slice(HOT_PLAYER_COUNT - 2, HOT_PLAYER_COUNT + 2)
 WORKER_COUNT = 48
 COLD_WORKER_COUNT = 4
-RETRYABLE_STATUSES = ("TRYAGAIN", "TIMEOUT", "DISCONNECTED", "NOSPACE")
+INVENTORY_WORKER_COUNT = 3
 FINAL_READ_TIMEOUT_SECONDS = 180
 
 
@@ -70,6 +71,9 @@ class Workload:
         self.players = [f"{prefix}-{index}" for index in range(PLAYER_COUNT)]
         self.cold_players = [f"{prefix}-cold-{index}" for index in range(settings.cold_player_count)]
         self.large_players = self.players[LARGE_PLAYER_RANGE]
+        self.inventory_workers = [
+            InventoryWorker(client, f"{prefix}-inventory-{index}") for index in range(INVENTORY_WORKER_COUNT)
+        ]
         self.identifiers = itertools.count()
         self.idle_sessions: deque[tuple[Session, list[str]]] = deque()
         self.recent_writes: deque[Write] = deque(maxlen=200)
@@ -391,6 +395,7 @@ class Workload:
     async def run_load(self) -> None:
         await asyncio.gather(
             self.run_scanner(),
+            *(worker.run_load(self.settings.duration_seconds) for worker in self.inventory_workers),
             *(self.run_worker() for _ in range(WORKER_COUNT)),
             *(self.run_large_worker() for _ in range(self.settings.large_worker_count)),
             *(self.run_cold_worker(self.cold_players[index::COLD_WORKER_COUNT]) for index in range(COLD_WORKER_COUNT)),
@@ -398,6 +403,8 @@ class Workload:
 
     async def read_final_state(self) -> None:
         """Records each player's ledger between two equal reads, since a write with an unknown outcome can apply late."""
+        for worker in self.inventory_workers:
+            await worker.read_final_state()
         deadline = time.monotonic() + FINAL_READ_TIMEOUT_SECONDS
         for player in self.players + self.cold_players:
             while time.monotonic() < deadline:
