@@ -9,6 +9,7 @@ import io.shardgate.core.disk.StoreId;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.SimulatedDisk;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,6 +74,22 @@ public final class ConvergenceChecker {
             }
             firstSequences = sequences;
         }
-        return Optional.empty();
+        StorageHost primary = cluster.findPrimary(group.groupId());
+        return primary == null
+                ? Optional.of("groupId=" + group.groupId() + " has no primary")
+                : findUnstoredWrites(primary);
+    }
+
+    /** Writes reach a store in delayed batches, so all members can have equal sequences and still lack the last ones. */
+    private static Optional<String> findUnstoredWrites(StorageHost primary) {
+        Map<Integer, Long> storedSequences = new HashMap<>();
+        requireNonNull(primary.getDisk())
+                .getAppliedSequences()
+                .forEach((storeId, sequence) -> storedSequences.put(storeId.shardId(), sequence));
+        return requireNonNull(primary.getStatus().shards()).stream()
+                .filter(report -> report.isServed()
+                        && report.sequence() != storedSequences.getOrDefault(report.route().shardId(), -1L))
+                .findFirst()
+                .map(report -> primary + " has storedSequences=" + storedSequences + ", and has logged " + report);
     }
 }
