@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares hashes with a model while concurrent writes split, merge and delete their pages. The hashes start in format 1 and
@@ -50,12 +50,9 @@ class HashChurnTest {
     private int pendingCount;
     private int writeCount;
 
-    static IntStream listSeeds() {
-        return IntStream.rangeClosed(1, Integer.getInteger("simulator.churnSeeds", 6));
-    }
-
+    /** In the last three seeds, a write needs more than one timeout for its reads. */
     @ParameterizedTest
-    @MethodSource("listSeeds")
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 12, 42, 54})
     void everyReplyMatchesTheModelAndNoRowLeaks(int seed) {
         startScenario(seed);
 
@@ -77,7 +74,8 @@ class HashChurnTest {
         hashes.forEach(hash -> startRequest(new Request(List.of("DEL", hash.key), _ -> {})));
         awaitRequests();
         scenario.checkRecovery();
-        for (StorageHost member : scenario.cluster.getGroupHosts(scenario.fetchShard(0).groupId())) {
+        for (StorageHost member :
+                scenario.cluster.getGroupHosts(scenario.fetchShard(0).groupId())) {
             assertThat(member.getDisk().listRows(RowTables.PAGES)).isEmpty();
             assertThat(member.getDisk().listRows(RowTables.CHUNKS)).isEmpty();
         }

@@ -88,7 +88,8 @@ public final class ConvergenceChecker {
                 .forEach((storeId, sequence) -> storedSequences.put(storeId.shardId(), sequence));
         return requireNonNull(primary.getStatus().shards()).stream()
                 .filter(report -> report.isServed()
-                        && report.sequence() != storedSequences.getOrDefault(report.route().shardId(), -1L))
+                        && report.sequence()
+                                != storedSequences.getOrDefault(report.route().shardId(), -1L))
                 .findFirst()
                 .map(report -> primary + " has storedSequences=" + storedSequences + ", and has logged " + report);
     }

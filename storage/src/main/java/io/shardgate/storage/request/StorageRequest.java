@@ -19,6 +19,9 @@ public final class StorageRequest {
     /** Nobody waits for an answer after this time. No promise depends on it. */
     long deadlineNanos;
 
+    /** When the request arrived, or a write last finished a step. */
+    private long progressNanos;
+
     /** When the request last entered an {@link AdmissionQueue}. */
     long queuedNanos;
 
@@ -53,12 +56,21 @@ public final class StorageRequest {
 
     void recordArrival(long nowNanos) {
         readNanos = nowNanos;
+        progressNanos = nowNanos;
         int timeoutMillis = request.timeoutMillis();
         deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis > 0 ? timeoutMillis : Integer.MAX_VALUE);
     }
 
+    /**
+     * Restarts the timeout of a write after one of its executions or chunks. A retry would repeat those steps, so a write that
+     * takes longer than one timeout would otherwise never complete.
+     */
+    void recordProgress(long nowNanos) {
+        progressNanos = nowNanos;
+    }
+
     boolean isExpired(long nowNanos) {
-        return request.timeoutMillis() > 0 && nowNanos - deadlineNanos > 0;
+        return request.timeoutMillis() > 0 && nowNanos - progressNanos > deadlineNanos - readNanos;
     }
 
     int getShardId() {

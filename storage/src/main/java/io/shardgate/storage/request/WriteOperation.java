@@ -103,6 +103,7 @@ final class WriteOperation {
     /** Dispatches the write again when its next chunk or its execution is due. */
     void waitAfterChunk(Set<WriteOperation> owners) {
         transitionTo(Phase.LOGGING_CHUNKS);
+        call.recordProgress(context.node().getNanoTime());
         chunkOwners = owners;
         owners.add(this);
         context.node().environment().scheduleTask(CHUNK_INTERVAL_NANOS, this::dispatchAgain);
@@ -184,6 +185,7 @@ final class WriteOperation {
 
     /** {@code outcome} is null if the write has exceeded its size class, or met damage, for which the dispatcher refuses it. */
     private void finishAttempt(Attempt attempt, Permit permit, StoreView view, @Nullable SpeculativeResult outcome) {
+        call.recordProgress(context.node().getNanoTime());
         if (outcome == null && !attempt.replica().isDamaged()) {
             waitForWorker(attempt, permit.sizeClass.getNextClass());
             view.closeView();

@@ -1,0 +1,53 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SlowWriteTest {
+    /** The first execution only selects the value's chunks. If the write expired then, so would each of its retries. */
+    @Test
+    void writeWhoseFirstExecutionOutlastsItsTimeoutStillCompletes() {
+        Scenario scenario = new Scenario(1, 1);
+        String value = "x".repeat(200_000);
+        Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.WRITE);
+        assertThat(scenario.runCommand("SESSION", "NEW", "REQID", "save-1", "SET", "save", value)
+                        .getText())
+                .startsWith("TIMEOUT");
+
+        stall.endFault();
+        scenario.runForMillis(500);
+
+        assertThat(scenario.runCommand("EXISTS", "save").getText()).isEqualTo("1");
+        assertThat(scenario.runCommand("GET", "save").getText()).isEqualTo(value);
+        scenario.checkRecovery();
+    }
+
+    /** Beside small writes, slow commits limit the chunks to 100 a second. This value has 160. */
+    @Test
+    void retryGetsTheReplyOfAWriteWhoseChunksOutlastItsTimeout() {
+        Scenario scenario = new Scenario(1, 1);
+        String value = "x".repeat(5 << 20);
+        String[] command = {"SESSION", "NEW", "REQID", "save-1", "SET", "save", value};
+        scenario.network.delayLinks(
+                (sender, receiver) -> sender instanceof StorageHost && receiver instanceof StorageHost,
+                15 * Durations.MILLISECOND);
+
+        List<Reply> replies = new ArrayList<>();
+        while (replies.size() < 6 && replies.stream().allMatch(Reply::isError)) {
+            scenario.submitDeposit();
+            replies.add(scenario.runCommand(command));
+        }
+
+        assertThat(replies.getFirst().isError()).isTrue();
+        assertThat(replies.getLast().isError()).as("replies=%s", replies).isFalse();
+        assertThat(scenario.runCommand("GET", "save").getText()).hasSameSizeAs(value);
+    }
+}
