@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit cb3e4bd, the first on which the main job ran end to end. Later versions are measured against it.
+The baseline is commit cb3e4bd, the first on which the main job ran end to end. Later versions are measured against it.
 
 ## What it showed
 

@@ -144,7 +144,7 @@ about 240 µs for each operation. The three event loops then wait for a processo
 0.05 to 0.2 s beside cached load. At 3,000/s that wait is 0.1 to 0.3 s, and the p99 of the two loads are within the noise. Flushes and
 compactions took under 0.1 core, the disk's mean write time did not change, and young collections were about as frequent.
 
-`docs/scenarios.md` has the control, an unrelated program with the same disk reads and CPU time. The read p99 beside cold load
+[runs-of-0.1.0.md](runs-of-0.1.0.md) has the control, an unrelated program with the same disk reads and CPU time. The read p99 beside cold load
 was 1.4, 2.1 and 0.9 times that control's, so the floor is not shown to be reached. An earlier control in C, with 11,000
 reads/s and 150 µs of spinning each, gave 7.7 and 12 ms in one run; with its reads alone, 3.6 and 8.1 ms.
 

@@ -77,7 +77,7 @@ extrapolated from these runs, was too short for both commits.
 
 The median and range of three alternating runs at the time of that release, with the hot shard's 40 moves before the saturation run:
 
-| | `baseline` | 0.1.0 |
+| | cb3e4bd | 0.1.0 |
 |---|---|---|
 | Operations/s at saturation | 453,000 (415,000 to 509,000) | 639,000 (577,000 to 707,000) |
 | Operations per core-second | 28,900 (26,800 to 32,500) | 44,800 (43,900 to 50,500) |

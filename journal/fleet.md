@@ -1,6 +1,6 @@
 # Scaling to the fleet
 
-Current figures and the hardware are in [docs/fleet.md](../docs/fleet.md). This file has the attempts and the misses.
+The release's figures and the hardware are in [runs-of-0.1.0.md](runs-of-0.1.0.md). This file has the attempts and the misses.
 Machine time allowed one or two runs of most variants, not three.
 
 ## Idle cost on one machine

@@ -28,7 +28,7 @@ installed a snapshot during the move lacks that log and could not finish the mov
 
 | Quiet, 60 moves | Freeze p50 / max | Slowest write per move, p50 / max | Hot write p99 |
 |---|---|---|---|
-| `baseline` | 8.7 / 51 ms | 16.6 / 80 ms | 32 ms |
+| cb3e4bd | 8.7 / 51 ms | 16.6 / 80 ms | 32 ms |
 | New handoff, smaller disk steps, smaller import batches, cache warming | 5.7 / 39 ms | 12.7 / 43 ms | 13 ms |
 
 The handoff's gain by itself was not isolated on a quiet machine. On the busy one it was invisible (6.2 ms before, 7.3 ms

@@ -1,6 +1,6 @@
 # Lag spike and overload
 
-The current figures are in [docs/scenarios.md](../docs/scenarios.md). Each number here is from one run. The comparison
+The release's figures are in [runs-of-0.1.0.md](runs-of-0.1.0.md). Each number here is from one run. The comparison
 with the simple policy is in [read-placement.md](read-placement.md); it was not repeated with 2 million sessions.
 
 ## Latency under lag: missed

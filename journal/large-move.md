@@ -50,7 +50,7 @@ restarted processes, three alternating runs:
 | Slowest write of the whole move | 83, 91, 42 ms | 40, 84, 58 ms |
 
 In that setup six nodes share the cores and the disk, and every table read is cold, so the whole move still misses 50 ms. Of the
-two moves in `docs/fleet.md`, the first had the loader and the second did not. Their hot rows were mostly field rows, which the
+two moves in [runs-of-0.1.0.md](runs-of-0.1.0.md), the first had the loader and the second did not. Their hot rows were mostly field rows, which the
 imported writes cache anyway, and their switches did not stand out.
 
 ## What remains

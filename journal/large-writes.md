@@ -1,6 +1,6 @@
 # Large writes beside small requests
 
-This continues [wide-workloads.md](wide-workloads.md). The current figures are in [docs/scenarios.md](../docs/scenarios.md).
+This continues [wide-workloads.md](wide-workloads.md). The release's figures are in [runs-of-0.1.0.md](runs-of-0.1.0.md).
 All times are milliseconds, on an 8-core virtual machine with one group, one router and 5,000 small operations/s.
 
 ## The control had to move into each case

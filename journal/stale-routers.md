@@ -8,7 +8,7 @@ not show that. `--kill` adds rounds that send SIGKILL to the primary and to all 
 
 ## What the rounds showed
 
-The figures are in [docs/scenarios.md](../docs/scenarios.md). The product needed no change. The scenario did:
+The figures are in [runs-of-0.1.0.md](runs-of-0.1.0.md). The product needed no change. The scenario did:
 
 - It counted hops as stale-route refusals. A resend for another reason would have been invisible, so it now counts every
   send after a request's first.

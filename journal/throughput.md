@@ -227,6 +227,6 @@ ahead-of-time cache, could give both; that was not tried, because the build woul
 
 ## Saturation on different hosts
 
-Six runs of 0d787b8 gave 577,000 to 707,000 operations/s and 43,900 to 50,500 per core-second. `baseline`, alternating with three of
+Six runs of 0d787b8 gave 577,000 to 707,000 operations/s and 43,900 to 50,500 per core-second. The baseline, cb3e4bd, alternating with three of
 them, gave 26,800 to 32,500, against 31,900 to 35,000 on an earlier host, where 0448a84's predecessor had 49,700 to 55,100. So the
 host explains the lower figures: in two simultaneous pairs, 0448a84 took 11.42 and 11.34 µs for each operation, and 0d787b8 11.64 and 11.36.

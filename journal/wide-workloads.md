@@ -1,6 +1,6 @@
 # Large requests
 
-The current figures are in [docs/scenarios.md](../docs/scenarios.md). The first two changes below were not timed by
+The release's figures are in [runs-of-0.1.0.md](runs-of-0.1.0.md). The first two changes below were not timed by
 themselves.
 
 ## Legal requests killed nodes

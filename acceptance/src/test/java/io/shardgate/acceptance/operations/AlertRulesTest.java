@@ -32,6 +32,7 @@ class AlertRulesTest {
     private static final Path EXAMPLE_DIRECTORY = CHECKOUT_DIRECTORY.resolve("packaging/prometheus");
     private static final Path RULES_FILE = EXAMPLE_DIRECTORY.resolve("alerts.yml");
     private static final Path MANUAL_FILE = CHECKOUT_DIRECTORY.resolve("docs/operations.md");
+    private static final Path RUNBOOKS_FILE = CHECKOUT_DIRECTORY.resolve("docs/runbooks.md");
     private static final String SELECTOR_PATTERN = "shardgate_\\w+(?:\\{[^}]*})?";
 
     private int prometheusPort;
@@ -47,7 +48,7 @@ class AlertRulesTest {
         Path program = findProgram("prometheus");
         try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 2);
                 RunningCommand prometheus = startPrometheus(program, cluster, directory)) {
-            for (Path file : List.of(RULES_FILE, MANUAL_FILE)) {
+            for (Path file : List.of(RULES_FILE, MANUAL_FILE, RUNBOOKS_FILE)) {
                 assertThat(findMatches(file, SELECTOR_PATTERN)).isNotEmpty();
                 findMatches(file, SELECTOR_PATTERN).forEach(selector -> waitForSeries(prometheus, selector));
             }
