@@ -10,13 +10,16 @@ import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.Jedis;
 
-/** Runs the Maven commands of docs/examples.md on JDK 17, in a copy of the checkout and an empty local repository. */
+/** Runs the Maven commands of docs/examples.md on JDK 17, in a copy of the checkout and in the archive's files. */
 class ClientArtifactTest {
     private static final String COPY_SCRIPT =
             "tar -C \"$0\" --exclude=.git --exclude=target --exclude=dist -cf - . | tar -C \"$1\" -xf -";
+    private static final String PACKAGE_SCRIPT = "\"$0/bin/package\" --directory \"$1\"";
     private static final String FIND_JDK_SCRIPT =
             "for home in /usr/lib/jvm/*; do grep -qs '^JAVA_VERSION=\"17' \"$home/release\" && test -x \"$home/bin/javac\""
                     + " && echo \"$home\" && break; done";
@@ -24,17 +27,23 @@ class ClientArtifactTest {
     @TempDir
     Path sourceDirectory;
 
+    /** The local Maven repository. It starts empty, and the cases share only its downloads. */
     @TempDir
-    Path repositoryDirectory;
+    static Path repositoryDirectory;
 
-    @Test
-    void runsApplicationThatDependsOnClient() {
+    @ParameterizedTest
+    @ValueSource(strings = {COPY_SCRIPT, PACKAGE_SCRIPT})
+    void runsApplicationThatDependsOnClient(String sourceScript) {
         String javaHome = runProgram("bash", "-c", FIND_JDK_SCRIPT).stdout().strip();
         requirePrerequisite(!javaHome.isEmpty(), "/usr/lib/jvm has no JDK 17");
-        runProgram("bash", "-c", COPY_SCRIPT, CHECKOUT_DIRECTORY, sourceDirectory)
+        runProgram("rm", "-rf", repositoryDirectory.resolve("io/shardgate")).assertSuccess();
+        runProgram("bash", "-c", sourceScript, CHECKOUT_DIRECTORY, sourceDirectory)
                 .assertSuccess();
         String router =
                 ClusterFixture.HOST + ":" + ClusterFixture.getSharedCluster().getRouterPort(0);
+        try (Jedis jedis = ClusterFixture.getSharedCluster().connectJedis(0)) {
+            jedis.del("{example}:profile");
+        }
 
         runMaven(javaHome, ".", "-Dquick", "-Dmaven.test.skip", "-pl", "client", "-am", "install");
         String output = runMaven(javaHome, "examples/application", "compile", "exec:java", "-Dexec.args=" + router);
