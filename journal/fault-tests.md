@@ -161,3 +161,10 @@ Both failed in one run of the whole suite on a loaded machine, and the server lo
 |---|---|---|
 | `ShardRepairTest` waited in vain for the primary's quarantine | It read the two followers with two `status` calls, and their roles swapped in between. It then paused the node that it had killed, and the rebuild copied from the intact follower | All roles come from one status. `PipelineFaultTest` had the same race |
 | `OperatorRecoveryTest` found its group serving before `group recover` | The first follower had been dead for 2.0 s and was excluded, so the verified survivor was appointed, without any loss | The survivor is restarted too, so that only a forced recovery can appoint it. Every assertion is unchanged |
+
+## The safety tests on 9a8acca
+
+Nine acceptance classes ran against the launcher of 9a8acca, without the option `--allow-plain-increments`: `VerifierTest`, `PipelineTest`,
+`PipelineFaultTest`, `StockClientFaultTest`, `MemberIdentityTest`, `HostNameFaultTest`, `RestoreTest`, `DamagedStoreTest` and `ShardRepairTest`.
+All 39 cases failed. At least six of those failures show nothing about their case: three followed the death of the router in an earlier
+case, two read a metric that the release lacks, and one used a new option.
