@@ -82,7 +82,7 @@ public final class RecordCache {
     private long oldestPosition;
     private long endPosition;
     private short epoch;
-    private int hitCredit;
+    private int hitCredit = MAX_HIT_CREDIT;
 
     public RecordCache(long capacityBytes, IntFunction<ByteBuffer> allocator, Worker worker) {
         ring = new SegmentRing(capacityBytes, allocator, worker);
