@@ -65,6 +65,26 @@ class RowLayoutTest {
     }
 
     @Test
+    void transactionRepliesLargeHashesBetweenItsOtherSteps() {
+        String readInventory = "HGETALL " + INVENTORY;
+        String readProfile = "HGETALL " + PROFILE;
+        // A write copies the pages immediately, and a read when it ends.
+        String writeReply =
+                shard.runTxn(readProfile, readInventory, readInventory, readProfile, "HDEL " + PROFILE + " absent");
+
+        assertThat(shard.runTxn(
+                        readProfile, readInventory, readInventory, readProfile, "HEXISTS " + PROFILE + " absent"))
+                .hasSizeGreaterThan(600_000)
+                .isEqualTo(writeReply);
+    }
+
+    @Test
+    void failedGuardDiscardsTheRepliesOfLargeHashes() {
+        assertThat(shard.runTxn("HGETALL " + INVENTORY, "HGETALL " + INVENTORY, "REQUIRE " + PROFILE + " gold LT 0"))
+                .isEqualTo("*2 :0 :2");
+    }
+
+    @Test
     void fieldThatChangedOnceIsNotLoggedForever() {
         shard.runCommand("HSET", PROFILE, "field3", "y".repeat(100));
         for (int i = 0; i < 20; i++) {

@@ -11,6 +11,7 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,6 +43,26 @@ class ActivePlayerTest {
         assertThat(countWorkerTasks() - taskCount).isOne();
 
         assertNoWorkerIsNeeded(0);
+    }
+
+    @Test
+    void concurrentReadsOfAColdPlayerLoadItsPagesOnce() {
+        int readCount = 16;
+        // These cache the heads on each member that answers reads.
+        for (int index = 0; index < readCount; index++) {
+            scenario.runCommand("HGET", "{a0}:profile", "gold");
+        }
+        long loadedBytes = countLoadedBytes();
+        List<Reply> replies = new ArrayList<>();
+        for (int item = 0; item < readCount; item++) {
+            RouterConnection.sendSingleCommand(
+                    scenario.router, List.of("HGET", "{a0}:items", "i" + item), replies::add);
+        }
+        scenario.runForMillis(100);
+
+        assertThat(replies).hasSize(readCount).allMatch(reply -> reply.getText().equals(ITEM));
+        // Each read may also load its own page.
+        assertThat(countLoadedBytes() - loadedBytes).isBetween(1L, readCount / 2L * ITEM_COUNT * ITEM.length());
     }
 
     @Test
@@ -151,6 +172,10 @@ class ActivePlayerTest {
         long timeMillis =
                 Host.START_WALL_CLOCK_MILLIS + scenario.context.scheduler().getNowNanos() / Durations.MILLISECOND;
         return new String(RequestIds.generateUuidV7(timeMillis, scenario.context.random()), US_ASCII);
+    }
+
+    private long countLoadedBytes() {
+        return scenario.context.coverage().getCount("shardgate_loaded_record_bytes_total");
     }
 
     private long countWorkerTasks() {

@@ -35,7 +35,7 @@ public final class CommandExecution {
         try {
             dispatchCommand(command);
             saveOpenHash();
-            return reply.getWriter().takeBytes();
+            return reply.takeBytes();
         } catch (CommandException | LimitExceededException error) {
             rows.rollBack(savepoint);
             return RespWriter.encodeError(String.valueOf(error.getMessage()));
@@ -102,12 +102,12 @@ public final class CommandExecution {
     private void executeTxn(List<DataCommand> steps) {
         RespWriter writer = reply.getWriter();
         int savepoint = rows.getSavepoint();
-        int replyStart = writer.getSize();
+        int replyStart = reply.getSize();
         writer.writeArrayHeader(2).writeInteger(1).writeArrayHeader(steps.size());
         for (int index = 0; index < steps.size(); index++) {
             if (!executeTxnStep(steps.get(index), index)) {
                 rollBack(savepoint);
-                writer.truncateOutput(replyStart);
+                reply.truncateOutput(replyStart);
                 writer.writeArrayHeader(2).writeInteger(0).writeInteger(index);
                 return;
             }
@@ -147,14 +147,14 @@ public final class CommandExecution {
         writer.writeArrayHeader((long) steps.size() - prefixCount);
         for (DataCommand command : steps.subList(prefixCount, steps.size())) {
             int savepoint = rows.getSavepoint();
-            int replyStart = writer.getSize();
+            int replyStart = reply.getSize();
             try {
                 CommandTable.checkSyntax(command);
                 dispatchCommand(command);
                 saveOpenHash();
             } catch (CommandException error) {
                 rollBack(savepoint);
-                writer.truncateOutput(replyStart);
+                reply.truncateOutput(replyStart);
                 writer.writeError(error.getMessage());
             }
         }

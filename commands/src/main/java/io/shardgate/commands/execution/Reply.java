@@ -5,13 +5,22 @@ import io.shardgate.commands.keyspace.StoredString;
 import io.shardgate.core.row.FieldRecord;
 import io.shardgate.protocol.RespWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The reply of one command, which stops growing at the limit of its budget. */
 final class Reply {
+    /** Below this size, growing and trimming the writer's array costs less than deferring the copy. */
+    private static final int MIN_DEFERRED_BYTES = 4 << 10;
+
+    /** Records whose bodies belong at {@code writerOffset} of the writer's bytes. */
+    private record DeferredBodies(int writerOffset, List<FieldRecord> records, int byteCount) {}
+
     private final RespWriter writer = new RespWriter();
     private final CommandBudget budget;
+    private final List<DeferredBodies> deferredBodies = new ArrayList<>();
+    private int deferredBytes;
 
     Reply(CommandBudget budget) {
         this.budget = budget;
@@ -37,18 +46,23 @@ final class Reply {
         writer.writeLineEnd();
     }
 
-    /** Copies the fields of {@code records}, which are RESP already. */
+    /**
+     * Appends the fields of {@code records}, which are RESP already. A read copies large ones only once, in {@link #takeBytes}. A
+     * write copies them now, because its later steps change records in place.
+     */
     void writeBodies(List<FieldRecord> records) {
         int length = 0;
         for (int i = 0; i < records.size(); i++) {
             length += records.get(i).getBodyBytes();
         }
         checkSize(length);
-        writer.ensureCapacity(length);
-        for (int i = 0; i < records.size(); i++) {
-            FieldRecord record = records.get(i);
-            writer.writeEncoded(record.bytes(), record.getBodyStart(), record.getBodyBytes());
+        if (length >= MIN_DEFERRED_BYTES && !budget.isWrite()) {
+            deferredBodies.add(new DeferredBodies(writer.getSize(), records, length));
+            deferredBytes += length;
+            return;
         }
+        writer.ensureCapacity(length);
+        copyBodies(records, writer);
     }
 
     void writeInteger(long value) {
@@ -65,6 +79,42 @@ final class Reply {
     }
 
     void checkSize(int additionalBytes) {
-        budget.checkReplySize((long) writer.getSize() + additionalBytes);
+        budget.checkReplySize((long) getSize() + additionalBytes);
+    }
+
+    int getSize() {
+        return writer.getSize() + deferredBytes;
+    }
+
+    /** Discards what was written after {@link #getSize} returned {@code newSize}. */
+    void truncateOutput(int newSize) {
+        while (!deferredBodies.isEmpty() && deferredBodies.getLast().writerOffset() + deferredBytes > newSize) {
+            deferredBytes -= deferredBodies.removeLast().byteCount();
+        }
+        writer.truncateOutput(newSize - deferredBytes);
+    }
+
+    /** Returns the complete reply. No other call may follow. */
+    byte[] takeBytes() {
+        byte[] writtenBytes = writer.takeBytes();
+        if (deferredBodies.isEmpty()) {
+            return writtenBytes;
+        }
+        RespWriter output = new RespWriter(writtenBytes.length + deferredBytes);
+        int offset = 0;
+        for (DeferredBodies bodies : deferredBodies) {
+            output.writeEncoded(writtenBytes, offset, bodies.writerOffset() - offset);
+            copyBodies(bodies.records(), output);
+            offset = bodies.writerOffset();
+        }
+        return output.writeEncoded(writtenBytes, offset, writtenBytes.length - offset)
+                .takeBytes();
+    }
+
+    private static void copyBodies(List<FieldRecord> records, RespWriter output) {
+        for (int i = 0; i < records.size(); i++) {
+            FieldRecord record = records.get(i);
+            output.writeEncoded(record.bytes(), record.getBodyStart(), record.getBodyBytes());
+        }
     }
 }

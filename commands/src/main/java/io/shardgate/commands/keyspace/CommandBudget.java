@@ -18,6 +18,10 @@ public final class CommandBudget {
         this.isWrite = isWrite;
     }
 
+    public boolean isWrite() {
+        return isWrite;
+    }
+
     public void addExaminedRow(int rowBytes) {
         examinedBytes += rowBytes + Limits.ROW_OVERHEAD_BYTES;
         long limitBytes = isWrite ? Limits.MAX_WRITE_EXAMINED_BYTES : Limits.MAX_READ_EXAMINED_BYTES;

@@ -33,8 +33,13 @@ public record FieldRecord(ByteBuffer bytes) {
     }
 
     public static FieldRecord foldRow(byte[] row) {
-        FieldRecord record = allocateRecord(row.length + countEntries(row) * Integer.BYTES);
-        record.applyFragments(row);
+        return foldRow(row, row.length);
+    }
+
+    /** Returns a record that shares no memory with the row, which is the first {@code rowBytes} of {@code row}. */
+    public static FieldRecord foldRow(byte[] row, int rowBytes) {
+        FieldRecord record = allocateRecord(rowBytes + countEntries(row, rowBytes) * Integer.BYTES);
+        record.applyFragments(row, rowBytes);
         return record;
     }
 
@@ -87,8 +92,12 @@ public record FieldRecord(ByteBuffer bytes) {
 
     /** Changes the record in place. */
     public void applyFragments(byte[] fragments) {
+        applyFragments(fragments, fragments.length);
+    }
+
+    private void applyFragments(byte[] fragments, int endOffset) {
         bytes.limit(bytes.capacity());
-        for (int offset = 0; offset < fragments.length; ) {
+        for (int offset = 0; offset < endOffset; ) {
             Fragment fragment = Fragment.parseFragment(fragments, offset);
             boolean hasFirstFields = getFieldCount() == 0 && fragment.bodyEnd() > fragment.bodyStart();
             if (!hasFirstFields && getBodyEnd() > HEADER_OFFSET) {
@@ -218,9 +227,9 @@ public record FieldRecord(ByteBuffer bytes) {
         return bytes.getInt(getDirectoryOffset(index)) & LENGTH_MASK;
     }
 
-    private static int countEntries(byte[] fragments) {
+    private static int countEntries(byte[] fragments, int endOffset) {
         int stringCount = 0;
-        for (int offset = 0; offset < fragments.length; ) {
+        for (int offset = 0; offset < endOffset; ) {
             Fragment fragment = Fragment.parseFragment(fragments, offset);
             for (offset = fragment.bodyStart(); offset < fragment.bodyEnd(); stringCount++) {
                 offset += Field.getStringBytes(parseLength(fragments, offset));

@@ -1,6 +1,10 @@
 package io.shardgate.core.row;
 
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The stored rows of one shard at one sequence, in unsigned byte order. Returned arrays must not be modified. */
@@ -20,4 +24,9 @@ public interface RowReader {
 
     /** Visits the rows from {@code fromKey}, inclusive, to {@code toKey}, exclusive. Much slower than a lookup. */
     void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor);
+
+    /** Like {@link #scanRows}, but visits {@link Records}, which a store can build without allocating each row first. */
+    default void scanRecords(byte[] fromKey, byte[] toKey, BiPredicate<byte[], ByteBuffer> visitor) {
+        scanRows(fromKey, toKey, (key, row) -> visitor.test(key, requireNonNull(Records.decodeRow(key, row))));
+    }
 }

@@ -1,11 +1,15 @@
 package io.shardgate.disk.store;
 
 import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.row.FieldRecord;
 import io.shardgate.core.row.RowReader;
+import io.shardgate.core.row.RowTables;
 import io.shardgate.core.row.RowVisitor;
 import io.shardgate.disk.file.CloseGuard;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -59,6 +63,18 @@ final class RocksStoreSnapshot implements StoreSnapshot {
 
     @Override
     public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+        scanStoredValues(
+                fromKey, toKey, (key, storedValue) -> visitor.visitRow(key, compressor.decodeValue(key, storedValue)));
+    }
+
+    @Override
+    public void scanRecords(byte[] fromKey, byte[] toKey, BiPredicate<byte[], ByteBuffer> visitor) {
+        RecordDecoder decoder = new RecordDecoder();
+        scanStoredValues(
+                fromKey, toKey, (key, storedValue) -> visitor.test(key, decoder.decodeRecord(key, storedValue)));
+    }
+
+    private void scanStoredValues(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
         guard.beginCall();
         try {
             calls.runRead("scan", () -> iterateRows(fromKey, toKey, visitor));
@@ -90,16 +106,37 @@ final class RocksStoreSnapshot implements StoreSnapshot {
                         .setIterateUpperBound(upperBound)
                         .setTotalOrderSeek(!isPrefixScan)
                         .setFillCache(isPrefixScan)
-                        .setReadaheadSize(isPrefixScan ? READAHEAD_BYTES : 0);
+                        .setReadaheadSize(isPrefixScan && fromKey[0] != RowTables.HEADS ? READAHEAD_BYTES : 0);
                 RocksIterator iterator = calls.getDatabase().newIterator(options)) {
             for (iterator.seek(fromKey); iterator.isValid(); iterator.next()) {
                 byte[] key = iterator.key();
-                if (Arrays.equals(key, SequenceRow.KEY)
-                        || !visitor.visitRow(key, compressor.decodeValue(key, iterator.value()))) {
+                if (Arrays.equals(key, SequenceRow.KEY) || !visitor.visitRow(key, iterator.value())) {
                     return;
                 }
             }
             iterator.status();
+        }
+    }
+
+    /** Decompresses all heads or pages of a scan into one array, which stays in the CPU's cache. */
+    private final class RecordDecoder {
+        private byte[] rowArray = {};
+
+        ByteBuffer decodeRecord(byte[] key, byte[] storedValue) {
+            if (!RowTables.hasFields(key)) {
+                return ByteBuffer.wrap(compressor.decodeValue(key, storedValue));
+            }
+            int rowBytes = compressor
+                    .decodeValue(key, storedValue, this::ensureCapacity)
+                    .limit();
+            return FieldRecord.foldRow(rowArray, rowBytes).bytes();
+        }
+
+        private byte[] ensureCapacity(int rowBytes) {
+            if (rowArray.length < rowBytes) {
+                rowArray = new byte[rowBytes + rowBytes / 2];
+            }
+            return rowArray;
         }
     }
 }

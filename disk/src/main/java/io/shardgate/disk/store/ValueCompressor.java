@@ -6,11 +6,13 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.Varints;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.IntFunction;
 
 /**
  * Compresses large values once, before they enter RocksDB. Memtables and the block cache then hold them compressed, and a
@@ -56,8 +58,13 @@ final class ValueCompressor implements AutoCloseable {
     }
 
     byte[] decodeValue(byte[] key, byte[] storedValue) {
+        return decodeValue(key, storedValue, byte[]::new).array();
+    }
+
+    /** Returns the value from index 0 to the limit. {@code arrayProvider} returns an array of at least the given length. */
+    ByteBuffer decodeValue(byte[] key, byte[] storedValue, IntFunction<byte[]> arrayProvider) {
         if (!hasSegments(key)) {
-            return storedValue;
+            return ByteBuffer.wrap(storedValue);
         }
         List<Segment> segments = new ArrayList<>();
         int valueBytes = 0;
@@ -65,7 +72,7 @@ final class ValueCompressor implements AutoCloseable {
             segments.add(readSegment(input));
             valueBytes += segments.getLast().decodedBytes();
         }
-        byte[] value = new byte[valueBytes];
+        byte[] value = arrayProvider.apply(valueBytes);
         int offset = 0;
         for (Segment segment : segments) {
             if (segment.isCompressed()) {
@@ -75,7 +82,7 @@ final class ValueCompressor implements AutoCloseable {
             }
             offset += segment.decodedBytes();
         }
-        return value;
+        return ByteBuffer.wrap(value, 0, valueBytes);
     }
 
     @Override

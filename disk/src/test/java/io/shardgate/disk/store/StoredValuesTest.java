@@ -10,8 +10,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.row.Field;
+import io.shardgate.core.row.FieldRows;
+import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowTables;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +120,31 @@ class StoredValuesTest {
                 encodeText(toKey),
                 (key, value) -> rows.put(new String(key, ISO_8859_1), new String(value, ISO_8859_1)) == null);
         return rows;
+    }
+
+    @Test
+    void scannedRecordsEqualTheDecodedRowsAfterTheScan() throws IOException {
+        Random random = new Random(1);
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            for (int sequence = 1; sequence <= 200; sequence++) {
+                byte[] key = {sequence % 5 == 0 ? RowTables.CHUNKS : RowTables.PAGES, (byte) (sequence % 50)};
+                Field field = Field.createValue(
+                        encodeText("item" + random.nextInt(3)), createPage(sequence, 1 << random.nextInt(15)));
+                byte[] fragment = FieldRows.encodeFragment(new byte[0], List.of(field));
+                store.applyBatch(List.of(new RowChange(RowChange.Kind.APPEND, key, fragment)), sequence);
+            }
+            StoreSnapshot snapshot = store.openSnapshot();
+            Map<RowKey, ByteBuffer> records = new TreeMap<>();
+
+            snapshot.scanRecords(
+                    encodeText("@"), encodeText("Z"), (key, record) -> records.put(new RowKey(key), record) == null);
+
+            assertThat(records)
+                    .hasSize(50)
+                    .allSatisfy((key, record) ->
+                            assertThat(record).isEqualTo(Records.decodeRow(key.bytes(), snapshot.getRow(key.bytes()))));
+        }
     }
 
     /** LZ4 alone leaves a fifth of these pages. */

@@ -12,9 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,10 +153,12 @@ final class CachePreloader {
         byte[] toKey = RowTables.createEndKey(fromKey[0]);
         backlog.nextRangeKey = null;
         backlog.isLoadingRange = true;
+        StoreView view = replica.openCommittedView(Long.MAX_VALUE);
         runTask(
                 replica,
-                view -> Optional.ofNullable(view.getLoadedRows().loadRange(fromKey, toKey, TASK_BYTES)),
-                (view, nextKey) -> {
+                view,
+                () -> Optional.ofNullable(view.getLoadedRows().loadRange(fromKey, toKey, TASK_BYTES)),
+                nextKey -> {
                     backlog.isLoadingRange = false;
                     backlog.remainingRangeBytes -= view.getReadBytes();
                     backlog.nextRangeKey = backlog.remainingRangeBytes > 0
@@ -177,19 +179,21 @@ final class CachePreloader {
         if (rowKeys.isEmpty()) {
             return false;
         }
+        StoreView view = replica.openCommittedView(Long.MAX_VALUE);
         List<byte[]> playerKeys = rowKeys.stream()
-                .filter(rowKey -> !replica.getRows().cache().recordMiss(rowKey))
+                .filter(rowKey -> !replica.getRows().cache().recordMiss(rowKey) && view.claimLoad(rowKey))
                 .toList();
         playerCounter.accept(playerKeys.size());
         runTask(
                 replica,
-                view -> {
+                view,
+                () -> {
                     playerKeys.forEach(rowKey -> loadPlayer(view, rowKey));
                     // A huge hash, or a hash tag with very many keys, is not loaded whole either.
                     rowKeys.forEach(view::findRecord);
                     return Optional.empty();
                 },
-                (view, _) -> playersPerTask = Math.clamp(
+                _ -> playersPerTask = Math.clamp(
                         (long) rowKeys.size() * TASK_BYTES / Math.max(1, view.getReadBytes()),
                         1,
                         Math.min(playersPerTask + 1, MAX_PLAYERS_PER_TASK)));
@@ -198,24 +202,24 @@ final class CachePreloader {
 
     private void runTask(
             ShardReplica replica,
-            Function<StoreView, Optional<byte[]>> task,
-            BiConsumer<StoreView, Optional<byte[]>> callback) {
+            StoreView view,
+            Supplier<Optional<byte[]>> task,
+            Consumer<Optional<byte[]>> callback) {
         runningTaskCount++;
         // Every write with an expiring request ID reads this row, and a follower has no other reason to load it.
         byte[] retentionKey = RowTables.createStartKey(RowTables.RETENTION);
         boolean needsRetention = !replica.getRows().cache().isCached(retentionKey);
-        StoreView view = replica.openCommittedView(Long.MAX_VALUE);
         view.runTask(
                 WorkerLane.READ,
                 () -> {
                     if (needsRetention) {
                         view.findRecord(retentionKey);
                     }
-                    return task.apply(view);
+                    return task.get();
                 },
                 result -> view.cacheRecordsAndClose(() -> {
                     runningTaskCount--;
-                    callback.accept(view, result.orElse(Optional.empty()));
+                    callback.accept(result.orElse(Optional.empty()));
                     requestTasks();
                 }));
     }

@@ -74,15 +74,16 @@ final class LoadedRows {
         ByteBuffer filter = bytes[0] == RowTables.HEADS
                 ? getRecord(new RowKey(HeadFilter.createKey(RowTables.getTagPrefix(bytes))))
                 : null;
-        return addRow(bytes, filter == null || HeadFilter.mayHaveHead(filter, bytes) ? snapshot.getRow(bytes) : null);
+        byte[] row = filter == null || HeadFilter.mayHaveHead(filter, bytes) ? snapshot.getRow(bytes) : null;
+        return addRecord(bytes, Records.decodeRow(bytes, row));
     }
 
     /** Loads the heads of {@code tagPrefix} and their {@link HeadFilter}, and returns the keys of the heads. */
     List<byte[]> loadHeads(int tagPrefix) {
         byte[] prefix = HeadFilter.createKey(tagPrefix);
         List<byte[]> headKeys = new ArrayList<>();
-        snapshot.scanRows(prefix, RowTables.createPrefixEnd(prefix), (key, row) -> {
-            addRow(key, row);
+        snapshot.scanRecords(prefix, RowTables.createPrefixEnd(prefix), (key, record) -> {
+            addRecord(key, record);
             headKeys.add(key);
             return headKeys.size() < MAX_HEADS_PER_TAG;
         });
@@ -101,8 +102,8 @@ final class LoadedRows {
     /** Loads rows until the command has read {@code endBytes}. Returns the key at which to continue, or null at the end. */
     byte @Nullable [] loadRange(byte[] fromKey, byte[] toKey, long endBytes) {
         List<byte[]> lastKeys = new ArrayList<>(1);
-        snapshot.scanRows(fromKey, toKey, (key, row) -> {
-            addRow(key, row);
+        snapshot.scanRecords(fromKey, toKey, (key, record) -> {
+            addRecord(key, record);
             return readBytes < endBytes || !lastKeys.add(key);
         });
         return lastKeys.isEmpty() ? null : RowTables.createSuccessor(lastKeys.getFirst());
@@ -128,8 +129,7 @@ final class LoadedRows {
         }
     }
 
-    private @Nullable ByteBuffer addRow(byte[] key, byte @Nullable [] row) {
-        ByteBuffer record = Records.decodeRow(key, row);
+    private @Nullable ByteBuffer addRecord(byte[] key, @Nullable ByteBuffer record) {
         int recordBytes = record == null ? 0 : record.limit();
         if (readBytes < StoreView.MAX_PLAYER_BYTES || recordBytes <= SMALL_RECORD_BYTES) {
             recordsByKey.put(new RowKey(key), record);

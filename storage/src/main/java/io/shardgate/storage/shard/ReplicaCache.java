@@ -14,8 +14,10 @@ import io.shardgate.storage.cache.RequestIdFilter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ final class ReplicaCache {
     private final Consumer<byte[]> missListener;
     /** The loaded rows that had too many fragments in the store. */
     private final List<byte[]> dueRewriteKeys = new ArrayList<>();
+
+    /** The tag prefixes whose hashes an open view loads whole. */
+    private final Set<Integer> loadingTagPrefixes = new HashSet<>();
 
     private long lastPageDiscardSequence;
     private boolean mayHaveFormat1Rows;
@@ -78,6 +83,15 @@ final class ReplicaCache {
     /** See {@link RecordCache#recordMiss}. */
     boolean recordMiss(byte[] key) {
         return cache.recordMiss(replicaId, key);
+    }
+
+    /** Returns false if another view has claimed {@code tagPrefix}, and has not called {@link #releaseLoad} yet. */
+    boolean claimLoad(int tagPrefix) {
+        return loadingTagPrefixes.add(tagPrefix);
+    }
+
+    void releaseLoad(int tagPrefix) {
+        loadingTagPrefixes.remove(tagPrefix);
     }
 
     /** Updates the filters that also cover uncommitted writes. A discarded write only makes them less exact. */

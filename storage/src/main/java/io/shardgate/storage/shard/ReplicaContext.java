@@ -3,6 +3,7 @@ package io.shardgate.storage.shard;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.cache.RecordCache;
 import io.shardgate.storage.runtime.NodeContext;
+import java.util.function.LongConsumer;
 
 /** What the replicas of a node share. */
 record ReplicaContext(
@@ -10,7 +11,8 @@ record ReplicaContext(
         RecordCache cache,
         TailUsage tailUsage,
         ApplyScheduler applyScheduler,
-        ViewMemory viewMemory) {
+        ViewMemory viewMemory,
+        LongConsumer loadedBytesCounter) {
     ReplicaContext(NodeContext node) {
         this(
                 node,
@@ -21,6 +23,10 @@ record ReplicaContext(
                                 node.environment().runBlocking(WorkerLane.WRITE, allocation::get, callback)),
                 new TailUsage(node),
                 new ApplyScheduler(node),
-                new ViewMemory(node.settings().tailBytes() / 2));
+                new ViewMemory(node.settings().tailBytes() / 2),
+                node.getMetrics()
+                        .createCounter(
+                                "shardgate_loaded_record_bytes_total",
+                                "Uncompressed bytes that worker threads read from the stores"));
     }
 }

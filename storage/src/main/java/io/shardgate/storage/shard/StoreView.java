@@ -44,6 +44,8 @@ public final class StoreView implements RecordReader {
     /** The rows that a write has looked up, other than pages and chunks, which change only together with their head. */
     private final List<RowKey> examinedKeys = new ArrayList<>();
 
+    private final List<Integer> claimedTagPrefixes = new ArrayList<>();
+
     private boolean hasScannedHeads;
     private boolean loadsWholeHashes;
     private boolean loadsNextHashTag;
@@ -90,9 +92,19 @@ public final class StoreView implements RecordReader {
         } else {
             loadsWholeHashes = key != null && key[0] == RowTables.PAGES;
         }
-        if (key != null && RowTables.hasFields(key) && replica.getRows().cache().recordMiss(key)) {
-            loadsWholeHashes = false;
+        if (key != null && RowTables.hasFields(key)) {
+            boolean isThrashing = replica.getRows().cache().recordMiss(key);
+            loadsWholeHashes = loadsWholeHashes && !isThrashing && claimLoad(key);
         }
+    }
+
+    /**
+     * Returns whether this view is the only one that prefetches the hash tag of {@code rowKey}. Concurrent commands of a cold
+     * player would otherwise each decompress all of its pages.
+     */
+    boolean claimLoad(byte[] rowKey) {
+        int tagPrefix = RowTables.getTagPrefix(rowKey);
+        return replica.getRows().cache().claimLoad(tagPrefix) && claimedTagPrefixes.add(tagPrefix);
     }
 
     /** Runs {@code task} on a worker thread. The result is empty if it exceeds the view's limit, or the store is damaged. */
@@ -136,6 +148,8 @@ public final class StoreView implements RecordReader {
     }
 
     public void closeView() {
+        claimedTagPrefixes.forEach(replica.getRows().cache()::releaseLoad);
+        replica.getContext().loadedBytesCounter().accept(getReadBytes());
         loadedRows.releaseMemory();
         replica.getRows().snapshots().releaseSnapshot(snapshot);
         replica.releaseStore();
