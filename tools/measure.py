@@ -72,7 +72,7 @@ def list_tests(node_memory_mib: int, is_quick: bool) -> dict[str, Test]:
 def find_library_directory(launcher: Path) -> Path:
     """Builds a checkout if that is necessary."""
     root = launcher.resolve().parent.parent
-    if not (root / "pom.xml").exists():
+    if not (root / "bin/lib/build.sh").exists():
         return root / "lib"
     script = '. bin/lib/jdk.sh; . bin/lib/build.sh; select_jdk javac; ensure_build "$PWD"; echo "$library_directory"'
     return Path(subprocess.check_output(["bash", "-ec", script], cwd=root, text=True).strip())
