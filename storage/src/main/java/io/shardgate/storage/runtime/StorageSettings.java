@@ -1,5 +1,6 @@
 package io.shardgate.storage.runtime;
 
+import io.shardgate.protocol.admission.AdmissionLimits;
 import java.util.List;
 
 /**
@@ -29,7 +30,7 @@ public record StorageSettings(
      * cache that is small enough to lower it.
      */
     public long getLargeWriteBytes() {
-        return Math.min(32 << 10, logCacheBytes / 8);
+        return Math.min(AdmissionLimits.BULK_BYTES, logCacheBytes / 8);
     }
 
     /** Returns the size of the chunks in which a long value is logged. Only a simulation has smaller ones. */
