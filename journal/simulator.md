@@ -81,3 +81,14 @@ Three mutants stand for a rule that the code keeps in another form. `HandOffComm
 writes from the handoff, since the target no longer commits them beforehand. `AcceptOlderMoveId` targets
 `MoveInPrepare`, the first entry of a move into a group. `ForgetEarlierOutcomes` narrows the comparison with the highest
 move ID, from which a group derives all outcomes.
+
+## Old disks just after a move
+
+Three of the seeds 40,000,000 to 40,100,799 failed on f75f82c3. In all three, the simulator's own rule was wrong.
+
+- In 40032676 and 40033014, all three members got a disk from before a move, within 0.9 s and 0.12 s. The injector waits for the previous
+  victim's verification and for its quarantined stores, but not for a store that is missing. Since ee0f12b1, such a member is verified by its
+  log while it repairs that store. So the injector deleted the last copy, and the shard rightly stayed unavailable. It now spares a member
+  while both of its peers report a damaged store. Withholding the verification instead would stop a group whose primary fails during a repair.
+- In 40054722, an old disk held an earlier checkpoint of the same move, which the log did not continue. The node quarantined it as
+  incomplete, and `IntactStoreStays` objected. That is now accepted if the node has installed the store twice and its disk was replaced.

@@ -7,6 +7,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.JoinRefusal;
+import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -36,6 +37,8 @@ final class DiskLosses implements NetworkObserver {
     /** A new member is blank, and therefore counts as one that lost its disk. */
     private final Set<String> recoveringNodeIds = new HashSet<>();
 
+    private final Set<String> nodeIdsWithMissingStore = new HashSet<>();
+
     /** The recovering nodes that lost nothing, because their disk is only unmounted. */
     private final Set<String> unmountedNodeIds = new HashSet<>();
 
@@ -62,6 +65,9 @@ final class DiskLosses implements NetworkObserver {
 
     @Override
     public void handleSend(Envelope envelope) {
+        if (envelope.message() instanceof Heartbeat heartbeat) {
+            recordMissingStores(heartbeat);
+        }
         if (envelope.message() instanceof JoinGrant) {
             lastGrantedHostsByNodeId.put(envelope.receiver().getNodeId(), envelope.receiver());
             restartLostHost(envelope.receiver().getNodeId());
@@ -257,8 +263,28 @@ final class DiskLosses implements NetworkObserver {
         return listOtherRecoveringNodeIds(host).findAny().isEmpty();
     }
 
+    /** A member with an old disk is verified by its log, and can still lack the store of a move that the disk precedes. */
+    private void recordMissingStores(Heartbeat heartbeat) {
+        StoreHealth health = heartbeat.storeHealth();
+        if (health != null && !health.damagedStores().isEmpty()) {
+            nodeIdsWithMissingStore.add(heartbeat.nodeId());
+        } else if (heartbeat.isVerified()) {
+            nodeIdsWithMissingStore.remove(heartbeat.nodeId());
+        }
+    }
+
+    /** Returns whether {@code host} may have the last copy of a shard. */
+    private boolean areBothPeersDamaged(StorageHost host) {
+        return cluster.getGroupHosts(host.getGroupId()).stream()
+                        .map(Host::getNodeId)
+                        .filter(nodeId -> !nodeId.equals(host.getNodeId()) && nodeIdsWithMissingStore.contains(nodeId))
+                        .count()
+                >= 2;
+    }
+
     private boolean canLoseDisk(StorageHost host) {
         return !isMetadataRolledBack
+                && !areBothPeersDamaged(host)
                 && StoreFaults.listDamagedShardIdsOfPeers(cluster, host).isEmpty()
                 && !suspendedNodeIds.contains(host.getNodeId())
                 && !unmountedNodeIds.contains(host.getNodeId())
