@@ -54,6 +54,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--launcher", type=Path, default=Path(__file__).parents[2] / "bin/shardgate")
     local.add_argument("--groups", type=int, default=2, choices=range(2, 9))
     local.add_argument("--shards", type=int, default=16, help="tokens evict entries above about 90 shards")
+    local.add_argument("--pool-shards", type=int, default=0, help="shards of a second pool with half of the players")
     local.add_argument("--tls", action="store_true", help="use TLS on every connection; needs openssl")
     local.add_argument("--full-disks", action="store_true", help="keep the data in tmpfs volumes, and fill them")
     remote.add_argument("--tls-ca", type=Path, help="use TLS, and trust these PEM certificates")
@@ -148,7 +149,7 @@ def run_local(arguments: argparse.Namespace) -> int:
     )
     cluster.is_first_release = arguments.upgrade_from is not None
     try:
-        cluster.start_cluster(arguments.shards)
+        cluster.start_cluster(arguments.shards, arguments.pool_shards)
         router_addresses = [router.get_address() for router in cluster.routers]
         tls_ca_path = cluster.authority.certificate_path if cluster.authority else None
         settings = create_load_settings(arguments, router_addresses, cluster.password, tls_ca_path, FAULT_FREE_SECONDS)

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from .certificates import CertificateAuthority
+from .history import POOL_NAME
 from .network import Network
 from .volume import Volume
 
@@ -167,13 +168,14 @@ class Cluster:
         status = self.get_status()
         return [group["primary"] for group in status["groups"]] if status else []
 
-    def start_cluster(self, shard_count: int) -> None:
+    def start_cluster(self, shard_count: int, pool_shard_count: int) -> None:
         for node in self.nodes.values():
             self.start_node(node)
         for group in self.groups:
             members = ",".join(node.node_id for node in group)
             self.run_until_success("group", "add", f"--nodes={members}")
-        self.run_until_success("cluster", "init", f"--shards={shard_count}")
+        pool_options = [f"--pool={POOL_NAME}={pool_shard_count}"] if pool_shard_count else []
+        self.run_until_success("cluster", "init", f"--shards={shard_count}", *pool_options)
         self.wait_until_recovered(list(self.nodes.values()))
 
     def run_until_success(self, *arguments: str) -> None:

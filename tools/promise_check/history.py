@@ -7,6 +7,8 @@ from pathlib import Path
 from typing import Literal
 
 SLOT_COUNT = 16384
+POOL_NAME = "second"
+POOL_PREFIX = f"@{POOL_NAME}:"
 RETRYABLE_STATUSES = ("TRYAGAIN", "TIMEOUT", "DISCONNECTED", "NOSPACE")
 
 Kind = Literal[
@@ -94,10 +96,15 @@ class RunSettings:
     # Only moves happen before this time.
     fault_free_seconds: float
     has_full_disks: bool = False
+    # The last shards of shard_count, which belong to the pool POOL_NAME.
+    pool_shard_count: int = 0
 
     def get_shard(self, player: str) -> int:
         slot = crc_hqx(player.encode(), 0) % SLOT_COUNT
-        return ((slot + 1) * self.shard_count - 1) // SLOT_COUNT
+        default_shard_count = self.shard_count - self.pool_shard_count
+        if player.startswith(POOL_PREFIX):
+            return default_shard_count + ((slot + 1) * self.pool_shard_count - 1) // SLOT_COUNT
+        return ((slot + 1) * default_shard_count - 1) // SLOT_COUNT
 
 
 def load_history(path: Path) -> tuple[RunSettings, list[Attempt]]:

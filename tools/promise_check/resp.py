@@ -141,6 +141,7 @@ class Router:
         self.tls_context = tls_context
         self.idle_connections: list[Connection] = []
         self.multiplex_commands = itertools.cycle([["MULTIPLEX", "FRAGMENTS"], ["MULTIPLEX"]])
+        self.multiplex_options: list[str] = []
         self.multiplexing_task: asyncio.Task[MultiplexedConnection | ErrorReply] | None = None
 
     @asynccontextmanager
@@ -176,7 +177,7 @@ class Router:
     async def open_multiplexed_connection(self) -> MultiplexedConnection | ErrorReply:
         try:
             connection = await self.open_connection()
-            (reply,) = await connection.execute_pipeline([next(self.multiplex_commands)])
+            (reply,) = await connection.execute_pipeline([next(self.multiplex_commands) + self.multiplex_options])
         except CONNECTION_ERRORS as error:
             return describe_disconnection(error)
         if isinstance(reply, ErrorReply):

@@ -158,3 +158,4 @@ class CheckerTest(unittest.TestCase):
 
     def test_computes_shard_from_redis_slot(self) -> None:
         self.assertEqual(12182, replace(SETTINGS, shard_count=16384).get_shard("foo"))
+        self.assertEqual(3, replace(SETTINGS, pool_shard_count=1).get_shard("@second:foo"))

@@ -27,7 +27,7 @@ from .content import (
     select_large_content,
     select_small_content,
 )
-from .history import RETRYABLE_STATUSES, Attempt, RunSettings
+from .history import POOL_NAME, POOL_PREFIX, RETRYABLE_STATUSES, Attempt, RunSettings
 from .inventory import InventoryWorker
 from .pipelines import send_tag_reads, send_tag_writes
 from .resp import CONNECTION_ERRORS, Command, ErrorReply, Router, describe_disconnection
@@ -69,6 +69,8 @@ class Workload:
         # The prefix keeps the keys of several runs on one cluster apart.
         prefix = f"{time.time_ns() // 10**9:x}-{settings.seed}"
         self.players = [f"{prefix}-{index}" for index in range(PLAYER_COUNT)]
+        if client.settings.pool_shard_count:
+            self.players[::2] = [POOL_PREFIX + player for player in self.players[::2]]
         self.cold_players = [f"{prefix}-cold-{index}" for index in range(settings.cold_player_count)]
         self.large_players = self.players[LARGE_PLAYER_RANGE]
         self.inventory_workers = [
@@ -432,6 +434,10 @@ async def record_load(
     run_settings = RunSettings(
         int(shard_count[1]), settings.retention_seconds, settings.fault_free_seconds, settings.has_full_disks
     )
+    if pool := re.search(rf"pools:.*\b{POOL_NAME}=(\d+)", str(info)):
+        run_settings.pool_shard_count = int(pool[1])
+        for router in routers:
+            router.multiplex_options.append("POOLS")
     with history_path.open("w") as history_file:
         history_file.write(json.dumps(asdict(run_settings)) + "\n")
         client = RecordingClient(routers, run_settings, random.Random(settings.seed), history_file)
