@@ -24,6 +24,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.simulator.runtime.Fault;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,15 +49,7 @@ class Format1ConversionTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void keepsValuesVersionsAndRepliesThroughout(int seed) {
-        random = new Random(seed);
-        List<RowChange> rows = createRows();
-        StorageLimits limits =
-                new StorageLimits(3_600_000, 1 << 20, seed % 2 == 0 ? 4_000 : 1 << 20, 8_000, 20_000, 1 << 26);
-        scenario = new Scenario(
-                seed,
-                ClusterSettings.createDefault(2, 2, 1)
-                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits),
-                cluster -> listMembers(cluster).forEach(host -> host.setInitialRows(_ -> rows)));
+        startScenario(seed);
 
         int stepCount = 0;
         for (; !listRows(RowTables.FORMAT_1_HEADS).isEmpty(); stepCount++) {
@@ -79,6 +74,34 @@ class Format1ConversionTest {
             Reply reply = sendCommand("SESSION", "NEW", "REQID", "order-" + tag + "-0", "INCR", "{t" + tag + "}");
             assertThat(reply.getElement(1).getText()).isEqualTo("77");
         }
+    }
+
+    @Test
+    void stepDoesNotOverwriteTheWritesSinceItsStart() {
+        startScenario(1);
+        Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.WRITE);
+        scenario.runForMillis(2_000);
+        assertThat(listRows(RowTables.FORMAT_1_HEADS)).isNotEmpty();
+        IntStream.range(0, KEY_COUNT).forEach(index -> sendWrite(List.of("SET", formatKey(index), "new")));
+
+        stall.endFault();
+        scenario.runForMillis(10_000);
+
+        assertThat(listRows(RowTables.FORMAT_1_HEADS)).isEmpty();
+        assertThat(IntStream.range(0, KEY_COUNT))
+                .allMatch(index -> "new".equals(sendCommand("GET", formatKey(index)).text()));
+    }
+
+    private void startScenario(int seed) {
+        random = new Random(seed);
+        List<RowChange> rows = createRows();
+        StorageLimits limits =
+                new StorageLimits(3_600_000, 1 << 20, seed % 2 == 0 ? 4_000 : 1 << 20, 8_000, 20_000, 1 << 26);
+        scenario = new Scenario(
+                seed,
+                ClusterSettings.createDefault(2, 2, 1)
+                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits),
+                cluster -> listMembers(cluster).forEach(host -> host.setInitialRows(_ -> rows)));
     }
 
     private List<RowChange> createRows() {

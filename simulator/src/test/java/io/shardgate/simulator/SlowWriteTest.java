@@ -12,21 +12,21 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SlowWriteTest {
-    /** The first execution only selects the value's chunks. If the write expired then, so would each of its retries. */
+    /** The first execution only finds that the write reads too much for its size class. If the write expired then, so would each of its retries. */
     @Test
     void writeWhoseFirstExecutionOutlastsItsTimeoutStillCompletes() {
         Scenario scenario = new Scenario(1, 1);
-        String value = "x".repeat(200_000);
-        Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.WRITE);
-        assertThat(scenario.runCommand("SESSION", "NEW", "REQID", "save-1", "SET", "save", value)
+        scenario.runCommand("SET", "save", "x".repeat(6 << 20));
+        scenario.runForMillis(1_000);
+        Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.READ);
+        assertThat(scenario.runCommand("SESSION", "NEW", "REQID", "save-1", "SET", "save", "new", "GET")
                         .getText())
                 .startsWith("TIMEOUT");
 
         stall.endFault();
-        scenario.runForMillis(500);
+        scenario.runForMillis(3_000);
 
-        assertThat(scenario.runCommand("EXISTS", "save").getText()).isEqualTo("1");
-        assertThat(scenario.runCommand("GET", "save").getText()).isEqualTo(value);
+        assertThat(scenario.runCommand("GET", "save").getText().equals("new")).isTrue();
         scenario.checkRecovery();
     }
 
