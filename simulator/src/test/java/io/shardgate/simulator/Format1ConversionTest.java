@@ -6,6 +6,7 @@ import io.shardgate.commands.idempotency.RequestDigests;
 import io.shardgate.commands.idempotency.RequestRecord;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
@@ -14,6 +15,7 @@ import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.disk.DiskSettings;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.TimingSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +26,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.simulator.runtime.Fault;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,7 +89,8 @@ class Format1ConversionTest {
 
         assertThat(listRows(RowTables.FORMAT_1_HEADS)).isEmpty();
         assertThat(IntStream.range(0, KEY_COUNT))
-                .allMatch(index -> "new".equals(sendCommand("GET", formatKey(index)).text()));
+                .allMatch(index ->
+                        "new".equals(sendCommand("GET", formatKey(index)).text()));
     }
 
     private void startScenario(int seed) {

@@ -3,8 +3,10 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import java.util.ArrayList;
@@ -30,24 +32,36 @@ class SlowWriteTest {
         scenario.checkRecovery();
     }
 
-    /** Beside small writes, slow commits limit the chunks to 100 a second. This value has 160. */
+    /** Beside small writes, slow commits at first limit the chunks to 100 a second. This value has 160. */
     @Test
-    void retryGetsTheReplyOfAWriteWhoseChunksOutlastItsTimeout() {
+    void pacingOfChunksCausesNoTimeout() {
         Scenario scenario = new Scenario(1, 1);
-        String value = "x".repeat(5 << 20);
-        String[] command = {"SESSION", "NEW", "REQID", "save-1", "SET", "save", value};
         scenario.network.delayLinks(
                 (sender, receiver) -> sender instanceof StorageHost && receiver instanceof StorageHost,
                 15 * Durations.MILLISECOND);
+        scenario.submitDeposit();
+
+        assertThat(scenario.runCommand("SET", "save", "x".repeat(5 << 20)).getText())
+                .isEqualTo("OK");
+    }
+
+    /** This value has 2,048 chunks, which take a millisecond each. */
+    @Test
+    void retryGetsTheReplyOfAWriteWhoseChunksOutlastItsTimeout() {
+        StorageLimits limits = new StorageLimits(3_600_000, 1 << 24, 1 << 20, 32 << 10, 1 << 24, 1 << 26);
+        ClusterSettings settings = ClusterSettings.createDefault(1, 2, 1);
+        Scenario scenario = new Scenario(1, settings.withBehavior(settings.timing(), settings.disk(), limits));
+        String value = "x".repeat(2 << 20);
 
         List<Reply> replies = new ArrayList<>();
         while (replies.size() < 6 && replies.stream().allMatch(Reply::isError)) {
             scenario.submitDeposit();
-            replies.add(scenario.runCommand(command));
+            replies.add(scenario.runCommand("SESSION", "NEW", "REQID", "save-1", "SET", "save", value));
         }
 
         assertThat(replies.getFirst().isError()).isTrue();
         assertThat(replies.getLast().isError()).as("replies=%s", replies).isFalse();
         assertThat(scenario.runCommand("GET", "save").getText()).hasSameSizeAs(value);
+        scenario.checkRecovery();
     }
 }

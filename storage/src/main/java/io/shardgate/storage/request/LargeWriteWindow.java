@@ -19,8 +19,11 @@ import java.util.function.Supplier;
 final class LargeWriteWindow {
     static final int MAX_RUNNING_STEP_COUNT = 2;
 
-    /** Slow commits may be due to distance. At one step in this time, the longest value is still logged within its timeout. */
+    /** Slow commits may be due to distance, so one step may run in this time whatever is uncommitted. */
     static final long MAX_STEP_INTERVAL_NANOS = 10 * TIME_SLICE_NANOS;
+
+    /** At that rate the largest request would time out, so the steps of one write are paced only for this long. */
+    private static final long MAX_PACING_NANOS = REQUEST_TIMEOUT_NANOS / 5;
 
     /** The window can halve the rate of large writes, so it applies only for this long after a small write. */
     private static final long PROTECTION_NANOS = 4 * REQUEST_TIMEOUT_NANOS;
@@ -74,7 +77,10 @@ final class LargeWriteWindow {
     /** Returns true if the next step of {@code call} may run now. Otherwise the call is dispatched again or refused later. */
     boolean beginStep(StorageRequest call) {
         long nowNanos = environment.getNanoTime();
-        if (call.largeWriteStep == Step.ADMITTED || (waitingWrites.isEmpty() && hasCapacity(nowNanos))) {
+        if (call.largeWriteStep == Step.ADMITTED
+                || (waitingWrites.isEmpty() && hasCapacity(nowNanos))
+                || isOverdue(call, nowNanos)) {
+            call.firstStepNanos = call.operation == null ? nowNanos : call.firstStepNanos;
             call.largeWriteStep = Step.RUNNING;
             runningStepCount++;
             lastStepNanos = nowNanos;
@@ -98,6 +104,12 @@ final class LargeWriteWindow {
         if (!waitingWrites.isEmpty()) {
             deferredReleaseTask.deferRun();
         }
+    }
+
+    private boolean isOverdue(StorageRequest call, long nowNanos) {
+        return call.operation != null
+                && nowNanos - call.firstStepNanos > MAX_PACING_NANOS
+                && backlogGetter.get() != Backlog.UNAPPLIED;
     }
 
     private boolean hasCapacity(long nowNanos) {

@@ -30,6 +30,9 @@ public final class StorageRequest {
 
     LargeWriteWindow.Step largeWriteStep = LargeWriteWindow.Step.NONE;
 
+    /** When the {@link LargeWriteWindow} first admitted the write. */
+    long firstStepNanos;
+
     /** When the node first made the request wait; meaningful if {@code hasWaited}. */
     long waitingSinceNanos;
 
