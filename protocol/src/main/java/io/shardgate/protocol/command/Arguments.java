@@ -11,8 +11,17 @@ public final class Arguments {
     public static final String NOT_INTEGER_ERROR = "ERR value is not an integer or out of range";
 
     private static final int MAX_QUOTED_BYTES = 128;
+    private static final int ARGUMENT_OVERHEAD_BYTES = 24;
 
     private Arguments() {}
+
+    public static long estimateHeapBytes(byte[][] arguments) {
+        long byteCount = 0;
+        for (byte[] argument : arguments) {
+            byteCount += argument.length + ARGUMENT_OVERHEAD_BYTES;
+        }
+        return byteCount;
+    }
 
     /** Compares {@code argument} with an upper-case ASCII {@code keyword}, ignoring the argument's case. */
     public static boolean isKeyword(byte[] argument, String keyword) {

@@ -193,7 +193,7 @@ public final class ClientConnection {
     private void executeAfterPoolRefresh(byte[][] arguments, CommandParser parser) {
         List<Runnable> laterCommands = new ArrayList<>();
         deferredCommands = laterCommands;
-        long requestBytes = ConnectionMemory.estimateBytes(arguments);
+        long requestBytes = Arguments.estimateHeapBytes(arguments);
         memory.addBytes(requestBytes);
         router.getPoolRefresher().refreshPools(router.computeDeadlineNanos(), outcome -> {
             deferredCommands = null;

@@ -4,8 +4,7 @@ import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.router.dispatch.CallResult;
 
 /** Counts the request and reply bytes that one connection holds, and predicts the size of its outstanding replies. */
-public final class ConnectionMemory {
-    private static final int ARGUMENT_OVERHEAD_BYTES = 24;
+final class ConnectionMemory {
 
     private final ClientChannel channel;
     private long bufferedBytes;
@@ -15,15 +14,6 @@ public final class ConnectionMemory {
 
     ConnectionMemory(ClientChannel channel) {
         this.channel = channel;
-    }
-
-    /** Returns the approximate heap size of {@code arguments}. */
-    public static long estimateBytes(byte[][] arguments) {
-        long byteCount = 0;
-        for (byte[] argument : arguments) {
-            byteCount += argument.length + ARGUMENT_OVERHEAD_BYTES;
-        }
-        return byteCount;
     }
 
     /**

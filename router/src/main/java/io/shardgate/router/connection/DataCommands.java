@@ -6,6 +6,7 @@ import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.SessionToken;
+import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
@@ -142,7 +143,7 @@ final class DataCommands {
             return;
         }
         List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getPools());
-        long requestBytes = ConnectionMemory.estimateBytes(command.arguments());
+        long requestBytes = Arguments.estimateHeapBytes(command.arguments());
         PendingCommand added =
                 new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
         added.batchableCommand =

@@ -159,7 +159,7 @@ final class MultiplexedCalls {
             channel.writeBytes(announcePools(new RespWriter().writePushHeader(2).writeBulkString("pools"))
                     .toByteArray());
         }
-        long requestBytes = ConnectionMemory.estimateBytes(arguments);
+        long requestBytes = Arguments.estimateHeapBytes(arguments);
         if (isAtCallLimit()) {
             writeReply(callId, NO_SEQUENCE, OVERLOADED.reply());
             return;
@@ -178,7 +178,7 @@ final class MultiplexedCalls {
     }
 
     private void admitAfterPoolRefresh(long callId, byte[][] arguments, CommandParser parser, long deadlineNanos) {
-        long requestBytes = ConnectionMemory.estimateBytes(arguments);
+        long requestBytes = Arguments.estimateHeapBytes(arguments);
         countRequest(1, requestBytes);
         router.getPoolRefresher().refreshPools(deadlineNanos, outcome -> {
             countRequest(-1, requestBytes);

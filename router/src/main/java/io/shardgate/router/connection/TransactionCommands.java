@@ -5,6 +5,7 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
@@ -121,7 +122,7 @@ final class TransactionCommands {
             // An unknown pool must be reported now, while the command can be repeated after a refresh.
             var _ = streamClusterSlots(command).toArray();
         }
-        reserveBytes(ConnectionMemory.estimateBytes(arguments) + ENTRY_OVERHEAD_BYTES);
+        reserveBytes(Arguments.estimateHeapBytes(arguments) + ENTRY_OVERHEAD_BYTES);
         transaction.commands.add(command);
         return QUEUED;
     }
@@ -141,7 +142,7 @@ final class TransactionCommands {
         List<WatchedKey> watchedKeys = keys.stream().map(WatchedKey::new).toList();
         List<ShardCommand> parts = new ArrayList<>();
         int[] partIndexes = new int[keys.size()];
-        long requestBytes = ConnectionMemory.estimateBytes(arguments);
+        long requestBytes = Arguments.estimateHeapBytes(arguments);
         try {
             DataCommands.checkReady(router);
             Map<Integer, Integer> partIndexesByShardId = new TreeMap<>();

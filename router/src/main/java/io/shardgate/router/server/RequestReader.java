@@ -5,8 +5,8 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
+import io.shardgate.protocol.command.Arguments;
 import io.shardgate.router.connection.ClientConnection;
-import io.shardgate.router.connection.ConnectionMemory;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -171,7 +171,7 @@ final class RequestReader {
 
     /** The connection's later commands wait, so they keep their order. */
     private void parseOnWorker(byte[][] arguments) {
-        workerRequestBytes = ConnectionMemory.estimateBytes(arguments);
+        workerRequestBytes = Arguments.estimateHeapBytes(arguments);
         environment.runBlocking(WorkerLane.CODEC, connection.createParseTask(arguments), commandParser -> {
             workerRequestBytes = 0;
             connection.handleCommand(arguments, commandParser);

@@ -8,7 +8,6 @@ import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.ShardRoute;
-import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
@@ -21,24 +20,22 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends replies and refusals to routers, with this node's routes and hints, and bounds the unanswered bytes. */
+/** Sends replies and refusals to routers, with this node's routes and hints. */
 final class Responder {
-    private static final int LARGE_REQUEST_BYTES = AdmissionLimits.BULK_BYTES / 2;
-    private static final int ARGUMENT_OVERHEAD_BYTES = 24;
-
     private final NodeContext context;
     private final MemberData data;
     private final RoleManager roles;
     private final Consumer<StorageRequest> answerListener;
     private final List<LongConsumer> refusalCounters = new ArrayList<>();
     private final LongConsumer staleEpochCounter;
-    private long reservedBytes;
+    private final RequestMemoryLimit memoryLimit;
 
     Responder(NodeContext context, MemberData data, RoleManager roles, Consumer<StorageRequest> answerListener) {
         this.answerListener = answerListener;
         this.context = context;
         this.data = data;
         this.roles = roles;
+        this.memoryLimit = new RequestMemoryLimit(context.settings().tailBytes());
         Metrics metrics = context.getMetrics();
         for (RefusalReason reason : RefusalReason.values()) {
             refusalCounters.add(
@@ -48,22 +45,9 @@ final class Responder {
                 metrics.createCounter("shardgate_stale_epoch_refusals_total", "Writes refused for a stale route");
     }
 
-    /** Returns false if the unanswered large requests are at their limit. Small ones are bounded by their number. */
+    /** Returns false if {@code call} does not fit. Its answer releases the memory. */
     boolean reserveMemory(StorageRequest call) {
-        long byteCount = 0;
-        for (byte[] argument : call.request.arguments()) {
-            byteCount += ARGUMENT_OVERHEAD_BYTES + argument.length;
-        }
-        call.requestBytes = byteCount;
-        if (byteCount < LARGE_REQUEST_BYTES) {
-            return true;
-        } else if (reservedBytes > 0
-                && reservedBytes + byteCount > context.settings().tailBytes()) {
-            return false;
-        }
-        call.reservedBytes = byteCount;
-        reservedBytes += byteCount;
-        return true;
+        return memoryLimit.reserveMemory(call);
     }
 
     void sendReply(StorageRequest call, byte[] reply, long sequence, boolean isDuplicate) {
@@ -97,7 +81,7 @@ final class Responder {
     }
 
     private void releaseCall(StorageRequest call) {
-        reservedBytes -= call.reservedBytes;
+        memoryLimit.releaseMemory(call);
         answerListener.accept(call);
         if (call.operation != null) {
             call.operation.markAnswered();
