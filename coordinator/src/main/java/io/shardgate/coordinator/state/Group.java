@@ -74,6 +74,11 @@ public final class Group {
     /** Replaces the record and stores it. Node IDs change through {@link ClusterState#setMembership}, which indexes them. */
     public void updateRecord(UnaryOperator<GroupRecord> change) {
         GroupRecord changed = change.apply(stored);
+        if (changed.allocatedTerm() < stored.allocatedTerm() || changed.appointedTerm() > changed.allocatedTerm()) {
+            throw new IllegalStateException(
+                    "groupId=" + id + " cannot go from allocatedTerm=" + stored.allocatedTerm() + " to allocatedTerm="
+                            + changed.allocatedTerm() + " with appointedTerm=" + changed.appointedTerm());
+        }
         if (!changed.equals(stored)) {
             stored = changed;
             writer.putEntry(changed);

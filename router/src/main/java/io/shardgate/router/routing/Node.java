@@ -90,6 +90,9 @@ public final class Node {
             readCount += delta;
             sparseReadCount += isSparseFlow ? delta : 0;
         }
+        if (readCount < 0 || writeCount < 0) {
+            throw new IllegalStateException("a call ended twice: readCount=" + readCount + " writeCount=" + writeCount);
+        }
     }
 
     public void recordOverload(boolean isWrite) {

@@ -135,6 +135,10 @@ public final class ReplicatedLog {
 
     /** Appends in memory, and returns the entry's index. */
     public long appendEntry(LogEntry entry) {
+        if (entry.term() < getLastTerm()) {
+            throw new IllegalStateException("an entry of term=" + entry.term() + " cannot follow lastTerm="
+                    + getLastTerm() + " at lastIndex=" + lastIndex);
+        }
         if (lastIndex + 1 - firstCachedIndex == cachedEntries.length) {
             @Nullable LogEntry[] larger = new LogEntry[cachedEntries.length * 2];
             for (long index = firstCachedIndex; index <= lastIndex; index++) {

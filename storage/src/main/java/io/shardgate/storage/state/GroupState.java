@@ -208,6 +208,9 @@ public final class GroupState {
      * the tail index is full. Neither delays a serving primary, whose writes are in the tail index before they commit.
      */
     public void advanceCommit(long index) {
+        if (index > knownCommitIndex && index > log.getLastIndex()) {
+            throw new IllegalStateException("cannot commit index=" + index + " beyond lastIndex=" + log.getLastIndex());
+        }
         knownCommitIndex = Math.max(knownCommitIndex, index);
         if (isAdvancing || pendingStoreCount > 0 || commitIndex == knownCommitIndex) {
             return;
