@@ -16,6 +16,9 @@ final class BatchingPolicy {
     /** More writes, as on a hot shard, already form batches while they wait for the previous commit, so a delay saves nothing. */
     private static final double MAX_WRITE_SHARE = 1.0 / 3;
 
+    /** Near saturation, so many requests arrive together that they already share their wake-ups, and ticks only add more. */
+    private static final int MAX_REQUESTS_PER_ITERATION = 8;
+
     private static final long CYCLE_MILLIS = 4_000;
     private static final long BASELINE_MILLIS = 200;
 
@@ -27,12 +30,19 @@ final class BatchingPolicy {
     /** Random arrivals may fall short of {@link #MIN_RATE_RATIO} by this many standard deviations. */
     private static final double TOLERATED_DEVIATION_COUNT = 2.5;
 
+    /** Covers the gaps between the responses of a moving shard, and the new owner's first writes after the switch. */
+    private static final long MOVE_SUSPENSION_MILLIS = 2_000;
+
     private long maxIntervalNanos;
     private long intervalNanos;
     private long cycleNumber = -1;
     private long baselineCount;
     private long baselineWriteCount;
+    private long baselineIterationCount;
     private long trialCount;
+    private long lastRequestMillis;
+    private long lastMoveMillis;
+    private boolean isSuspended;
 
     /** An interval of 0 turns batching off. */
     void setMaxIntervalNanos(long maxIntervalNanos) {
@@ -44,22 +54,32 @@ final class BatchingPolicy {
     }
 
     boolean isBatching() {
-        return intervalNanos > 0;
+        return intervalNanos > 0 && !isSuspended;
     }
 
-    /** Counts at least one new request, of which {@code writeCount} are writes. */
+    /** Suspends batching for all shards, because a batching loop does not even read its sockets until the next tick. */
+    void recordMovingShard() {
+        isSuspended = true;
+        lastMoveMillis = lastRequestMillis;
+    }
+
+    /** Counts the new requests of one iteration of the event loop: at least one, of which {@code writeCount} are writes. */
     void recordRequests(int requestCount, int writeCount, long wallClockMillis) {
+        lastRequestMillis = wallClockMillis;
+        isSuspended &= Math.abs(wallClockMillis - lastMoveMillis) < MOVE_SUSPENSION_MILLIS;
         if (cycleNumber != wallClockMillis / CYCLE_MILLIS) {
             cycleNumber = wallClockMillis / CYCLE_MILLIS;
             intervalNanos = 0;
             baselineCount = 0;
             baselineWriteCount = 0;
+            baselineIterationCount = 0;
             trialCount = 0;
         }
         long trialMillis = wallClockMillis % CYCLE_MILLIS - BASELINE_MILLIS;
         if (trialMillis < 0) {
             baselineCount += requestCount;
             baselineWriteCount += writeCount;
+            baselineIterationCount++;
             return;
         }
         if (trialCount == 0) {
@@ -74,7 +94,7 @@ final class BatchingPolicy {
     /** Halving keeps the ticks of a busier loop aligned with those of the others. */
     private long chooseIntervalNanos() {
         double requestsPerMilli = (double) baselineCount / BASELINE_MILLIS;
-        if (requestsPerMilli < MIN_REQUESTS_PER_MILLI || baselineWriteCount > MAX_WRITE_SHARE * baselineCount) {
+        if (requestsPerMilli < MIN_REQUESTS_PER_MILLI || baselineWriteCount > MAX_WRITE_SHARE * baselineCount || baselineCount > MAX_REQUESTS_PER_ITERATION * baselineIterationCount) {
             return 0;
         }
         long chosenNanos = maxIntervalNanos;

@@ -366,8 +366,10 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     }
 
     void deliverMessage(Peer sender, Message message) {
-        if (message instanceof DataReply || message instanceof DataRefusal) {
-            eventLoop.getRequestBatcher().countResponse(message instanceof DataRefusal);
+        if (message instanceof DataReply reply) {
+            eventLoop.getRequestBatcher().countResponse(false, reply.hints());
+        } else if (message instanceof DataRefusal refusal) {
+            eventLoop.getRequestBatcher().countResponse(true, refusal.hints());
         }
         if (!isStopped()) {
             try {

@@ -1,6 +1,7 @@
 package io.shardgate.transport;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.shardgate.core.message.DataMessage.RoutingHints;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
@@ -56,9 +57,12 @@ final class RequestBatcher {
     }
 
     /** The retry of a refused request is not held, because it has waited once, and its delay would extend a move's freeze. */
-    void countResponse(boolean isRefusal) {
+    void countResponse(boolean isRefusal, RoutingHints hints) {
         unansweredCount = Math.max(unansweredCount - 1, 0);
         isReleaseDue |= isRefusal;
+        if (hints.moveTargetGroupId() >= 0) {
+            policy.recordMovingShard();
+        }
     }
 
     /** Returns whether only new requests can arrive before the next tick, so that the loop need not wake up for its sockets. */

@@ -46,6 +46,25 @@ class BatchingPolicyTest {
     }
 
     @Test
+    void holdsNothingUntilTwoSecondsAfterTheLastResponseOfAMovingShard() {
+        for (long millis = 0; millis < 4_000; millis++) {
+            policy.recordRequests(3, 0, millis);
+            if (millis == 500 || millis == 1_000) {
+                policy.recordMovingShard();
+            }
+            assertThat(policy.isBatching()).isEqualTo((millis >= 200 && millis < 500) || millis >= 3_000);
+        }
+    }
+
+    @Test
+    void holdsNothingWhileRequestsAlreadyArriveInBatches() {
+        for (long millis = 0; millis < 8_000; millis++) {
+            policy.recordRequests(20, 3, millis);
+            assertThat(policy.isBatching()).isFalse();
+        }
+    }
+
+    @Test
     void holdsNothingAtALowRate() {
         assertThat(measureBatchingShare(20, 300, 300)).isZero();
     }
