@@ -83,7 +83,8 @@ def create_generator(launcher: Path, bench_launcher: Path, directory: Path) -> P
 
     The release keeps its own client and its own administrative protocol, so one workload can measure any release.
     """
-    shutil.copytree(launcher.resolve().parent, directory / "bin")
+    # With the build script, the launcher would treat directory as a checkout.
+    shutil.copytree(launcher.resolve().parent, directory / "bin", ignore=shutil.ignore_patterns("build.sh"))
     ignore_files = shutil.ignore_patterns(BENCH_JAR_PATTERN, "*.jsa")
     shutil.copytree(find_library_directory(launcher), directory / "lib", ignore=ignore_files)
     shutil.copy(next(find_library_directory(bench_launcher).glob(BENCH_JAR_PATTERN)), directory / "lib")

@@ -94,7 +94,9 @@ final class BatchingPolicy {
     /** Halving keeps the ticks of a busier loop aligned with those of the others. */
     private long chooseIntervalNanos() {
         double requestsPerMilli = (double) baselineCount / BASELINE_MILLIS;
-        if (requestsPerMilli < MIN_REQUESTS_PER_MILLI || baselineWriteCount > MAX_WRITE_SHARE * baselineCount || baselineCount > MAX_REQUESTS_PER_ITERATION * baselineIterationCount) {
+        if (requestsPerMilli < MIN_REQUESTS_PER_MILLI
+                || baselineWriteCount > MAX_WRITE_SHARE * baselineCount
+                || baselineCount > MAX_REQUESTS_PER_ITERATION * baselineIterationCount) {
             return 0;
         }
         long chosenNanos = maxIntervalNanos;
