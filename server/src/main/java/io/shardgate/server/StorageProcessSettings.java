@@ -5,10 +5,7 @@ import io.shardgate.storage.runtime.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 
-/**
- * The configuration of a storage process. The caches on the heap take a fifth of the process's memory and RocksDB three
- * tenths, which allows a heap limit of one half.
- */
+/** The configuration of a storage process, and the division of its memory (journal/native-memory.md). */
 public record StorageProcessSettings(
         ProcessSettings process,
         Path dataDirectory,
@@ -37,14 +34,15 @@ public record StorageProcessSettings(
 
     /** Returns the heap that a storage node with {@code memoryBytes} plans for. Its records are cached off the heap. */
     public static long computeHeapBytes(long memoryBytes) {
-        return Math.min(memoryBytes / 2, 320 * MEBIBYTE + memoryBytes / 8);
+        return Math.min(memoryBytes / 2, 288 * MEBIBYTE + memoryBytes / 8);
     }
 
     StorageSettings createStorageSettings() {
         long memoryBytes = process.memoryBytes();
         long tailBytes = Math.min(memoryBytes / 12, Math.min(48 * MEBIBYTE + memoryBytes / 64, GIBIBYTE));
-        // The record cache gets what the heap, RocksDB, and the JVM's code, threads and network buffers leave.
-        long otherBytes = computeHeapBytes(memoryBytes) + getDiskMemoryBytes() + 64 * MEBIBYTE + memoryBytes / 32;
+        // The JVM's classes, code and threads, the buffers of sockets and compactions, and malloc's free memory.
+        long overheadBytes = 240 * MEBIBYTE + memoryBytes / 32;
+        long otherBytes = computeHeapBytes(memoryBytes) + getDiskMemoryBytes() + overheadBytes;
         long rowCacheBytes = Math.max(memoryBytes / 8, memoryBytes - otherBytes);
         long logCacheBytes = Math.min(memoryBytes / 32, 256 * MEBIBYTE);
         long retainedLogBytes = Math.clamp(memoryBytes / 2, 64 * MEBIBYTE, 2 * GIBIBYTE);
@@ -65,6 +63,6 @@ public record StorageProcessSettings(
 
     /** Returns the native memory of RocksDB's block cache and memtables. */
     long getDiskMemoryBytes() {
-        return Math.min(process.memoryBytes() / 4, 48 * MEBIBYTE + process.memoryBytes() / 14);
+        return Math.min(process.memoryBytes() / 4, 32 * MEBIBYTE + process.memoryBytes() / 20);
     }
 }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only builds settings; nothing listens or connects. */
@@ -95,7 +96,24 @@ class ProcessSettingsTest {
         long heapBytes = StorageProcessSettings.computeHeapBytes(memoryBytes);
         assertThat(storage.tailBytes() + storage.logCacheBytes()).isLessThan(heapBytes / 4);
         assertThat(heapBytes + storage.rowCacheBytes() + settings.getDiskMemoryBytes())
-                .isBetween(memoryBytes * 3 / 4, memoryBytes);
+                .isBetween(memoryBytes * 7 / 10, memoryBytes);
         assertThat(storage.pinnedLogBytes()).isGreaterThan(storage.retainedLogBytes());
+    }
+
+    /** {@code overheadMebibytes} is the most that a saturated node was measured to use outside its heap and caches. */
+    @ParameterizedTest
+    @CsvSource({"1536, 264, 0.4", "2048, 302, 0.5", "24576, 302, 0.75"})
+    void leavesOverheadAndGivesRestToRecordCache(long memoryMebibytes, long overheadMebibytes, double minCacheShare) {
+        long memoryBytes = memoryMebibytes << 20;
+        StorageProcessSettings settings = new StorageProcessSettings(
+                createSettings("127.0.0.1:7100", "127.0.0.1:7100", SecuritySettings.NONE, memoryBytes),
+                DIRECTORY,
+                DURATION,
+                false);
+        long cacheBytes = settings.createStorageSettings().rowCacheBytes();
+
+        assertThat(StorageProcessSettings.computeHeapBytes(memoryBytes) + settings.getDiskMemoryBytes() + cacheBytes)
+                .isLessThanOrEqualTo(memoryBytes - (overheadMebibytes << 20));
+        assertThat((double) cacheBytes / memoryBytes).isGreaterThan(minCacheShare);
     }
 }

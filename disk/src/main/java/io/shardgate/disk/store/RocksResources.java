@@ -55,7 +55,7 @@ final class RocksResources implements AutoCloseable {
     /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 10 GB. */
     RocksResources(long memoryBytes, long volumeBytes) throws IOException {
         NativeLibrary.loadLibrary();
-        memtableBudgetBytes = Math.min(memoryBytes / 8 * 3, Math.max(volumeBytes / 48, 1 << 20));
+        memtableBudgetBytes = Math.min(memoryBytes / 2, Math.max(volumeBytes / 48, 1 << 20));
         int compactionThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
         Env.getDefault().setBackgroundThreads(compactionThreadCount, Priority.LOW);
         Env.getDefault().setBackgroundThreads(1, Priority.HIGH);
@@ -211,8 +211,11 @@ final class RocksResources implements AutoCloseable {
                 // A file below level 0 holds one table, so files of ascending keys change level without a rewrite.
                 .setSstPartitionerFactory(registerReference(new SstPartitionerFixedPrefixFactory(1)))
                 .setMaxBackgroundJobs(3)
+                // The stores share the memtables' memory, so their flushes are small beside the level that they
+                // rewrite.
+                .setLevel0FileNumCompactionTrigger(CompactionRate.MAX_FILE_COUNT_WITHOUT_BACKLOG)
                 // Each cold read visits every file of level 0, and allowing more of them does not load data faster.
-                .setLevel0SlowdownWritesTrigger(12)
+                .setLevel0SlowdownWritesTrigger(CompactionRate.MAX_FILE_COUNT_WITHOUT_BACKLOG + 8)
                 .setRateLimiter(rateLimiter)
                 .setWritableFileMaxBufferSize(BYTES_PER_SYNC)
                 .setBytesPerSync(BYTES_PER_SYNC)

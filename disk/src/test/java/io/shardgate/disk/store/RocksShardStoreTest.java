@@ -277,8 +277,8 @@ class RocksShardStoreTest {
 
     @Test
     void flushesLargestMemtableAtBudget() throws IOException {
-        writeRows(store, 4500);
-        writeRows(fixture.catalog().openStore(new StoreId(8, 0)), 2250);
+        writeRows(store, 6000);
+        writeRows(fixture.catalog().openStore(new StoreId(8, 0)), 3000);
         await().until(() -> !listFiles(directory, ".sst").isEmpty());
         assertThat(listFiles(directory, ".sst")).singleElement().asString().contains("shard-7-");
     }
