@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,9 +33,13 @@ class DiskFaultTest {
             cluster.killNode(nodeId);
             cluster.deleteNodeData(nodeId);
             restartAsPrimary(cluster, load, nodeId);
-            // A member that can replay the whole log needs no snapshot, and repairs the shards that were moved in.
-            assertThat(countSentSnapshots(cluster) + cluster.readMetric(nodeId, "shardgate_shard_repairs_total"))
-                    .isPositive();
+            // A member that can replay the whole log needs no snapshot, and copies the shards that were moved in.
+            // It is blank then, so no metric counts those copies as repairs.
+            long rebuiltStoreCount =
+                    Files.readAllLines(cluster.getDirectory().resolve("logs/" + nodeId + ".log")).stream()
+                            .filter(line -> line.contains("RepairService: Rebuilt "))
+                            .count();
+            assertThat(countSentSnapshots(cluster) + rebuiltStoreCount).isPositive();
 
             load.stopAndVerify();
         }
