@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.ReplicationMessage.FollowRequest;
@@ -57,8 +58,11 @@ class ChangedMemberTest {
             follower.replaceImage(new DiskImage());
             follower.startProcess();
         }
+        var replies = scenario.recordMessages(
+                hasType(CopyReply.class).and(envelope -> formerImages.containsKey(envelope.sender())));
         copyLoss.endFault();
         scenario.runForMillis(2_000);
+        assertThat(replies).isNotEmpty().allMatch(envelope -> ((CopyReply) envelope.message()).sequence() < 0);
 
         formerImages.forEach(StorageHost::replaceImage);
         sessionLoss.endFault();

@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.MoveProgress;
@@ -65,10 +66,12 @@ class Format1RecoveryTest extends RecoveryFixture {
         String token = incrementCounter();
         Fault noticeLoss = handOffWithoutActivation(0);
 
+        var aborts = scenario.recordMessages(Scenario.hasType(AbortNotice.class));
         restartAfterRecovery(1, images, encodeRecoveryBegin(0, 0));
         noticeLoss.endFault();
         scenario.runForMillis(5_000);
 
+        assertThat(aborts).isEmpty();
         assertThat(scenario.getPrimary(0).getImage().listStores()).hasSize(1);
         assertThat(scenario.fetchShard(0).isServed()).isFalse();
         runRecovery(new RecoverGroup(1));

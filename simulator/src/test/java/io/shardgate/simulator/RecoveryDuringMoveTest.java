@@ -17,7 +17,6 @@ import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
-import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -47,8 +46,10 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
                 .forEach(Fault::endFault);
         loseOtherDisks(scenario.getAsyncFollower(0), noticeLoss);
 
-        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * Durations.SECOND, _ -> {});
+        List<AdminResult> results = new ArrayList<>();
+        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * SECOND, results::add);
         scenario.runForMillis(5_000);
+        assertThat(results).isEmpty();
         runRecovery(new RecoverGroup(1));
 
         scenario.checkRecovery();
@@ -145,8 +146,10 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
         loseOtherDisks(sourceSurvivor, lag);
         loseOtherDisks(targetSurvivor, () -> targetSurvivor.replaceImage(imageBeforeMove));
 
-        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * SECOND, _ -> {});
+        List<AdminResult> results = new ArrayList<>();
+        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * SECOND, results::add);
         scenario.runForMillis(10_000);
+        assertThat(results).isEmpty();
         runRecovery(new RecoverGroup(1));
 
         scenario.checkRecovery();
@@ -190,6 +193,9 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
         scenario.context.scheduler().scheduleAction(10 * MILLISECOND, commitDelay::endFault);
         String token = incrementCounter();
         scenario.awaitMove(1);
+        scenario.runUntil(() -> scenario.cluster.getGroupHosts(0).stream()
+                .allMatch(host ->
+                        host.equals(holder) || host.getImage().listStores().isEmpty()));
         loseOtherDisks(survivor, lag);
         List<AdminResult> results = new ArrayList<>();
         scenario.cluster.getAdmin().sendCommand(new RecoverGroup(1), 60 * SECOND, results::add);

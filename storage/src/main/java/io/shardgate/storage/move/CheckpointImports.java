@@ -161,8 +161,7 @@ public final class CheckpointImports {
     private void sendInstalledReply(Peer requester, MoveIdentity move, CheckpointLocation checkpoint) {
         StoreId storeId = new StoreId(move.shardId(), move.moveId());
         ShardReplica replica = data.replicas().findReplica(storeId);
-        // A blank member's former disk may return without the checkpoint. If both followers lacked it, neither could
-        // append MoveInBegin, and the primary could not commit a snapshot that includes it.
+        // A blank member's former disk may return without the checkpoint.
         long sequence = replica == null || data.member().isBlank() ? -1 : replica.getCommittedSequence();
         requester.sendMessage(new CopyReply(
                 move, data.member().getNodeId(), sequence, checkpoint.byteCount(), CopyState.INSTALLED, checkpoint, 0));
