@@ -211,11 +211,8 @@ final class RocksResources implements AutoCloseable {
                 // A file below level 0 holds one table, so files of ascending keys change level without a rewrite.
                 .setSstPartitionerFactory(registerReference(new SstPartitionerFixedPrefixFactory(1)))
                 .setMaxBackgroundJobs(3)
-                // The stores share the memtables' memory, so their flushes are small beside the level that they
-                // rewrite.
-                .setLevel0FileNumCompactionTrigger(CompactionRate.MAX_FILE_COUNT_WITHOUT_BACKLOG)
                 // Each cold read visits every file of level 0, and allowing more of them does not load data faster.
-                .setLevel0SlowdownWritesTrigger(CompactionRate.MAX_FILE_COUNT_WITHOUT_BACKLOG + 8)
+                .setLevel0SlowdownWritesTrigger(12)
                 .setRateLimiter(rateLimiter)
                 .setWritableFileMaxBufferSize(BYTES_PER_SYNC)
                 .setBytesPerSync(BYTES_PER_SYNC)

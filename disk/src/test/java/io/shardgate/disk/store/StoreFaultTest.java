@@ -45,12 +45,12 @@ class StoreFaultTest extends InterceptorTestBase {
         }
     }
 
-    /** The last flush starts a compaction, which is held until no call is running that could receive its error. */
+    /** The fourth flush starts a compaction, which is held until no call is running that could receive its error. */
     @Test
     void reportsDamageThatCompactionFinds() throws IOException {
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
             ShardStore store = fixture.catalog().openStore(STORE_ID);
-            for (int i = 0; i < CompactionRate.MAX_FILE_COUNT_WITHOUT_BACKLOG - 1; i++) {
+            for (int i = 0; i < 3; i++) {
                 writeRows(store, 100);
                 store.flushStore();
             }

@@ -91,7 +91,7 @@ class StoreIntegrityTest {
     void skipsFileThatCompactionDeletedDuringPass() throws IOException {
         Path table = writeTable(100);
         assertThat(store.verifyNextFiles(10_000)).isPositive();
-        for (int i = 0; i < CompactionRate.MAX_FILE_COUNT_WITHOUT_BACKLOG; i++) {
+        for (int i = 0; i < 4; i++) {
             writeTable(100);
         }
         await().until(() -> Files.notExists(table));

@@ -117,12 +117,11 @@ class TransferServiceTest {
     @Test
     void loadsFiltersIntoCache() throws IOException {
         ShardStore sourceStore = source.disk.openStore(STORE_ID);
-        for (int i = 0; i < 6; i++) {
+        for (int i = 0; i < 2; i++) {
             writeRows(sourceStore, 1);
             sourceStore.flushStore();
         }
-        // RocksDB itself loads the filters of level 0. Wait until its eight files are compacted into one of rows and
-        // one
+        // RocksDB itself loads the filters of level 0. Wait until its four files are compacted into one of rows and one
         // with the sequence.
         await().until(() ->
                 listFiles(source.directory.resolve("live/stores"), ".sst").size() == 2);
