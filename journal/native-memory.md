@@ -88,5 +88,21 @@ on one 8-core machine, one run each:
 | 1 | 9,750 | 3.43 ms | 1,673 to 1,688 |
 | 8 | 10,473 | 3.08 ms | 1,692 to 1,740 |
 
-One arena stays, because these nodes exceed `--memory` by a tenth even with it. That excess has not been attributed. Once the record
-cache leaves room for it and for about 50 MiB more, `MALLOC_ARENA_MAX=8` should be the default.
+One arena stays, because these nodes exceeded `--memory` by a tenth even with it.
+
+## The division of `--memory`
+
+A saturated node of 2 GiB used 250 to 300 MiB outside its heap and caches, where 128 were planned. The class archives map 74 MiB, files such as
+libraries 40, and code and metadata take 35. `malloc` had 40 to 60 MiB free, and about 70 in use beyond RocksDB's cache, 20 of them for sockets.
+The plan is now 240 MiB plus a thirty-second. At 2 GiB the heap gave 32 MiB for that, RocksDB 60, and the record cache 84.
+
+| `--memory`, MiB | Heap | RocksDB | Record cache | Peak RSS of three nodes, in one run of about a minute |
+|---|---|---|---|---|
+| 768 | 384 | 70 | 96 | 796 |
+| 1,024 | 416 | 83 | 253 | 1,011 |
+| 1,536 | 480 | 109 | 659 | 1,493 |
+| 2,048 | 544 | 134 | 1,066 | 2,011 |
+| 3,072 | 672 | 186 | 1,878 | 2,951 |
+
+The heap must hold a reply of 64 MiB and its records, so the record cache has most of the memory only from 2 GiB. With 1.4 active players for
+each MiB, the three smaller sizes thrashed: 2,600, 3,300 and 5,100 operations per core-second, against 7,400 at 2 GiB. A soft heap limit was not tried.
