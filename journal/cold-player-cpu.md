@@ -44,6 +44,9 @@ spare capacity, and concurrent changes of the write path.
 | CPU of a cold login, ms | 6.4; 5.1 | 3.3; 3.0 |
 | Bytes written per operation, before steady compaction | 360; 514 | 467; 515 |
 
+195ecdce, without the larger spare capacity, then gave 10,010 and 12,450 operations per core-second, 23,100 and 28,300 purchases/s, cold logins of
+4.3 and 3.5 ms, and 473 and 602 bytes. The comparison was not repeated with 4 files.
+
 ## Not built
 
 A follower could keep a player compressed until it answers a read, with all reads of a player going to one follower. That would save up to one of the

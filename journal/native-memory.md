@@ -105,4 +105,5 @@ The plan is now 240 MiB plus a thirty-second. At 2 GiB the heap gave 32 MiB for 
 | 3,072 | 672 | 186 | 1,878 | 2,951 |
 
 The heap must hold a reply of 64 MiB and its records, so the record cache has most of the memory only from 2 GiB. With 1.4 active players for
-each MiB, the three smaller sizes thrashed: 2,600, 3,300 and 5,100 operations per core-second, against 7,400 at 2 GiB. A soft heap limit was not tried.
+each MiB, the three smaller sizes thrashed: 2,600, 3,300 and 5,100 operations per core-second, against 7,400 at 2 GiB. The former division
+gave 2,300 at 768 MiB and 6,800 at 1,536, with an RSS of 917 and 1,677 MiB. A soft heap limit was not tried.
