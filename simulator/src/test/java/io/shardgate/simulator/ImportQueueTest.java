@@ -7,6 +7,7 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.CancelMove;
+import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.ChangeBatch;
@@ -49,6 +50,20 @@ class ImportQueueTest {
         batchDelay.endFault();
         fenceDelay.endFault();
         isolation.endFault();
+
+        checkOutcome(Phase.COMPLETED);
+    }
+
+    @Test
+    void switchoverDiscardsTheQueue() {
+        Fault batchDelay = holdBacklog();
+        Fault fenceDelay = scenario.network.holdMessages(hasType(Fence.class));
+        scenario.cluster.getAdmin().sendCommand(new SwitchPrimary(1, ""), SECOND, _ -> {});
+        scenario.runUntilSent(hasType(Fence.class).and(hasReceiver(target)));
+        scenario.runForMillis(1);
+
+        batchDelay.endFault();
+        fenceDelay.endFault();
 
         checkOutcome(Phase.COMPLETED);
     }
