@@ -57,12 +57,28 @@ class InjectedFaultTest {
     }
 
     @Test
-    void syncDelayOfThePrimaryDelaysEveryWrite() {
+    void syncDelayOfAllMembersDelaysEveryWrite() {
+        List<String> memberIds = List.of(MEMBERS.split(",", -1));
+        memberIds.forEach(nodeId -> setLag(nodeId, "--sync-delay", "150ms"));
+        Duration latency = measureFastestWrite();
+        memberIds.forEach(nodeId -> setLag(nodeId, "--sync-delay", "0s"));
+
+        assertThat(latency).isGreaterThanOrEqualTo(Duration.ofMillis(150));
+    }
+
+    @Test
+    void syncDelayOfThePrimaryCausesASwitchover() {
         String primaryId = cluster.getMemberId(0, "primary");
         setLag(primaryId, "--sync-delay", "150ms");
-        Duration latency = measureFastestWrite();
-        setLag(primaryId, "--sync-delay", "0s");
-        assertThat(latency).isGreaterThanOrEqualTo(Duration.ofMillis(150));
+        try {
+            await().atMost(WAIT_TIMEOUT).until(() -> measureFastestWrite().toMillis() < 150);
+
+            JsonNode termChanges = cluster.getStatus().get("termChanges");
+            assertThat(termChanges.get(termChanges.size() - 1).get("reason").asString())
+                    .contains(primaryId + " syncs its log slowly");
+        } finally {
+            setLag(primaryId, "--sync-delay", "0s");
+        }
     }
 
     @Test
