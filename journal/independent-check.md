@@ -660,7 +660,69 @@ expected result too. d08b7383 and 306f1cea corrected them. All 277 mutants of ac
    It is now repeated until it succeeds. With that driver, seed 1206 (272,265 attempts) and a `random` seed 1210 (288,932) passed on
    ac4eaedb. A first start of both was stopped, unchecked, for a missing import.
 
+## Check of the paged row layer
+
+By a tester who had written none of the product before the two fixes below. A review of the row layer and its conversion, the stores,
+copies, moves, repairs, deletion grants, admission and pools found no way to lose a write or to return a wrong reply.
+
+Two tests are new. `HashChurnTest` compares hashes with a model in the simulator while their pages split, merge and are converted.
+`inventory.py` does so in the independent check: 18 hashes grow and shrink between 0 and 7,000 fields, with `HSCAN` and key versions.
+It also makes the load heavier than that of the runs above.
+
+Each run took 5 minutes, with the whole cluster and its client on one virtual machine of 8 cores. The exceptions: seed 1507 ran on a
+busy development machine, and `remote` had six servers of 2 cores.
+
+| Faults and options | 895c071b: seed, attempts, moves | c01bed21: seed, attempts, moves |
+|---|---|---|
+| `random`, full disks, 6 shards | 1401; 242,377; 74. **Failed: 3 errors** | 1501; 196,389; 57. **Failed: 8 errors** |
+| `random`, TLS | 1402; 149,213; 48 | 1502, with a second pool; 174,968; 44. **Failed: 8 errors** |
+| `random`, 128 shards, 2,000 cold players | 1403; 210,227; 53. **Failed: 5 errors** | 1503; 174,061; 70. **Failed: 8 errors** |
+| `handoffs`, 4 shards | 1404; 178,062; 255. **Failed: 5 errors** | 1504; 197,242; 285 |
+| `identity`, 6 shards | 1405; 238,524; 43 | 1505; 231,373; 53 |
+| `damage`, 6 shards | 1406; 161,481; 44 | 1506; 166,340; 51 |
+| `recovery`, 6 shards, 11 forced recoveries | 1307, on 324f476d; 291,144; 170 | 1507; 288,662; 177 |
+| Upgrade from 9a8acca, 6 shards, 2,000 cold players | 1408; 150,958; 35. **Failed: 1 error**, before the upgrade | 1508; 212,244; 53 |
+| `remote`, 1,000 cold players | 1409; 257,777; 58. 19 partitions, 5 power losses on one server | 1509; 287,055; 63. 4 partitions, 3 power losses on all servers |
+
+No history has a lost or repeated write or a wrong read. Every failure is the rule "error without a fault": finding 3.
+Seven earlier runs, on 324f476d, ended unchecked because of an error in the inventory model.
+After c01bed21, 87cd70a5 restored the compaction trigger of four files; no run of this table is later.
+
+### Findings
+
+1. **A slow write expired in every retry** (`HashChurnTest`, seeds 12, 42 and 54). If its first execution or its chunks outlasted the
+   node's deadline, the node discarded the work, and the retry began again. Each step now restarts the timeout (b30e8667, `SlowWriteTest`).
+2. **With slow commits, a write of 15 MiB always timed out.** `LargeWriteWindow` admitted 100 chunks a second. It now paces one write for
+   at most 300 ms (beeee29d, `SlowWriteTest`). The effect on the latency of small writes was not measured.
+3. **Open: new processes under full load return errors before any fault.** On 895c071b they were `TIMEOUT` and `TRYAGAIN` for large
+   writes in the first 10 s. On c01bed21, 4 writes got `TIMEOUT` and 20 reads got `TRYAGAIN the shard's replicas are overloaded` in the
+   first 17 s. The reads came in one burst in each run. They are new, and their cause was not traced; fix 2 lies between the commits.
+   In runs of 15 s with three seeds, b30e8667 had 34, 1 and 6 such errors, and the code before the row layer had 4, 0 and 51.
+   The likely cause is that all JVMs compile at once on 8 cores. The checker's rule is unchanged.
+
+### Review of the changed tests, from 4df9d1e9 to c01bed21
+
+Made strict again:
+
+- `ConvergenceChecker` passed while every store lacked the last batch of writes. It now waits until the stored sequence equals the logged one.
+- The model test of the tail index had been deleted. `TailIndexTest` replaces it.
+- `DiskFaultTest` counted a metric that is 0 for a blank member. It now counts the rebuilt stores.
+
+Accepted, although weaker:
+
+- Since ee0f12b1, a member with an old disk is verified while it lacks a store, and 4c48f483 adapts the fault injection to that. `/ready`, the
+  group's health and `check-stop` do exclude such a member.
+- `RebuildTest` uses the index that a member reports, because the simulated disk may keep discarded entries.
+- `RowLayoutTest` allows 240 and 140 bytes instead of 220 and 130.
+
+Accepted as equally strict: the new preconditions of `LostHistoryTest` and `RecoveryWithSnapshotTest`, whose former versions pass too, and
+two removed regression seeds, whose rules `FailoverRuleTest` checks. Of four deleted mutants, two changed code that no longer exists, and
+`LogStaleWorkerResult` and `IgnoreOlderTailSegments` replace the others.
+
 ## Not covered
+
+The check of the row layer did not add or bind a pool under load, and had no regions, no `DEADLINES` and no fault that only makes a primary
+slow. Its forced recoveries have no inventories, and its runs on separate machines had no wrong clock.
 
 The independent checker does not use RESP3 outside `MULTIPLEX`, and adds or removes no group under load. Its forced recoveries have
 no other concurrent fault and no old disk. Its cold reads come from the page cache, and are too few to be shed. The soak has no
