@@ -688,6 +688,9 @@ No history has a lost or repeated write or a wrong read. Every failure is the ru
 Seven earlier runs, on 324f476d, ended unchecked because of an error in the inventory model.
 After c01bed21, 87cd70a5 restored the compaction trigger of four files; no run of this table is later.
 
+Run separately from this check: 100,800 simulator seeds from 42,000,000 all passed on 46fb0254. 328 mutants were caught on cca199f5 or, about
+40 of them, on later commits, after the correction of three that no longer compiled and six that survived.
+
 ### Findings
 
 1. **A slow write expired in every retry** (`HashChurnTest`, seeds 12, 42 and 54). If its first execution or its chunks outlasted the
@@ -700,7 +703,7 @@ After c01bed21, 87cd70a5 restored the compaction trigger of four files; no run o
    In runs of 15 s with three seeds, b30e8667 had 34, 1 and 6 such errors, and the code before the row layer had 4, 0 and 51.
    The likely cause is that all JVMs compile at once on 8 cores. The checker's rule is unchanged.
 
-### Review of the changed tests, from 4df9d1e9 to c01bed21
+### Review of the changed tests, from 4df9d1e9 to 168bd17d
 
 Made strict again:
 
@@ -717,7 +720,8 @@ Accepted, although weaker:
 
 Accepted as equally strict: the new preconditions of `LostHistoryTest` and `RecoveryWithSnapshotTest`, whose former versions pass too, and
 two removed regression seeds, whose rules `FailoverRuleTest` checks. Of four deleted mutants, two changed code that no longer exists, and
-`LogStaleWorkerResult` and `IgnoreOlderTailSegments` replace the others.
+`LogStaleWorkerResult` and `IgnoreOlderTailSegments` replace the others. `InjectedFaultTest` now expects a switchover after a sync delay of the
+primary. It still requires that a commit waits for the primary's sync, because a fast write before that switchover fails it.
 
 ## Not covered
 
