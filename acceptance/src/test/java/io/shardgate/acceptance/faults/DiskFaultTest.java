@@ -6,10 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.exceptions.JedisException;
 
 /** Restarts nodes with old, empty and corrupted disks under load. */
 class DiskFaultTest {
@@ -30,16 +33,11 @@ class DiskFaultTest {
             directory.restoreBackup();
             restartAsPrimary(cluster, load, nodeId);
 
+            writeUntilLogIsDiscarded(cluster);
             cluster.killNode(nodeId);
             cluster.deleteNodeData(nodeId);
             restartAsPrimary(cluster, load, nodeId);
-            // A member that can replay the whole log needs no snapshot, and copies the shards that were moved in.
-            // It is blank then, so no metric counts those copies as repairs.
-            long rebuiltStoreCount =
-                    Files.readAllLines(cluster.getDirectory().resolve("logs/" + nodeId + ".log")).stream()
-                            .filter(line -> line.contains("RepairService: Rebuilt "))
-                            .count();
-            assertThat(countSentSnapshots(cluster) + rebuiltStoreCount).isPositive();
+            assertThat(countSentSnapshots(cluster)).isPositive();
 
             load.stopAndVerify();
         }
@@ -165,6 +163,27 @@ class DiskFaultTest {
     private static void waitForQuarantine(Path directory) {
         await().atMost(WAIT_TIMEOUT)
                 .untilAsserted(() -> assertThat(directory).isDirectoryContaining("glob:**/quarantine-*"));
+    }
+
+    /** An empty member of group 0 then needs a snapshot, because it cannot replay the whole log. */
+    private static void writeUntilLogIsDiscarded(ClusterFixture cluster) {
+        Map<String, Double> logBytesByNodeId = new HashMap<>();
+        cluster.getStatus().at("/groups/0/members").forEach(member -> logBytesByNodeId.put(member.asString(), 0.0));
+        String value = "x".repeat(200_000);
+        await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                .ignoreExceptionsInstanceOf(JedisException.class)
+                .until(() -> {
+                    try (Jedis client = cluster.connectJedis(0)) {
+                        for (int index = 0; index < 200; index++) {
+                            client.set("padding:" + index % 16, value);
+                        }
+                    }
+                    logBytesByNodeId.entrySet().removeIf(entry -> {
+                        double logBytes = cluster.readMetric(entry.getKey(), "shardgate_log_bytes");
+                        return logBytes < entry.setValue(logBytes);
+                    });
+                    return logBytesByNodeId.isEmpty();
+                });
     }
 
     private static double countSentSnapshots(ClusterFixture cluster) {
