@@ -58,6 +58,8 @@ final class NextRelease {
     static Path buildRelease(Path libraryDirectory, Path outputDirectory) throws IOException {
         RunningCommand.runProgram("cp", "-a", RunningCommand.LAUNCHER.getParent(), outputDirectory)
                 .assertSuccess();
+        // The launcher takes a directory with this script for a checkout.
+        Files.delete(outputDirectory.resolve("bin/lib/build.sh"));
         Path newLibraryDirectory = Files.createDirectory(outputDirectory.resolve("lib"));
         for (Path jar : listFiles(libraryDirectory, ".*\\.jar")) {
             Files.copy(jar, newLibraryDirectory.resolve(jar.getFileName()));
