@@ -41,6 +41,17 @@ to 11, and its one run on a new cluster had a write of 219 ms.
 After 25 s of load, the first move's slowest write was 72, 54, 59 and 33 ms with untaken branches compiled, and 1,855, 46, 874 and 29 ms with
 the default limits. The two outliers were on two machines at about the same time, and were not traced.
 
+A repetition after the throttle's fix had no such outlier. The default limits saved 4, 16, 7 and 11% at saturation, but moves were slower, so the
+options stay. These are the slowest writes of a cluster's first moves, in ms:
+
+| | Untaken branches compiled | Default limits |
+|---|---|---|
+| Machine A, ten moves | 37, 40, 75 | 80, 42, 69, 63 |
+| Machine B, ten moves | 31, 37, 52 | 39, 38, 65, 47 |
+| Machine B, five moves, default limits only in the router | 27, 32, 27, 29 | 20, 27, 39, 39 |
+
+Huge pages together with no accessibility checks in Netty took 19.8 and 18.2 µs against 19.8 and 19.2, which is within the noise.
+
 ## Classes generated by the codec
 
 A log of class loading showed 87 generated classes at the start of one source's first catch-up. Servers ran with

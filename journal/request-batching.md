@@ -85,3 +85,15 @@ Utilization includes waiting for a core and time spent on needlessly small batch
 A login's reply crossed in fragments, was decoded on a worker thread and converted to RESP2 in a second task. Messages of up to 512 KiB
 now go whole, and `HGETALL` changes only its header. The router's loop and worker took 856 µs and 5.7 wake-ups for a login, and the loop
 alone now takes 500 µs and 2.0 (one run each). Valkey took 1,030 µs for the whole command.
+
+## Moves and saturation
+
+A loop now holds nothing for 2 s after a response from a moving shard. Exempting only that shard's writes would not suffice, because a
+batching loop does not read its sockets between ticks. The effect on latency was not measured: `bench hot-shard` has too many writes to batch.
+
+In four pairs on a saturated group, `--batch-interval 0s` took 19.3, 17.4, 19.0 and 17.9 µs per operation, against 19.7, 19.1, 19.8 and 19.2.
+So a loop also holds nothing while over eight requests arrive in each iteration. **That rule showed no gain:** 19.7, 19.2 and 19.9 µs, against
+17.4, 17.6 and 19.9 without it. Equal builds differ by as much, and whether the rule took effect in those runs was not checked.
+
+At 6,400 operations/s, ticks took 291 and 275 µs against 299 without, for about 1 ms more. In a profile of that load, storage nodes' ticks took
+2.3% of all CPU time, including 0.9% in `LostCpuMeter`, and the coordinators' queries of each other about 3%. Neither was changed.
