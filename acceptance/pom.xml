@@ -83,6 +83,10 @@
       <artifactId>junit-platform-launcher</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-testing</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

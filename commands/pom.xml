@@ -18,5 +18,9 @@
       <artifactId>jqwik</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

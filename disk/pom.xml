@@ -31,6 +31,10 @@
       <artifactId>awaitility</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-testing</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

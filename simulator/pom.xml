@@ -34,6 +34,10 @@
       <artifactId>archunit-junit6</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <profiles>

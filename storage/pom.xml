@@ -17,5 +17,9 @@
       <groupId>io.shardgate</groupId>
       <artifactId>shardgate-commands</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

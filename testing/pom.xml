@@ -13,5 +13,9 @@
       <groupId>io.shardgate</groupId>
       <artifactId>shardgate-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,2 +1,2 @@
-/** The manual clock and network of unit tests. */
+/** The manual clock and network of unit tests, and the marker of expected failures. */
 package io.shardgate.testing;

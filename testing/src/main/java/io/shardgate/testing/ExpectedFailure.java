@@ -1,0 +1,18 @@
+package io.shardgate.testing;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Marks the test of one of the README's known issues. The test runs, and passes only if it throws with a message that
+ * contains {@link #value}.
+ */
+@Target(ElementType.METHOD)
+@Retention(RetentionPolicy.RUNTIME)
+@ExtendWith(ExpectedFailureInterceptor.class)
+public @interface ExpectedFailure {
+    String value();
+}
