@@ -150,9 +150,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     /** See {@link ReadHangs#recordHang}. */
-    public void recordHang(Thread thread) {
+    public void recordHang(Thread thread, Duration minCallDuration) {
         ReadHangs readHangs = stores.getReadHangs();
-        runOperation("record a hang", () -> readHangs.recordHang(thread));
+        runOperation("record a hang", () -> readHangs.recordHang(thread, minCallDuration));
     }
 
     @Override

@@ -4,25 +4,23 @@ import static io.shardgate.disk.DiskFixtures.openDisk;
 import static io.shardgate.disk.DiskFixtures.scanRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
-import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The attribution of hanging reads to a store. A scan whose visitor blocks stands for such a read. */
+/** The attribution of hanging reads to a store. A named pipe in place of a store's file makes its read hang. */
 class ReadHangTest {
     private static final StoreId STORE_ID = new StoreId(0, 0);
     private static final StoreId OTHER_STORE_ID = new StoreId(1, 0);
@@ -31,7 +29,7 @@ class ReadHangTest {
     Path directory;
 
     @Test
-    void storeIsDamagedAfterItsSecondHang() {
+    void storeIsDamagedAfterItsSecondHang() throws Exception {
         recordHang(List.of(STORE_ID));
         recordHang(List.of(STORE_ID));
 
@@ -43,7 +41,7 @@ class ReadHangTest {
     }
 
     @Test
-    void storeStaysIfAnotherOneHangsToo() {
+    void storeStaysIfAnotherOneHangsToo() throws Exception {
         recordHang(List.of(OTHER_STORE_ID, STORE_ID));
         recordHang(List.of(OTHER_STORE_ID, STORE_ID));
 
@@ -51,11 +49,33 @@ class ReadHangTest {
     }
 
     @Test
-    void storeStaysIfItsHangsAreDaysApart() throws IOException {
+    void storeStaysIfItsHangsAreDaysApart() throws Exception {
         recordHang(List.of(STORE_ID));
         Path marker = directory.resolve("live/stores/shard-0-move-0-revision-0/HUNG");
         Files.setLastModifiedTime(marker, FileTime.from(Instant.now().minus(Duration.ofDays(2))));
         recordHang(List.of(STORE_ID));
+
+        assertStoreIsIntact();
+    }
+
+    @Test
+    void storeStaysIfItsCallIsOnlyTheLatestOfASlowTask() throws Exception {
+        recordHang(List.of(STORE_ID), Duration.ofHours(1));
+        recordHang(List.of(STORE_ID), Duration.ofHours(1));
+
+        assertStoreIsIntact();
+    }
+
+    @Test
+    void storeStaysIfTheVisitorOfAScanHangs() {
+        for (int processIndex = 0; processIndex < 2; processIndex++) {
+            try (FileDisk disk = openDisk(directory)) {
+                scanRows(writeRow(disk, STORE_ID), new byte[] {'a'}, new byte[] {'z'}, (_, _) -> {
+                    disk.recordHang(Thread.currentThread(), Duration.ZERO);
+                    return false;
+                });
+            }
+        }
 
         assertStoreIsIntact();
     }
@@ -66,29 +86,51 @@ class ReadHangTest {
         }
     }
 
+    private static ShardStore writeRow(FileDisk disk, StoreId storeId) {
+        ShardStore store = disk.openStore(storeId);
+        store.applyBatch(List.of(DiskFixtures.createPut(new byte[] {'k'}, new byte[] {1})), 1);
+        store.flushStore();
+        return store;
+    }
+
+    private void recordHang(List<StoreId> storeIds) throws Exception {
+        recordHang(storeIds, Duration.ZERO);
+    }
+
+    private void recordHang(List<StoreId> storeIds, Duration minCallDuration) throws Exception {
+        try (FileDisk disk = openDisk(directory)) {
+            storeIds.forEach(storeId -> writeRow(disk, storeId).closeStore());
+            blockReadsAndRecordHang(disk, storeIds, minCallDuration);
+        }
+    }
+
     /** Blocks a read of each store in turn, and records the last one as hanging. */
-    private void recordHang(List<StoreId> storeIds) {
-        CompletableFuture<Boolean> release = new CompletableFuture<>();
-        try (FileDisk disk = openDisk(directory);
-                ExecutorService readers = Executors.newCachedThreadPool()) {
-            List<Thread> threads = new ArrayList<>();
-            for (StoreId storeId : storeIds) {
-                ShardStore store = disk.openStore(storeId);
-                store.applyBatch(List.of(DiskFixtures.createPut(new byte[] {'k'}, new byte[] {1})), 1);
-                store.flushStore();
-                CompletableFuture<Thread> reader = new CompletableFuture<>();
-                readers.execute(() -> scanRows(
-                        store,
-                        new byte[] {'a'},
-                        new byte[] {'z'},
-                        (_, _) -> reader.complete(Thread.currentThread()) && release.join()));
-                threads.add(reader.join());
+    private void blockReadsAndRecordHang(FileDisk disk, List<StoreId> storeIds, Duration minCallDuration)
+            throws Exception {
+        StoreId storeId = storeIds.getFirst();
+        Path file = directory.resolve("live/stores/shard-" + storeId.shardId() + "-move-0-revision-0/CURRENT");
+        byte[] content = Files.readAllBytes(file);
+        Files.delete(file);
+        assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
+                .isZero();
+        Thread reader = Thread.ofPlatform().daemon().start(() -> {
+            Throwable _ = catchThrowable(() -> disk.openStore(storeId));
+        });
+        try {
+            await().during(Duration.ofMillis(300))
+                    .until(() -> reader.getStackTrace()[0].getMethodName().equals("open0"));
+            if (storeIds.size() == 1) {
+                disk.recordHang(reader, minCallDuration);
+            } else {
+                blockReadsAndRecordHang(disk, storeIds.subList(1, storeIds.size()), minCallDuration);
             }
-            try {
-                disk.recordHang(threads.getLast());
-            } finally {
-                release.complete(false);
+        } finally {
+            Path pipe = Files.move(file, directory.resolve("pipe"));
+            Files.write(file, content);
+            try (RandomAccessFile _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+                reader.join();
             }
+            Files.delete(pipe);
         }
     }
 }

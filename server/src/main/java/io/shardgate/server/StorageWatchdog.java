@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class StorageWatchdog implements AutoCloseable {
     private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(1);
 
+    /** Half of the watchdog's timeout. */
+    private static final Duration MIN_HUNG_CALL_DURATION = Duration.ofSeconds(30);
+
     private final Watchdog watchdog = new Watchdog(this::handleHang);
     private final Consumer<Throwable> failureHandler;
     private final Thread startingThread = Thread.currentThread();
@@ -63,7 +66,7 @@ final class StorageWatchdog implements AutoCloseable {
         if (openDisk != null) {
             // If the whole device hangs, so does this write, and no store is marked.
             CompletableFuture.runAsync(
-                            () -> openDisk.recordHang(task.threads().getFirst()),
+                            () -> openDisk.recordHang(task.threads().getFirst(), MIN_HUNG_CALL_DURATION),
                             action -> Thread.ofPlatform()
                                     .daemon()
                                     .name("hang-marker")

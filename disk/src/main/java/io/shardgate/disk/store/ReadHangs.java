@@ -34,13 +34,15 @@ public final class ReadHangs {
     }
 
     /**
-     * Marks the store that {@code thread} is reading, if any. It marks none if a read of another store has lasted half as
+     * Marks the store that {@code thread} is reading, if that one call has lasted {@code minCallDuration}. A task of many
+     * shorter calls is slow, which says nothing about the store. It marks none if a read of another store has lasted half as
      * long, because the device is then the likely cause. It blocks.
      */
-    public void recordHang(Thread thread) throws IOException {
+    public void recordHang(Thread thread, Duration minCallDuration) throws IOException {
         Read read = readsByThread.get(thread);
         long nowNanos = System.nanoTime();
         if (read == null
+                || nowNanos - read.startNanos() < minCallDuration.toNanos()
                 || readsByThread.values().stream()
                         .anyMatch(other -> !other.directory().equals(read.directory())
                                 && nowNanos - other.startNanos() > (nowNanos - read.startNanos()) / 2)) {

@@ -110,7 +110,7 @@ final class RocksStoreSnapshot implements StoreSnapshot {
                 RocksIterator iterator = calls.getDatabase().newIterator(options)) {
             for (iterator.seek(fromKey); iterator.isValid(); iterator.next()) {
                 byte[] key = iterator.key();
-                if (Arrays.equals(key, SequenceRow.KEY) || !visitor.visitRow(key, iterator.value())) {
+                if (Arrays.equals(key, SequenceRow.KEY) || !calls.callVisitor(visitor, key, iterator.value())) {
                     return;
                 }
             }

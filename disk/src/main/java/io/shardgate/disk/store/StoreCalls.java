@@ -1,5 +1,6 @@
 package io.shardgate.disk.store;
 
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.disk.file.CloseGuard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -86,6 +87,16 @@ final class StoreCalls {
             return callOperation(name, query);
         } finally {
             readHangs.endRead();
+        }
+    }
+
+    /** Calls {@code visitor} within {@link #runRead}. Its time does not count as the store's, and a new call starts after it. */
+    boolean callVisitor(RowVisitor visitor, byte[] key, byte[] value) {
+        readHangs.endRead();
+        try {
+            return visitor.visitRow(key, value);
+        } finally {
+            readHangs.beginRead(directory);
         }
     }
 
