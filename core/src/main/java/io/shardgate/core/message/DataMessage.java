@@ -20,6 +20,7 @@ public sealed interface DataMessage extends Message {
      * @param isPlainWrite whether the client sent the write without a request ID
      * @param flowId equal for the requests of one client and traffic class, on every router. Queues are fair between flows
      * @param timeoutMillis for how long after its arrival anyone waits for the request, or 0 without a limit
+     * @param requestTimeoutMillis the router's {@code --request-timeout} for a read, or 0. It limits the read's execution
      */
     @Tag(1)
     record DataRequest(
@@ -36,8 +37,43 @@ public sealed interface DataMessage extends Message {
             @Tag(11) long routerTimeMillis,
             @Tag(12) boolean isPlainWrite,
             @Tag(13) int flowId,
-            @Tag(14) int timeoutMillis)
+            @Tag(14) int timeoutMillis,
+            @Tag(15) int requestTimeoutMillis)
             implements DataMessage {
+        /** Creates a request without the router's request timeout. */
+        public DataRequest(
+                long callId,
+                long clusterId,
+                int shardId,
+                long generation,
+                long term,
+                long tokenSequence,
+                boolean isFresh,
+                byte @Nullable [] requestId,
+                byte[][] arguments,
+                long floorSequence,
+                long routerTimeMillis,
+                boolean isPlainWrite,
+                int flowId,
+                int timeoutMillis) {
+            this(
+                    callId,
+                    clusterId,
+                    shardId,
+                    generation,
+                    term,
+                    tokenSequence,
+                    isFresh,
+                    requestId,
+                    arguments,
+                    floorSequence,
+                    routerTimeMillis,
+                    isPlainWrite,
+                    flowId,
+                    timeoutMillis,
+                    0);
+        }
+
         /** Creates a request without a floor, the router's time, a flow or a timeout. */
         public DataRequest(
                 long callId,

@@ -118,6 +118,7 @@ final class RequestPathCodecs {
         writeBoolean(output, 12, request.isPlainWrite());
         writeLong(output, 13, request.flowId());
         writeLong(output, 14, request.timeoutMillis());
+        writeLong(output, 15, request.requestTimeoutMillis());
         writeEnd(output, DATA_REQUEST);
     }
 
@@ -136,7 +137,8 @@ final class RequestPathCodecs {
                 readLong(input, 11),
                 readBoolean(input, 12),
                 readInt(input, 13),
-                readInt(input, 14));
+                readInt(input, 14),
+                readInt(input, 15));
     }
 
     private static void writeReply(ByteBuf output, DataReply reply) {
