@@ -32,6 +32,15 @@ class ExecTest {
     }
 
     @Test
+    void watchNoticesHashThatOneTxnCreatesAndEmpties() {
+        List<Watch> watches = watchKey("k");
+        shard.runTxn("HSET k f v", "HDEL k f", "REQUIRE k f EXISTS");
+        assertThat(runExec(watches)).isEqualTo("*0");
+        shard.runTxn("HSET k f v", "HDEL k f");
+        assertThat(runExec(watches)).isEqualTo("_");
+    }
+
+    @Test
     void watchNoticesWriteOfTheSameValueAndDeletion() {
         shard.runLine("SET k 1");
         List<Watch> watches = watchKey("k");

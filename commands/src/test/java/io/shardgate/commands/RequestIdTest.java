@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
@@ -184,6 +185,33 @@ class RequestIdTest {
         assertThat(sendWrite("permanent:" + "x".repeat(128), "INCR k")).isEqualTo(":2");
         assertThat(sendWrite("permanent:" + "x".repeat(129), "INCR k")).startsWith("-ERR request ID of 129 bytes");
         assertThat(sendWrite("permanent:", "INCR k")).startsWith("-ERR request ID of 0 bytes");
+    }
+
+    @Test
+    void repeatedPrefixIsNotPartOfTheId() {
+        int writeCount = 0;
+        for (int firstPrefixCount = 0; firstPrefixCount < 4; firstPrefixCount++) {
+            for (String bareId : List.of("order-" + firstPrefixCount, createUuid(START_MILLIS, firstPrefixCount))) {
+                String expectedReply = ":" + ++writeCount;
+                for (int prefixCount : new int[] {firstPrefixCount, 0, 1, 2, 3, 1}) {
+                    assertThat(sendWrite("permanent:".repeat(prefixCount) + bareId, "INCR k"))
+                            .isEqualTo(expectedReply);
+                }
+            }
+        }
+    }
+
+    @Test
+    void repeatedPrefixMatchesTheRecordsOfAReleaseThatRemovesOnePrefix() {
+        shard.storePermanentRecord("k", "permanent:permanent:order-1", INCREMENT_DIGEST, ":7");
+        assertThat(sendWrite("permanent:permanent:permanent:order-1", "INCR k")).isEqualTo(":7");
+
+        for (String bareId : List.of("order-2", createUuid(START_MILLIS, 1))) {
+            sendWrite("permanent:permanent:" + bareId, "INCR k");
+            assertThat(shard.rows)
+                    .containsKey(RequestKeys.createPermanentKey(
+                            new byte[] {'k'}, ("permanent:" + bareId).getBytes(ISO_8859_1)));
+        }
     }
 
     @Test

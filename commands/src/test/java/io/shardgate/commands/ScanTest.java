@@ -25,6 +25,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ScanTest {
     private final InMemoryShard shard = new InMemoryShard();
 
+    @Test
+    void oneCallListsAllKeysOfALongHashTag() {
+        for (int tagLength : new int[] {71, 3_000}) {
+            String prefix = "{" + "t".repeat(tagLength) + "}:";
+            for (int index = 0; index < 1_500; index++) {
+                shard.runCommand("SET", prefix + index + ":item", "1");
+            }
+            for (String suffix : List.of("*", "*:item")) {
+                assertThat(shard.runCommand("SCAN", "0", "MATCH", prefix + suffix, "COUNT", "2000")
+                                .substring(0, 40))
+                        .startsWith("*2 $1 0 *1500 ");
+            }
+        }
+    }
+
     /** Cursors and stored rows depend on these values, which come from CPython's SipHash-1-3. */
     @ParameterizedTest
     @CsvSource({

@@ -4,6 +4,7 @@ import io.shardgate.protocol.Limits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** A Redis glob: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and backslash escapes. */
 final class GlobPattern {
@@ -30,8 +31,8 @@ final class GlobPattern {
         }
     }
 
-    /** Backtracks only to the last star, so it takes at most {@link #estimateCost} steps. */
-    boolean matchesName(byte[] name) {
+    /** Backtracks only to the last star, and each time passes {@code backtrackListener} the number of bytes that it rereads. */
+    boolean matchesName(byte[] name, IntConsumer backtrackListener) {
         if (name.length == 0) {
             return isEmptyNameMatch;
         }
@@ -48,6 +49,7 @@ final class GlobPattern {
                 elementIndex++;
                 nameIndex++;
             } else if (starElementIndex >= 0) {
+                backtrackListener.accept(nameIndex - starNameIndex);
                 elementIndex = starElementIndex;
                 nameIndex = ++starNameIndex;
             } else {
@@ -55,10 +57,6 @@ final class GlobPattern {
             }
         }
         return elementIndex == elements.size();
-    }
-
-    long estimateCost(byte[] name) {
-        return (long) name.length * Math.min(name.length, elements.size() + 1);
     }
 
     /** Adds the element at {@code offset} and returns the offset after it. */

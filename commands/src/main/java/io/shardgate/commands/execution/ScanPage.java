@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class ScanPage {
     public static final int MAX_EXAMINED_ROWS = 10_000;
 
-    /** In bytes examined plus steps of the glob. */
+    /** In bytes examined, including those that the glob rereads. */
     private static final long MAX_COST = 8 << 20;
 
     private final ScanOptions options;
@@ -56,8 +56,8 @@ public final class ScanPage {
 
     /** Adds a key or field if it matches the pattern. {@code value} is null for a key. */
     void addEntry(byte[] name, byte @Nullable [] value) {
-        cost += name.length + (value == null ? 0 : value.length) + (pattern == null ? 0 : pattern.estimateCost(name));
-        if (pattern == null || pattern.matchesName(name)) {
+        cost += name.length + (value == null ? 0 : value.length);
+        if (pattern == null || pattern.matchesName(name, this::addCost)) {
             elements.add(name);
             if (value != null && options.hasValues()) {
                 elements.add(value);

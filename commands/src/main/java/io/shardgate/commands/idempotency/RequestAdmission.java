@@ -30,7 +30,8 @@ public final class RequestAdmission {
      * The record of an admitted request ID.
      *
      * @param storedRecord the record, if the ID has been used
-     * @param aliasKey a second key for a new record: the expiring one of a UUIDv7 with the permanent prefix
+     * @param aliasKey a second key for a new record: the expiring one of a UUIDv7 with the permanent prefix, or the
+     *     bare form of another ID with several prefixes
      * @param annotationKey tells the ID in the log, if {@code recordKey} does not
      */
     public record Lookup(
@@ -76,10 +77,9 @@ public final class RequestAdmission {
         if (uuid != null && uuid.getVersion() != 7) {
             throw new CommandException(UUID_VERSION_ERROR);
         }
-        int prefixLength = RequestIds.getPrefixLength(requestId);
-        return prefixLength == 0
+        return RequestIds.getPrefixLength(requestId) == 0
                 ? lookup
-                : admitPrefixedId(rows, Arrays.copyOfRange(requestId, prefixLength, requestId.length), hashTag, time);
+                : admitPrefixedId(rows, removePrefix(requestId), hashTag, time);
     }
 
     /** Frees the records that are older than the retention at {@code confirmedTimeMillis}. */
@@ -120,9 +120,12 @@ public final class RequestAdmission {
         return lookup;
     }
 
-    /** {@code requestId} excludes the prefix. */
+    /** {@code requestId} excludes the first prefix. */
     private Lookup admitPrefixedId(RowBuffer rows, byte[] requestId, byte[] hashTag, TimeBounds time) {
         Arguments.checkRequestId(requestId);
+        if (RequestIds.getPrefixLength(requestId) > 0) {
+            return admitIdWithFurtherPrefix(rows, requestId, hashTag, time);
+        }
         Uuid uuid = Uuid.parseText(requestId);
         if (uuid == null || !uuid.hasTime()) {
             return findPermanentRecord(rows, hashTag, requestId);
@@ -145,6 +148,27 @@ public final class RequestAdmission {
         checkNotFarAhead(uuid.getTimeMillis(), retention, time);
         addBatch(rows, retention, uuid.getTimeMillis(), time);
         return new Lookup(hashTag, permanent.recordKey(), null, expiring.recordKey(), null);
+    }
+
+    /** An earlier release removes only the first prefix, so its key is read, and is written too for a rollback. */
+    private Lookup admitIdWithFurtherPrefix(RowBuffer rows, byte[] requestId, byte[] hashTag, TimeBounds time) {
+        Lookup prefixed = findPermanentRecord(rows, hashTag, requestId);
+        if (prefixed.storedRecord() != null) {
+            return prefixed;
+        }
+        Lookup bare = admitPrefixedId(rows, removePrefix(requestId), hashTag, time);
+        return bare.storedRecord() != null
+                ? bare
+                : new Lookup(
+                        hashTag,
+                        prefixed.recordKey(),
+                        null,
+                        Objects.requireNonNullElse(bare.aliasKey(), bare.recordKey()),
+                        null);
+    }
+
+    private static byte[] removePrefix(byte[] requestId) {
+        return Arrays.copyOfRange(requestId, RequestIds.getPrefixLength(requestId), requestId.length);
     }
 
     private void checkNotFarAhead(long idMillis, RetentionState retention, TimeBounds time) {

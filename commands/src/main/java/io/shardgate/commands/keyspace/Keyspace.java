@@ -106,8 +106,12 @@ public final class Keyspace {
         }
         freeValue(entry);
         rows.deleteRow(entry.headKey());
-        LastDeletions.recordDeletion(rows, entry.key(), getWriteSequence());
+        recordDeletion(entry.key());
         return true;
+    }
+
+    void recordDeletion(byte[] key) {
+        LastDeletions.recordDeletion(rows, key, getWriteSequence());
     }
 
     /** Never misses a write after {@code sequence}. For an absent key it may report one that did not happen. */

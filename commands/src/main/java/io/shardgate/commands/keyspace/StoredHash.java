@@ -102,7 +102,10 @@ public final class StoredHash {
             if (pagedFields != null && pagedFields.hasNewPages()) {
                 pagedFields.freeRows();
             }
-            keyspace.deleteKey(entry);
+            if (!keyspace.deleteKey(entry)) {
+                // Earlier steps created the key without saving it, and WATCH must notice that.
+                keyspace.recordDeletion(entry.key());
+            }
         } else if (pagedFields != null) {
             pagedFields.saveChanges();
         } else {

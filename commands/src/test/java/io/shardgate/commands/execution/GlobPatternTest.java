@@ -38,6 +38,6 @@ class GlobPatternTest {
     }
 
     private static boolean matchesName(String pattern, String name) {
-        return new GlobPattern(pattern.getBytes(ISO_8859_1)).matchesName(name.getBytes(ISO_8859_1));
+        return new GlobPattern(pattern.getBytes(ISO_8859_1)).matchesName(name.getBytes(ISO_8859_1), _ -> {});
     }
 }
