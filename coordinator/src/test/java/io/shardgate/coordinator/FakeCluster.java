@@ -151,7 +151,7 @@ final class FakeCluster {
     }
 
     void setOwner(ShardRoute route, long highestMoveId) {
-        setReport(route.groupId(), new ShardReport(route, true, false, highestMoveId, 0, 0, 0, 0, null, 0));
+        setReport(route.groupId(), new ShardReport(route, true, false, highestMoveId, 0, 0, 0, 0, null, 0, List.of()));
     }
 
     /** Makes the source report {@code phase}, with the shard at sequence 77. */
@@ -164,7 +164,7 @@ final class FakeCluster {
         MoveProgress progress = new MoveProgress(plan, phase, 0, 0, 0, 0, 0, 0, List.of(3_000_000L), "");
         setReport(
                 plan.source().groupId(),
-                new ShardReport(route, !isSwitched, false, plan.moveId(), 77, 0, 0, 0, progress, 0));
+                new ShardReport(route, !isSwitched, false, plan.moveId(), 77, 0, 0, 0, progress, 0, List.of()));
     }
 
     void activateMove(MovePlan plan) {
@@ -196,7 +196,8 @@ final class FakeCluster {
                         readCounts.getOrDefault(report.route().shardId(), 0L),
                         0,
                         report.move(),
-                        0))
+                        0,
+                        report.lostRanges()))
                 .toList();
     }
 

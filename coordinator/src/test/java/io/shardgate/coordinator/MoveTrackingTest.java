@@ -129,7 +129,9 @@ class MoveTrackingTest {
         MovePlan plan = startMove(0, 1);
         cluster.reportPhase(plan, Phase.ABORTED);
         cluster.executeCommand(new SwitchPrimary(0, "c0"));
-        cluster.setReport(1, new ShardReport(new ShardRoute(0, 1, 0), false, true, plan.moveId(), 0, 0, 0, 0, null, 0));
+        cluster.setReport(
+                1,
+                new ShardReport(new ShardRoute(0, 1, 0), false, true, plan.moveId(), 0, 0, 0, 0, null, 0, List.of()));
         cluster.advanceTime(300);
 
         GroupRoute route = cluster.getNode("a1")

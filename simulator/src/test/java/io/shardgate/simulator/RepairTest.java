@@ -98,7 +98,9 @@ class RepairTest {
         scenario.network.addObserver(_ -> LongStream.rangeClosed(image.getFirstLogIndex(), image.getLastLogIndex())
                 .forEach(index -> entriesByIndex.put(index, image.findLogEntry(index))));
         scenario.runForMillis(3_000);
-        for (StorageHost successor : List.of(syncFollower, primary)) {
+        // A log remembers its last 64 terms.
+        for (int index = 0; index < 66; index++) {
+            StorageHost successor = index % 2 == 0 ? syncFollower : primary;
             scenario.cluster.runCommand(
                     new AdminCommand.SwitchPrimary(0, successor.getNodeId()), AdminResult.Done.class);
         }

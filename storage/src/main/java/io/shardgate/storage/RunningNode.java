@@ -106,7 +106,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.exports = new CheckpointExports(data);
         this.imports = new CheckpointImports(context, data);
         this.coordinator = new CoordinatorLink(context, this::createHeartbeat);
-        this.repairs = new RepairService(context, data, () -> coordinator.requestHeartbeat(false));
+        this.repairs =
+                new RepairService(context, data, () -> coordinator.requestHeartbeat(false), coordinator::sendMessage);
         this.scrubber = new Scrubber(context, data, repairs.getPeerReports());
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
         this.timings = new TimingReporter(context, data, coordinator);
@@ -217,7 +218,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                     coordinator.requestHeartbeat(true);
                 }
             }
-            case DeletionGrant grant -> unusedStores.handleGrant(grant);
+            case DeletionGrant grant -> {
+                unusedStores.handleGrant(grant);
+                repairs.handleGrant(grant);
+            }
             case CommitProbe probe -> appendCommitProbe(probe);
             case MembershipUpdate update -> roles.handleMembershipUpdate(update);
             case JoinOffer offer -> {

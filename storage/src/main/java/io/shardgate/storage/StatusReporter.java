@@ -157,7 +157,8 @@ final class StatusReporter {
                     shard.getReadCount(),
                     shard.getWriteCount(),
                     moves.findProgress(shard),
-                    shard.getScannedKeyCount()));
+                    shard.getScannedKeyCount(),
+                    shard.getLostRanges()));
         }
         return reports;
     }

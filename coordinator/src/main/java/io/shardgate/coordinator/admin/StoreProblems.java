@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.coordinator.membership.DirectoryAdvice;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -41,13 +42,16 @@ record StoreProblems(ClusterState state) {
     private String judgeQuarantine(Node node, QuarantinedFiles files) {
         Group group = state.findGroupOf(node.getId());
         // The files of a whole node may include any shard.
-        boolean isCovered = files.shardId() >= 0
-                ? hasIntactCopy(files.shardId())
-                : state.isInitialized() && state.getShards().stream().allMatch(shard -> hasIntactCopy(shard.id));
+        List<Integer> shardIds = files.shardId() >= 0
+                ? List.of(files.shardId())
+                : state.getShards().stream().map(shard -> shard.id).toList();
+        boolean isCovered = state.isInitialized()
+                && shardIds.stream().allMatch(shardId -> DirectoryAdvice.hasLiveOwner(state, shardId));
         if (!isCovered || group == null || !group.isHealthy()) {
             return "must be kept until its group is healthy and an intact copy is known";
         }
         return files.hasDifferentContent()
+                        || shardIds.stream().anyMatch(shardId -> DirectoryAdvice.hasLostWrites(state, shardId))
                 ? "can hold writes that no other copy has; archive it outside the data directory"
                 : "may be deleted";
     }

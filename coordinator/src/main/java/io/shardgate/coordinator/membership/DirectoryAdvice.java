@@ -6,13 +6,16 @@ import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
+import io.shardgate.core.message.ControlMessage.ShardLoss;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.topology.StoreHealth;
+import io.shardgate.core.topology.StoreHealth.DamagedStore;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
-/** The only source of advice to erase a data directory, and of grants to delete a store. */
+/** Decides whether files are redundant. All advice to erase files, and all grants to delete them, follow from it. */
 public final class DirectoryAdvice {
     private static final int MAX_LISTED_SHARD_COUNT = 16;
 
@@ -24,12 +27,16 @@ public final class DirectoryAdvice {
         if (storedShardIds == null || node.getHeartbeat().clusterId() != state.getClusterId()) {
             return "keep the directory, because no live group is known to own its shards";
         }
-        List<Integer> unownedShardIds = storedShardIds.stream()
+        // The log may hold writes of a shard whose store is missing.
+        List<Integer> shardIds = Stream.concat(
+                        storedShardIds.stream(),
+                        getHealth(node).damagedStores().stream().map(DamagedStore::shardId))
+                .distinct()
+                .toList();
+        List<Integer> unownedShardIds = shardIds.stream()
                 .filter(shardId -> !hasLiveOwner(state, shardId))
                 .toList();
-        boolean hasRecoveredShard = storedShardIds.stream()
-                .anyMatch(shardId ->
-                        !state.recoveryRecords.listLostRanges(shardId).isEmpty());
+        boolean hasRecoveredShard = shardIds.stream().anyMatch(shardId -> hasLostWrites(state, shardId));
         if (unownedShardIds.isEmpty() && hasRecoveredShard) {
             return "it can hold writes that a forced recovery gave up, so archive the directory and start the node with a new one";
         } else if (unownedShardIds.isEmpty()) {
@@ -48,11 +55,20 @@ public final class DirectoryAdvice {
                 .map(shardId -> state.getShards().get(shardId).getRoute())
                 .toList();
         if (request.clusterId() == state.getClusterId() && !owners.isEmpty()) {
-            sender.sendMessage(new DeletionGrant(request.incarnation(), request.requestNanos(), owners));
+            List<ShardLoss> losses = owners.stream()
+                    .map(owner -> new ShardLoss(owner.shardId(), state.recoveryRecords.listLostRanges(owner.shardId())))
+                    .toList();
+            sender.sendMessage(new DeletionGrant(request.incarnation(), request.requestNanos(), owners, losses));
         }
     }
 
-    private static boolean hasLiveOwner(ClusterState state, int shardId) {
+    /** Returns whether a forced recovery may have given up writes of the shard. False is reliable only with a live owner. */
+    public static boolean hasLostWrites(ClusterState state, int shardId) {
+        return !state.recoveryRecords.listLostRanges(shardId).isEmpty();
+    }
+
+    /** Returns whether the shard is intact on the serving primary of its owner, and on a second verified member. */
+    public static boolean hasLiveOwner(ClusterState state, int shardId) {
         Shard shard = state.findShard(shardId);
         Group owner = shard == null || !shard.isActivated()
                 ? null

@@ -210,6 +210,7 @@ public final class MoveTracker {
         state.learnShardRoute(report.route());
         if (report.isServed() && report.route().equals(shard.getRoute())) {
             shard.setActivatedGeneration(shard.getRoute().generation());
+            state.recoveryRecords.learnLostRanges(shard.id, report.lostRanges());
             shard.setSequence(report.sequence());
             shard.setSizeBytes(report.sizeBytes());
             shard.load.addSample(report, term, context.getMillis());

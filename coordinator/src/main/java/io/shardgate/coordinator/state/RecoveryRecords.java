@@ -55,6 +55,17 @@ public final class RecoveryRecords {
         writer.putEntry(new LostRangesRecord(shardId, lostRanges));
     }
 
+    /** Restores the ranges of lost or outdated metadata from the shard's owner. A later recovery ends at a higher sequence. */
+    public void learnLostRanges(int shardId, List<SequenceRange> reportedRanges) {
+        List<SequenceRange> knownRanges = listLostRanges(shardId);
+        if (!reportedRanges.isEmpty()
+                && (knownRanges.isEmpty()
+                        || knownRanges.getLast().last()
+                                < reportedRanges.getLast().last())) {
+            recordLostRanges(shardId, reportedRanges);
+        }
+    }
+
     public List<SequenceRange> listLostRanges(int shardId) {
         return lostRangesByShardId.getOrDefault(shardId, List.of());
     }

@@ -266,7 +266,12 @@ public sealed interface ControlMessage extends Message {
     record DeletionGrant(
             @Tag(1) long incarnation,
             @Tag(2) long requestNanos,
-            @Tag(4) List<ShardRoute> owners) implements ControlMessage {}
+            @Tag(4) List<ShardRoute> owners,
+            @Tag(5) List<ShardLoss> losses)
+            implements ControlMessage {}
+
+    /** The sequences of a shard that forced recoveries have skipped, in any group. */
+    record ShardLoss(@Tag(1) int shardId, @Tag(2) List<SequenceRange> lostRanges) {}
 
     /** Sets injected delays; 0 clears one. The node answers with {@link FaultReply}. */
     @Tag(84)
@@ -290,6 +295,7 @@ public sealed interface ControlMessage extends Message {
      * @param writeCount cumulative like {@code readCount}
      * @param move the running move out of this group, or else the last one
      * @param scannedKeyCount the keys that {@code SCAN} has returned; cumulative like {@code readCount}
+     * @param lostRanges the sequences that forced recoveries have skipped, oldest first
      */
     record ShardReport(
             @Tag(1) ShardRoute route,
@@ -301,5 +307,6 @@ public sealed interface ControlMessage extends Message {
             @Tag(7) long readCount,
             @Tag(8) long writeCount,
             @Tag(9) @Nullable MoveProgress move,
-            @Tag(10) long scannedKeyCount) {}
+            @Tag(10) long scannedKeyCount,
+            @Tag(11) List<SequenceRange> lostRanges) {}
 }

@@ -19,6 +19,7 @@ public sealed interface RepairMessage extends Message {
      * @param commitLatencyNanos positive exactly on a serving primary
      * @param slowIntervalCount increases with each interval in which the primary's commits were slower than without a copy
      * @param storeSizes empty unless a peer has reported {@code needsStoreSizes}
+     * @param storeBytes the total size of the intact stores that the group state uses
      */
     @Tag(200)
     record StoreReport(
@@ -34,7 +35,8 @@ public sealed interface RepairMessage extends Message {
             @Tag(10) boolean needsStoreSizes,
             @Tag(11) List<StoreSize> storeSizes,
             @Tag(20) SpaceLevel spaceLevel,
-            @Tag(21) long slowIntervalCount)
+            @Tag(21) long slowIntervalCount,
+            @Tag(40) long storeBytes)
             implements RepairMessage {}
 
     record StoreSize(@Tag(1) int shardId, @Tag(2) long byteCount) {}

@@ -37,6 +37,13 @@ public final class DiskImage {
         return copy;
     }
 
+    /** Returns the disk that remains when the log, the state files and the stores are lost. */
+    public DiskImage copyQuarantines() {
+        DiskImage copy = new DiskImage();
+        copy.quarantines.addAll(quarantines);
+        return copy;
+    }
+
     /** Returns the size of the log, the flushed stores and the quarantines. */
     public long getUsedBytes() {
         return logEntries.stream().mapToLong(ReplicatedLog::getSizeBytes).sum()

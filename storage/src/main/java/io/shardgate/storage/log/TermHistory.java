@@ -45,6 +45,13 @@ public final class TermHistory {
         return 0;
     }
 
+    /** Returns the first index of the newest {@code termCount} terms, or 0 if fewer are known. */
+    long findStartOfNewestTerms(int termCount) {
+        return starts.size() < termCount
+                ? 0
+                : starts.get(starts.size() - termCount).index();
+    }
+
     private long findTermStart(long index) {
         return listStarts(index).getLast().index();
     }

@@ -9,6 +9,7 @@ import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.PeerDamage;
@@ -157,7 +158,11 @@ public final class PeerReports {
                 needsStoreSizes,
                 listRequestedSizes(),
                 reportedSpaceLevel,
-                slowIntervalCount);
+                slowIntervalCount,
+                data.replicas().listReplicas().stream()
+                        .filter(replica -> data.state().findShardOf(replica.getStoreId()) != null)
+                        .mapToLong(ShardReplica::getSizeBytes)
+                        .sum());
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());
             if (peer.isWritable()) {

@@ -4,6 +4,8 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.ControlMessage.DeletionGrant;
+import io.shardgate.core.message.ControlMessage.DeletionRequest;
 import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.RepairMessage.StoreRelease;
 import io.shardgate.core.message.RepairMessage.StoreReply;
@@ -16,12 +18,14 @@ import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.core.topology.StoreHealth.DamagedStore;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ReplicaSet;
+import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,12 +57,13 @@ public final class RepairService implements ReplicaSet.DamageListener {
     private @Nullable RebuildTracker rebuild;
 
     /** {@code changeListener} runs after a shard became damaged or was repaired. */
-    public RepairService(NodeContext context, MemberData data, Runnable changeListener) {
+    public RepairService(
+            NodeContext context, MemberData data, Runnable changeListener, Consumer<DeletionRequest> requestSender) {
         this.context = context;
         this.data = data;
         this.peerReports = new PeerReports(context, data);
         this.exports = new StoreExports(context, data);
-        this.quarantines = new Quarantines(context, data);
+        this.quarantines = new Quarantines(context, data, requestSender);
         this.stepTask = new CoalescedTask(context.environment(), this::advanceRepairs);
         this.pollTask = new CoalescedTask(context.environment(), this::advanceRepairs);
         this.announceTask = new CoalescedTask(context.environment(), () -> {
@@ -97,6 +102,18 @@ public final class RepairService implements ReplicaSet.DamageListener {
     /** Notes that a snapshot was installed without {@code storeId}, so that its copy is not counted as a repair of damage. */
     public void recordDeferredStore(StoreId storeId) {
         deferredStoreIds.add(storeId);
+    }
+
+    /** Returns whether copies of the peers' stores fit on this member's volume once its own stores and log are deleted. */
+    public boolean canReplaceStores() {
+        long freedBytes = data.log().getBytesFrom(0)
+                + data.replicas().listReplicas().stream()
+                        .mapToLong(ShardReplica::getSizeBytes)
+                        .sum();
+        List<StoreReport> reports = peerReports.listRecentReports();
+        return reports.size() >= 2
+                && reports.stream()
+                        .allMatch(report -> context.space().hasSpaceForCopies(report.storeBytes() - freedBytes));
     }
 
     /** Returns whether this member lacks a store that a peer can supply. */
@@ -155,6 +172,10 @@ public final class RepairService implements ReplicaSet.DamageListener {
             case StoreReply reply -> repairs.values().forEach(repair -> repair.handleReply(reply));
             case StoreRelease release -> exports.endExport(release.requestId());
         }
+    }
+
+    public void handleGrant(DeletionGrant grant) {
+        quarantines.handleGrant(grant);
     }
 
     public void handleTick() {

@@ -8,6 +8,7 @@ import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.log.TermHistory;
 import io.shardgate.storage.repair.RepairService;
 import io.shardgate.storage.repair.StoreFetcher;
 import io.shardgate.storage.runtime.NodeContext;
@@ -16,6 +17,7 @@ import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.GroupSnapshot;
 import io.shardgate.storage.state.MemberData;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Brings a follower to the primary's snapshot. It replaces the stores one at a time, each from either peer, which is harmless under the old
  * state because a store may be ahead of the log. Saving the snapshot's state is the atomic installation.
  *
- * <p>It copies no store that both peers are known to have. It deletes the outdated ones and installs the state, so
+ * <p>It copies no store that both peers are known to have. It deletes the outdated ones, if their copies will fit, and installs the state, so
  * that the member stores the log while {@link RepairService} copies them. No other member then has to retain that log.
  */
 final class SnapshotInstaller {
@@ -39,6 +41,12 @@ final class SnapshotInstaller {
     private final Runnable completion;
     private final CoalescedTask pollTask;
 
+    private final Set<StoreId> usedStoreIds;
+    /** The member's own log takes effect up to this index before the snapshot replaces it. */
+    private final long replayEndIndex;
+    /** Stays true, because the space of a deleted store is freed later. */
+    private boolean hasSpaceForCopies;
+
     private boolean isWaitingForDisk;
     private boolean isCancelled;
 
@@ -51,6 +59,9 @@ final class SnapshotInstaller {
         this.remainingShards = new ArrayDeque<>(snapshot.listStoredShards());
         this.fetcher = new StoreFetcher(context, data.member());
         this.completion = completion;
+        this.usedStoreIds =
+                remainingShards.stream().map(GroupSnapshot.Shard::getStoreId).collect(Collectors.toSet());
+        this.replayEndIndex = findReplayEndIndex();
         this.pollTask = new CoalescedTask(context.environment(), this::advanceInstallation);
 
         LOGGER.info("Installing a snapshot at index={} with {} shards", snapshot.index(), remainingShards.size());
@@ -74,9 +85,10 @@ final class SnapshotInstaller {
         }
         pollTask.scheduleRun(POLL_INTERVAL_NANOS);
         GroupSnapshot.Shard shard = remainingShards.peek();
-        if (data.state().isChangingStores()) {
+        if (!persistReleasedStores() || data.state().isChangingStores()) {
             return;
         }
+        hasSpaceForCopies |= repairs.canReplaceStores();
         if (shard == null) {
             // A store may have been damaged since its turn. The log that could repair it is about to be discarded.
             snapshot.listStoredShards().stream()
@@ -89,6 +101,27 @@ final class SnapshotInstaller {
         } else if (!data.replicas().isBusy(shard.getStoreId())) {
             advanceShard(shard);
         }
+    }
+
+    /**
+     * The peers may no longer have the writes of a shard that the snapshot releases, or that a forced recovery has changed. This log
+     * can be their last copy, so its committed entries must reach the stores.
+     */
+    private long findReplayEndIndex() {
+        boolean mayReleaseWrites = snapshot.recoveryTerm() != data.state().getRecoveryTerm()
+                || data.replicas().listReplicas().stream()
+                        .anyMatch(replica -> !usedStoreIds.contains(replica.getStoreId()));
+        long lastIndex = Math.min(snapshot.index(), data.log().getLastIndex());
+        return mayReleaseWrites
+                ? data.log().getTerms().findMatchIndex(new TermHistory(snapshot.termStarts()), lastIndex)
+                : 0;
+    }
+
+    /** Takes the next step, and returns whether the stores that the snapshot does not use durably hold their committed writes. */
+    private boolean persistReleasedStores() {
+        data.state().advanceCommit(replayEndIndex);
+        return data.state().getCommitIndex() >= replayEndIndex
+                && data.compactor().flushReleasedStores(usedStoreIds::contains);
     }
 
     private void advanceShard(GroupSnapshot.Shard shard) {
@@ -132,6 +165,9 @@ final class SnapshotInstaller {
         boolean isContinued = repairs.getPeerReports().listRecentReports().stream()
                 .anyMatch(report -> report.firstLogIndex() <= data.log().getLastIndex() + 1);
         if (isContinued && !data.member().isBlank()) {
+            return false;
+        }
+        if (!hasSpaceForCopies && hasFiles(shard.getStoreId())) {
             return false;
         }
         return repairs.getPeerReports().findRedundantIndex(shard.route().shardId(), snapshot.recoveryTerm())

@@ -169,9 +169,8 @@ public final class SpaceGuard {
         runningCopies.removeIf(
                 running -> running.copy.equals(previous) || running.copy.getState() == CheckpointCopy.State.FAILED);
         VolumeSpace space = disk.getVolumeSpace();
-        long requiredBytes = checkpoint.byteCount()
-                - (previous == null ? 0 : previous.getCopiedBytes())
-                + space.getMinFreeBytes() / 4;
+        long requiredBytes =
+                checkpoint.byteCount() - (previous == null ? 0 : previous.getCopiedBytes()) + getCopyHeadroomBytes();
         for (RunningCopy running : runningCopies) {
             requiredBytes += Math.max(0, running.byteCount - running.measuredBytes);
         }
@@ -196,6 +195,17 @@ public final class SpaceGuard {
         runningCopies.add(new RunningCopy(copy, checkpoint.byteCount()));
         blockedCopyBytes = 0;
         return copy;
+    }
+
+    /** Returns whether {@link #startCopy} admits copies that add {@code byteCount}, which may be negative, to the used space. */
+    public boolean hasSpaceForCopies(long byteCount) {
+        return byteCount + getCopyHeadroomBytes() <= disk.getVolumeSpace().freeBytes();
+    }
+
+    /** While the group is short of space its data does not grow, so a member may become as full as its peers. */
+    private long getCopyHeadroomBytes() {
+        boolean isGrowing = groupLevel == SpaceLevel.NORMAL;
+        return isGrowing ? disk.getVolumeSpace().getMinFreeBytes() / 4 : 0;
     }
 
     public NodeCapacity describeCapacity() {

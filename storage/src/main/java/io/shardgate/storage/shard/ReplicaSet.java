@@ -3,6 +3,7 @@ package io.shardgate.storage.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CheckpointCopy;
+import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
@@ -236,7 +237,8 @@ public final class ReplicaSet {
     /** A replica that is already being deleted or replaced needs no quarantine. */
     private void quarantineReplica(ShardReplica replica) {
         StoreId storeId = replica.getStoreId();
-        String reason = requireNonNull(replica.getHandle().getDamage());
+        String reason = Quarantine.appendSequence(
+                requireNonNull(replica.getHandle().getDamage()), replica.getCommittedSequence());
         logDamage(storeId, reason);
         if (replica.equals(replicas.get(storeId))) {
             closeReplica(

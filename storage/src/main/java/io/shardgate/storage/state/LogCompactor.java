@@ -1,10 +1,14 @@
 package io.shardgate.storage.state;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.log.LogBudget;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.shard.ReplicaSet;
+import io.shardgate.storage.shard.ShardReplica;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +23,7 @@ public final class LogCompactor {
     private final ReplicatedLog log;
 
     private final GroupState state;
+    private final ReplicaSet replicas;
     private GroupSnapshot saved;
     private long savedChangeCount = -1;
     private long requestedReplayIndex;
@@ -28,11 +33,12 @@ public final class LogCompactor {
     private boolean isLogFull;
     private boolean isSuspended;
 
-    LogCompactor(NodeContext context, ReplicatedLog log, GroupState state, GroupSnapshot saved) {
+    LogCompactor(NodeContext context, ReplicatedLog log, GroupState state, ReplicaSet replicas, GroupSnapshot saved) {
         this.context = context;
         this.log = log;
 
         this.state = state;
+        this.replicas = replicas;
         this.saved = saved;
     }
 
@@ -65,6 +71,9 @@ public final class LogCompactor {
                 && log.getBytesFrom(saved.replayIndex()) - log.getBytesFrom(replayIndex) > replayBytes / 8;
         boolean isRequestMet = saved.replayIndex() < requestedReplayIndex && requestedReplayIndex <= replayIndex;
         log.discardBefore(Math.min(findFirstKeptIndex(log, saved), Math.min(followerIndex, repairIndex)));
+        if (!flushReleasedStores(storeId -> state.findShardOf(storeId) != null)) {
+            return;
+        }
         if (hasFlushed || isLogLong || isLogReleased || isRequestMet || savedChangeCount != state.getChangeCount()) {
             hasFlushed = false;
             savedChangeCount = state.getChangeCount();
@@ -72,6 +81,21 @@ public final class LogCompactor {
             GroupSnapshot snapshot = state.createSnapshot(Math.max(replayIndex, saved.replayIndex()));
             log.syncLog(() -> saveSnapshot(snapshot, WorkerLane.MAINTENANCE, () -> saveCount++));
         }
+    }
+
+    /**
+     * Starts to flush the stores for which {@code isUsed} is false, and returns whether their writes are durable. Only then may a
+     * state without them be saved: a restart replays nothing into such a store, and it may be its shard's last copy.
+     */
+    public boolean flushReleasedStores(Predicate<StoreId> isUsed) {
+        boolean isDurable = true;
+        for (ShardReplica replica : replicas.listReplicas()) {
+            if (replica.getReplayIndex() <= state.getCommitIndex() && !isUsed.test(replica.getStoreId())) {
+                replica.startFlush(() -> {});
+                isDurable = false;
+            }
+        }
+        return isDurable;
     }
 
     /** Makes the next steps flush the stores and save the state, so that a restart replays next to nothing. */

@@ -61,7 +61,7 @@ public record MemberData(
                 new StoreReplay(shard, shard.getReplica()).finishReplay(saved.index() + 1);
             }
         }
-        return new MemberData(member, log, replicas, state, new LogCompactor(context, log, state, saved));
+        return new MemberData(member, log, replicas, state, new LogCompactor(context, log, state, replicas, saved));
     }
 
     private static LogStore openLog(Disk disk, GroupSnapshot saved) {

@@ -1,12 +1,11 @@
 package io.shardgate.storage.state;
 
-import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
-import static io.shardgate.storage.runtime.NodeContext.SECOND;
-
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ShardReplica;
 import java.util.HashMap;
 import java.util.List;
@@ -14,30 +13,22 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Deletes the stores that the saved group state no longer needs. The entry that released a store can take effect here long after
- * it was logged, and the shard's owner may have lost its copies since. So each deletion needs a recent grant of the coordinator.
+ * Deletes the stores that the saved group state no longer needs, as {@link DeletionGrants} allows. It quarantines those with
+ * writes that a forced recovery gave up.
  */
 public final class UnusedStores {
-    private static final long REQUEST_INTERVAL_NANOS = 100 * MILLISECOND;
-    private static final long MAX_GRANT_AGE_NANOS = SECOND;
-
-    private final NodeContext context;
     private final MemberData data;
-    private final Consumer<DeletionRequest> requestSender;
-    private long nextRequestNanos;
+    private final DeletionGrants grants;
     /** The compactor's save count when no store was unused. */
     private long checkedSaveCount;
 
     public UnusedStores(NodeContext context, MemberData data, Consumer<DeletionRequest> requestSender) {
-        this.context = context;
         this.data = data;
-        this.requestSender = requestSender;
-        this.nextRequestNanos = context.getNanoTime();
+        this.grants = new DeletionGrants(context, data, requestSender);
     }
 
     public void handleTick() {
-        long nowNanos = context.getNanoTime();
-        if (checkedSaveCount == data.compactor().getSaveCount() || nowNanos - nextRequestNanos < 0 || isBlocked()) {
+        if (checkedSaveCount == data.compactor().getSaveCount() || !grants.isRequestDue() || isBlocked()) {
             return;
         }
         List<ShardReplica> unused = listUnusedReplicas();
@@ -45,34 +36,26 @@ public final class UnusedStores {
             checkedSaveCount = data.compactor().getSaveCount();
             return;
         }
-        nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
-        unused.stream().filter(this::hasLostWrites).forEach(replica -> replica.quarantineLostWrites(() -> {}));
-        requestSender.accept(new DeletionRequest(
-                data.member().getClusterId(),
-                data.member().getIncarnation(),
-                nowNanos,
-                unused.stream().map(replica -> replica.getStoreId().shardId()).toList()));
+        grants.requestGrant(
+                unused.stream().map(replica -> replica.getStoreId().shardId()).toList());
     }
 
     public void handleGrant(DeletionGrant grant) {
-        if (grant.incarnation() != data.member().getIncarnation()
-                || context.getNanoTime() - grant.requestNanos() > MAX_GRANT_AGE_NANOS
-                || isBlocked()) {
+        if (isBlocked()) {
             return;
         }
         for (ShardReplica replica : listUnusedReplicas()) {
-            if (isGranted(grant, replica.getStoreId().shardId()) && !hasLostWrites(replica)) {
+            List<SequenceRange> lostRanges =
+                    grants.findLostRanges(grant, replica.getStoreId().shardId());
+            if (lostRanges == null) {
+                continue;
+            }
+            if (LostRanges.isSequenceLost(lostRanges, replica.getCommittedSequence())) {
+                replica.quarantineLostWrites(() -> {});
+            } else {
                 data.replicas().deleteReplica(replica.getStoreId());
             }
         }
-    }
-
-    /** A coordinator that has yet to learn of a handoff has checked the former owner, which reports no damage of a released shard. */
-    private boolean isGranted(DeletionGrant grant, int shardId) {
-        ShardState shard = data.state().findShard(shardId);
-        long knownGeneration = shard == null ? 0 : shard.getRoute().generation();
-        return grant.owners().stream()
-                .anyMatch(owner -> owner.shardId() == shardId && owner.generation() >= knownGeneration);
     }
 
     private boolean isBlocked() {
@@ -109,12 +92,6 @@ public final class UnusedStores {
                 && -storeId.moveId() <= saved.recoveryTerm()
                 && !isUsed(storeId, shard)
                 && !isUsed(storeId, current.createSnapshot());
-    }
-
-    /** A member that was absent from a forced recovery may have the only copy of the writes that were given up. */
-    private boolean hasLostWrites(ShardReplica replica) {
-        ShardState shard = data.state().findShard(replica.getStoreId().shardId());
-        return shard != null && shard.isSequenceSkipped(replica.getCommittedSequence());
     }
 
     private static boolean isUsed(StoreId storeId, GroupSnapshot.Shard shard) {

@@ -80,7 +80,8 @@ class RebuildTrackerTest {
                     false,
                     List.of(),
                     SpaceLevel.NORMAL,
-                    slowIntervalCount);
+                    slowIntervalCount,
+                    0);
             tracker.updateRates(elapsedSeconds * SECOND, report, elapsedSeconds - lagSeconds);
         }
     }
