@@ -22,8 +22,8 @@ final class CoordinatorGauges {
                         elected -> elected.countGroups(group -> !ReportedHealth.isHealthy(group))),
                 new Gauge(
                         "unavailable_groups",
-                        "Groups without a serving primary",
-                        elected -> elected.countGroups(group -> !group.isServing())),
+                        "Groups that cannot commit a write",
+                        elected -> elected.countGroups(group -> !ReportedHealth.isCommitting(group))),
                 new Gauge("running_moves", "Moves that have not ended", ElectedCoordinator::countRunningMoves),
                 new Gauge(
                         "subscribed_routers",

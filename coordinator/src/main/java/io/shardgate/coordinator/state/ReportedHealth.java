@@ -5,7 +5,18 @@ import java.util.stream.Stream;
 
 /** The health of a group that operators see. Moves and repairs use {@link Group#isHealthy}, so they continue during lag. */
 public final class ReportedHealth {
+    /** Above the routers' default request timeout, so every write that has waited this long has failed. */
+    private static final long MAX_COMMIT_STALL_MILLIS = 2_000;
+
     private ReportedHealth() {}
+
+    /** Returns whether the group commits writes. {@link Group#isServing} stays true when a primary loses its followers. */
+    public static boolean isCommitting(Group group) {
+        Node primary = group.findServingPrimary();
+        return primary != null
+                && group.isLive()
+                && primary.getHeartbeat().commitStallMillis() < MAX_COMMIT_STALL_MILLIS;
+    }
 
     public static boolean isHealthy(Group group) {
         return group.isHealthy() && group.listNodes(Node::isLagging).isEmpty();

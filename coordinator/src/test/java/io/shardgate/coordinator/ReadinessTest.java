@@ -1,0 +1,40 @@
+package io.shardgate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.ClusterStatus.ShardStatus;
+import org.junit.jupiter.api.Test;
+
+class ReadinessTest {
+    private final FakeCluster cluster = FakeCluster.createRunning(1, 2);
+
+    @Test
+    void groupWithoutAFollowerIsNotReady() {
+        cluster.killNode("b0");
+        assertReadiness(true);
+        cluster.killNode("c0");
+        assertReadiness(false);
+        cluster.restartNode("b0");
+        cluster.restartNode("c0");
+        assertReadiness(true);
+    }
+
+    @Test
+    void groupWhoseOnlyFollowerAcknowledgesNothingIsNotReady() {
+        cluster.killNode("b0");
+        assertReadiness(true);
+        cluster.getNode("a0").commitStallMillis = 5_000;
+        assertReadiness(false);
+        cluster.getNode("a0").commitStallMillis = 0;
+        assertReadiness(true);
+    }
+
+    private void assertReadiness(boolean expected) {
+        cluster.advanceTime(3_000);
+        assertThat(cluster.getStatus().isReady()).isEqualTo(expected);
+        assertThat(cluster.getGroup(0).isServing()).isEqualTo(expected);
+        assertThat(cluster.getStatus().shards())
+                .extracting(ShardStatus::isServed)
+                .containsOnly(expected);
+    }
+}
