@@ -6,6 +6,7 @@ import io.shardgate.client.Commands;
 import io.shardgate.client.Session;
 import io.shardgate.client.Transaction;
 import io.shardgate.client.Transaction.Comparison;
+import io.shardgate.client.TransactionResult;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +22,7 @@ import java.util.Optional;
 public record Trade(String id, Player seller, Player buyer, String item, long price) {
     private static final String PAID = "paid";
     private static final String DECLINED = "declined";
+    private static final int REFUSAL_GUARD_INDEX = 0;
 
     public Trade {
         if (price < 0) {
@@ -40,26 +42,41 @@ public record Trade(String id, Player seller, Player buyer, String item, long pr
     }
 
     /**
-     * Step 1, on the seller's shard: moves the item into escrow. Returns false if the seller has no such item, or if the
-     * listing is reserved or sold on other terms, such as to another buyer.
+     * Step 1, on the seller's shard: moves the item into escrow. Returns false if the seller has no such item, if this
+     * trade was declined, or if the listing is reserved or sold on other terms, such as to another buyer.
      */
     public boolean openEscrow(Session session) {
-        // The offer of a sale outlives the escrow, so that the listing cannot take a second item.
-        return session.executeCommand(new Transaction()
-                                .requireFieldMissing(getOffersKey(), id)
-                                .requireField(seller.getInventoryKey(), item, Comparison.GE, 1)
-                                .addCommand(Commands.incrementField(seller.getInventoryKey(), item, -1))
-                                .addCommand(Commands.setField(getOffersKey(), id, encodeTerms()))
-                                .addCommand(Commands.setField(getEscrowKey(seller), id, encodeTerms()))
-                                .buildCommand())
-                        .isApplied()
-                || isOffered(session);
+        String refusalsKey = seller.getKey("refusals");
+        long refusalCount = 0;
+        while (true) {
+            TransactionResult result = session.executeCommand(new Transaction()
+                    .requireField(refusalsKey, encodeTrade(), Comparison.EQ, refusalCount)
+                    .requireFieldMissing(getRefundsKey(), encodeTrade())
+                    // The offer of a sale outlives the escrow, so that the listing cannot take a second item.
+                    .requireFieldMissing(getOffersKey(), id)
+                    .requireField(seller.getInventoryKey(), item, Comparison.GE, 1)
+                    .addCommand(Commands.incrementField(seller.getInventoryKey(), item, -1))
+                    .addCommand(Commands.setField(getOffersKey(), id, encodeTerms()))
+                    .addCommand(Commands.setField(getEscrowKey(seller), id, encodeTerms()))
+                    .buildCommand());
+            if (result.isApplied()) {
+                return true;
+            }
+            if (result.getFailedGuardIndex() != REFUSAL_GUARD_INDEX) {
+                // The new count keeps a delayed earlier attempt from opening the escrow after this call has returned
+                // false.
+                session.executeCommand(Commands.incrementField(refusalsKey, encodeTrade(), 1));
+                return isOffered(session);
+            }
+            refusalCount = Long.parseLong(session.executeCommand(Commands.getField(refusalsKey, encodeTrade()))
+                    .orElseThrow());
+        }
     }
 
     /** Step 2, on the buyer's shard: pays and receives the item, or declines permanently. Returns whether it paid. */
     public boolean decideTrade(Session session) {
         String decisionsKey = buyer.getKey("decisions");
-        String decisionField = encodeWord(seller.id()) + " " + encodeWord(id) + " " + encodeTerms();
+        String decisionField = encodeWord(seller.id()) + " " + encodeTrade();
         boolean hasPaid = isOffered(session)
                 && session.executeCommand(new Transaction()
                                 .requireFieldMissing(decisionsKey, decisionField)
@@ -93,7 +110,8 @@ public record Trade(String id, Player seller, Player buyer, String item, long pr
         } else {
             transaction
                     .addCommand(Commands.incrementField(seller.getInventoryKey(), item, 1))
-                    .addCommand(Commands.deleteFields(getOffersKey(), id));
+                    .addCommand(Commands.deleteFields(getOffersKey(), id))
+                    .addCommand(Commands.setField(getRefundsKey(), encodeTrade(), DECLINED));
         }
         session.executeCommand(transaction.buildCommand());
     }
@@ -107,6 +125,10 @@ public record Trade(String id, Player seller, Player buyer, String item, long pr
         return seller.getKey("offers");
     }
 
+    private String getRefundsKey() {
+        return seller.getKey("refunds");
+    }
+
     private boolean finishTrade(Session session) {
         boolean isPaid = decideTrade(session);
         closeEscrow(session, isPaid);
@@ -115,6 +137,10 @@ public record Trade(String id, Player seller, Player buyer, String item, long pr
 
     private static String getEscrowKey(Player seller) {
         return seller.getKey("escrow");
+    }
+
+    private String encodeTrade() {
+        return encodeWord(id) + " " + encodeTerms();
     }
 
     private String encodeTerms() {

@@ -15,6 +15,7 @@ import io.shardgate.examples.Receipts;
 import io.shardgate.examples.SessionLock;
 import io.shardgate.examples.Trade;
 import io.shardgate.protocol.Slots;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -224,6 +225,36 @@ class ExamplesTest {
 
         assertPlayer(next.seller(), 100, 0);
         assertPlayer(next.buyer(), 0, 1);
+    }
+
+    @Test
+    void delayedFirstStepDoesNotTakeAReturnedItem() throws IOException {
+        Trade trade = createTrade(0, 1);
+        try (RequestDelayProxy proxy = new RequestDelayProxy(trade::executeTrade)) {
+            assertThat(trade.executeTrade(client.createSession())).isFalse();
+            proxy.deliverRequest();
+        }
+        assertPlayer(trade.seller(), 0, 1);
+    }
+
+    @Test
+    void delayedFirstStepDoesNotChargeForARefusedTrade() throws IOException {
+        Session session = client.createSession();
+        Trade trade = createTrade(100, 1);
+        Trade declined = new Trade(trade.id(), trade.seller(), createPlayer(1, 0, 0), ITEM, 100);
+        try (RequestDelayProxy proxy = new RequestDelayProxy(trade::executeTrade)) {
+            assertThat(declined.openEscrow(session)).isTrue();
+            assertThat(trade.executeTrade(session)).isFalse();
+            assertThat(declined.executeTrade(session)).isFalse();
+            proxy.deliverRequest();
+        }
+        Trade.recoverTrades(session, trade.seller());
+        assertPlayer(trade.buyer(), 100, 0);
+
+        assertThat(trade.executeTrade(session))
+                .as("a new attempt on the free listing")
+                .isTrue();
+        assertPlayer(trade.buyer(), 0, 1);
     }
 
     @Test
