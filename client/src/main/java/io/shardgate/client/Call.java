@@ -92,7 +92,7 @@ final class Call<T extends @Nullable Object> {
 
     /** {@code digits} is scratch space of at least 20 bytes. */
     void encodeRequest(int callId, RespWriter output, byte[] digits) {
-        byte[][] arguments = command.data.arguments();
+        byte[][] arguments = command.arguments;
         output.writeArrayHeader(ENVELOPE_ARGUMENT_COUNT + (long) arguments.length)
                 .writeBulkString(CALL_NAME);
         writeDecimal(callId, output, digits);
@@ -183,9 +183,9 @@ final class Call<T extends @Nullable Object> {
             return;
         }
         // An earlier call, perhaps of another process, may have used the caller's ID.
-        boolean isOutcomeUnknown =
-                RetryPolicy.isOutcomeUnknown(errorCode, hasUnknownAttempt || command.requestId != null)
-                        || (hasUnknownAttempt && RequestIds.isTimeRefusal(errorText));
+        boolean mayHaveOtherAttempt = hasUnknownAttempt || command.requestId != null;
+        boolean isOutcomeUnknown = RetryPolicy.isOutcomeUnknown(errorCode, mayHaveOtherAttempt)
+                || (mayHaveOtherAttempt && RetryPolicy.isTemporaryRefusal(errorText));
         try {
             callback.handleFailure(
                     isWrite() && isOutcomeUnknown

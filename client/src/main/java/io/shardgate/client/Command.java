@@ -2,6 +2,7 @@ package io.shardgate.client;
 
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.command.CallScanArguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
@@ -19,6 +20,9 @@ public final class Command<T extends @Nullable Object> {
 
     private static final int LARGE_REQUEST_BYTES = 128 << 10;
 
+    /** As sent in {@code CALL}. Those of {@link #data} have the {@code SCAN} cursors of a storage node. */
+    final byte[][] arguments;
+
     final DataCommand data;
     final ReplyDecoder<T> decoder;
     final byte @Nullable [] requestId;
@@ -26,7 +30,13 @@ public final class Command<T extends @Nullable Object> {
     final boolean isLarge;
 
     private Command(
-            DataCommand data, ReplyDecoder<T> decoder, byte @Nullable [] requestId, boolean isFresh, boolean isLarge) {
+            byte[][] arguments,
+            DataCommand data,
+            ReplyDecoder<T> decoder,
+            byte @Nullable [] requestId,
+            boolean isFresh,
+            boolean isLarge) {
+        this.arguments = arguments;
         this.data = data;
         this.decoder = decoder;
         this.requestId = requestId;
@@ -49,7 +59,9 @@ public final class Command<T extends @Nullable Object> {
     static <T extends @Nullable Object> Command<T> wrapArguments(byte[][] arguments, ReplyDecoder<T> decoder) {
         DataCommand data;
         try {
-            data = CommandTable.parseCommand(arguments);
+            byte[][] nodeArguments = arguments.clone();
+            CallScanArguments.convertCursors(nodeArguments);
+            data = CommandTable.parseCommand(nodeArguments);
         } catch (CommandException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
@@ -66,7 +78,7 @@ public final class Command<T extends @Nullable Object> {
         if (frameBytes > Limits.MAX_REQUEST_BYTES) {
             throw new IllegalArgumentException(Limits.formatSizeError("request", frameBytes, Limits.MAX_REQUEST_BYTES));
         }
-        return new Command<>(data, decoder, null, false, frameBytes > LARGE_REQUEST_BYTES);
+        return new Command<>(arguments, data, decoder, null, false, frameBytes > LARGE_REQUEST_BYTES);
     }
 
     /** Returns this write with the caller's request ID. Without one, each execution gets a new UUIDv7. */
@@ -77,11 +89,11 @@ public final class Command<T extends @Nullable Object> {
             throw new IllegalArgumentException(
                     "requestId has " + length + " bytes, expected 1 to " + Limits.MAX_REQUEST_ID_BYTES);
         }
-        return new Command<>(data, decoder, bytes, isFresh, isLarge);
+        return new Command<>(arguments, data, decoder, bytes, isFresh, isLarge);
     }
 
     /** Returns this read so that it also sees every write that other sessions had acknowledged before it began. */
     public Command<T> withFreshRead() {
-        return new Command<>(data, decoder, requestId, true, isLarge);
+        return new Command<>(arguments, data, decoder, requestId, true, isLarge);
     }
 }

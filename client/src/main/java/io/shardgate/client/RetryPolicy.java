@@ -1,5 +1,7 @@
 package io.shardgate.client;
 
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.command.UnknownPoolException;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -16,7 +18,7 @@ public final class RetryPolicy {
 
     /**
      * These errors hold for every attempt with one request ID: they follow its lookup, or depend on the command alone. Any
-     * other error says nothing about an earlier attempt.
+     * other error, and a {@linkplain #isTemporaryRefusal temporary refusal}, says nothing about an earlier attempt.
      */
     private static final Set<String> COMMAND_ERROR_CODES =
             Set.of("ERR", "WRONGTYPE", "TXNABORT", "TOOLARGE", "CROSSSLOT", "REQIDREUSED");
@@ -29,6 +31,11 @@ public final class RetryPolicy {
             case TIMEOUT, DISCONNECTED, "REQIDEXPIRED", ShardgateException.BADREPLY -> true;
             default -> hasUnknownAttempt && !isCommandError(errorCode);
         };
+    }
+
+    /** Returns whether {@code errorText} precedes the lookup of the request ID, and may not apply to a delayed attempt. */
+    static boolean isTemporaryRefusal(String errorText) {
+        return RequestIds.isTimeRefusal(errorText) || errorText.startsWith("ERR " + UnknownPoolException.REASON_PREFIX);
     }
 
     static boolean isCommandError(String errorCode) {

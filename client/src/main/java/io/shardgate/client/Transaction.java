@@ -57,7 +57,7 @@ public final class Transaction {
             throw new IllegalArgumentException("step index=" + steps.size()
                     + " has a request ID or is a fresh read; set those on the result of buildCommand()");
         }
-        return addStep(command.data.arguments(), command);
+        return addStep(command.arguments, command);
     }
 
     /** Returns the transaction as one command; throws {@link IllegalArgumentException} if a router would refuse it. */

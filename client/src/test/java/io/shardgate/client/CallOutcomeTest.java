@@ -82,6 +82,20 @@ class CallOutcomeTest extends FakeRouterFixture {
         assertThat(calls).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {FUTURE_ERROR, "-ERR unknown pool 'asia'"})
+    void temporaryRefusalDoesNotExcludeADelayedEarlierAttempt(String error) throws Exception {
+        Session session = connectClient(createSettings(startRouter())).createSession();
+        assertThat(failCall(session, REPEATED_WRITE, error)).isInstanceOf(OutcomeUnknownException.class);
+        assertThat(failCall(session, WRITE, "-TIMEOUT x", error)).isInstanceOf(OutcomeUnknownException.class);
+    }
+
+    @Test
+    void unknownPoolInTheOnlyAttemptIsNotApplied() throws Exception {
+        Session session = connectClient(createSettings(startRouter())).createSession();
+        assertThat(failCall(session, WRITE, "-ERR unknown pool 'asia'")).isInstanceOf(NotAppliedException.class);
+    }
+
     private static void assertUnknownOutcome(Session session, String errorCode) {
         assertThat(getFailure(session.submitCommand(REPEATED_WRITE)))
                 .isInstanceOf(OutcomeUnknownException.class)

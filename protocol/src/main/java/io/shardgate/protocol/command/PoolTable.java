@@ -190,7 +190,7 @@ public final class PoolTable {
                 return pools[index];
             }
         }
-        throw new UnknownPoolException(
-                "unknown pool " + Arguments.quoteArgument(Arrays.copyOfRange(tag, 1, prefixLength - 1)));
+        throw new UnknownPoolException(UnknownPoolException.REASON_PREFIX
+                + Arguments.quoteArgument(Arrays.copyOfRange(tag, 1, prefixLength - 1)));
     }
 }

@@ -2,6 +2,8 @@ package io.shardgate.protocol.command;
 
 /** A command names a pool that is not in the {@link PoolTable}, which may be outdated. It has no stack trace. */
 public final class UnknownPoolException extends RuntimeException {
+    public static final String REASON_PREFIX = "unknown pool ";
+
     private static final long serialVersionUID = 1;
 
     private final String reason;

@@ -2,12 +2,8 @@ package io.shardgate.router.connection;
 
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.command.Arguments;
-import io.shardgate.protocol.command.CommandException;
-import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
-import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.ScanCursors;
 import java.util.List;
 
@@ -17,19 +13,6 @@ import java.util.List;
  */
 final class CallCursors {
     private CallCursors() {}
-
-    /** Replaces the cursors in the unparsed command {@code arguments}, including those of {@code TXN} steps. */
-    static void convertArguments(byte[][] arguments) {
-        if (arguments.length > 0 && Arguments.isKeyword(arguments[0], "TXN")) {
-            for (int index = 1; index > 0 && index < arguments.length; ) {
-                int endIndex = CommandTable.findStepEnd(arguments, index);
-                convertScanArguments(arguments, index + 1, endIndex);
-                index = endIndex;
-            }
-        } else {
-            convertScanArguments(arguments, 0, arguments.length);
-        }
-    }
 
     /** Returns a storage node's {@code reply} to {@code command} with the cursors of {@code CALL}. */
     static byte[] convertReply(DataCommand command, byte[] reply) {
@@ -59,17 +42,5 @@ final class CallCursors {
             }
         }
         return command.type() == CommandType.SCAN || command.type() == CommandType.SHARDSCAN;
-    }
-
-    private static void convertScanArguments(byte[][] arguments, int nameIndex, int endIndex) {
-        if (nameIndex + 1 < endIndex && Arguments.isKeyword(arguments[nameIndex], "SCAN")) {
-            try {
-                long position = ScanCursors.parseCursor(arguments[nameIndex + 1]);
-                arguments[nameIndex + 1] = Arguments.formatInteger(ScanCursors.addPoolIndex(
-                        ScanCursors.convertToKeyCursor(position), Math.floorMod(position, PoolTable.MAX_POOL_COUNT)));
-            } catch (CommandException _) {
-                // The command table reports the invalid cursor, together with the index of its step.
-            }
-        }
     }
 }

@@ -1,6 +1,7 @@
 package io.shardgate.router.connection;
 
 import io.shardgate.protocol.InvalidTokenException;
+import io.shardgate.protocol.command.CallScanArguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
@@ -39,7 +40,7 @@ public final class CommandParser {
             return parsedCommand;
         }
         byte[][] commandArguments = Arrays.copyOfRange(arguments, commandIndex, arguments.length);
-        CallCursors.convertArguments(commandArguments);
+        CallScanArguments.convertCursors(commandArguments);
         return CommandTable.parseCommand(commandArguments);
     }
 
