@@ -9,9 +9,11 @@ from pathlib import Path
 
 from .cluster import Cluster
 from .content import Content
-from .scenarios import SCENARIOS
+from .scenarios import SCENARIOS, kill_while_converting
 
 INTERFACE = "interface"
+CONVERTING = "converting"
+OMITTED_FIXTURES_BY_FORMAT = {1: {"pools", CONVERTING}, 2: {"handoff-lost"}}
 JSON_COMMANDS = (
     "cluster up --detach",
     "cluster init --shards 4",
@@ -43,12 +45,14 @@ def write_interface(cluster: Cluster, checkout: Path, archive: zipfile.ZipFile) 
         archive.write(jar, jar.name)
 
 
-async def write_data(cluster: Cluster, name: str, archive: zipfile.ZipFile) -> None:
+async def write_data(cluster: Cluster, name: str, launcher: Path, archive: zipfile.ZipFile) -> None:
     await cluster.wait_until_healthy()
     cluster_id = cluster.run_command("status")["clusterId"]
     content = Content(cluster)
     await content.write_to_all_shards("initial")
-    await SCENARIOS[name](cluster, content)
+    await (
+        kill_while_converting(cluster, content, launcher) if name == CONVERTING else SCENARIOS[name](cluster, content)
+    )
     await content.stop_load()
     archive.writestr("expected.json", json.dumps({"clusterId": cluster_id, "checks": content.checks}))
     for path in [cluster.directory / "launch.json", *sorted((cluster.directory / "data").rglob("*"))]:
@@ -59,22 +63,28 @@ def write_fixtures() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("checkout", type=Path, help="a checkout of the release")
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument("--only", action="append", choices=[*SCENARIOS, INTERFACE])
+    names = [*SCENARIOS, CONVERTING, INTERFACE]
+    parser.add_argument("--format-1-checkout", type=Path, help="required if checkout writes format 2")
+    parser.add_argument("--only", action="append", choices=names)
     arguments = parser.parse_args()
-    for name in arguments.only or [*SCENARIOS, INTERFACE]:
+    format_version = 2 if arguments.format_1_checkout else 1
+    launcher = arguments.checkout / "bin/shardgate"
+    for name in arguments.only or sorted(set(names) - OMITTED_FIXTURES_BY_FORMAT[format_version]):
         with (
             tempfile.TemporaryDirectory() as directory,
             zipfile.ZipFile(
                 arguments.output_directory / f"{name}.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=9
             ) as archive,
         ):
-            cluster = Cluster(arguments.checkout / "bin/shardgate", Path(directory))
-            cluster.start_cluster()
+            cluster = Cluster(launcher, Path(directory), format_version)
+            if name == CONVERTING:
+                cluster.launcher, cluster.format_version = arguments.format_1_checkout / "bin/shardgate", 1
+            cluster.start_cluster("--pool eu=2" if name == "pools" else "")
             try:
                 if name == INTERFACE:
                     write_interface(cluster, arguments.checkout, archive)
                 else:
-                    asyncio.run(write_data(cluster, name, archive))
+                    asyncio.run(write_data(cluster, name, launcher, archive))
             finally:
                 cluster.run_command("cluster down")
         print(f"Wrote {name}.zip")

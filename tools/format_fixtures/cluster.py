@@ -13,7 +13,7 @@ from typing import Any
 
 from promise_check.resp import Command, ErrorReply, Router
 
-BASE_PORT = 10400
+BASE_PORTS_BY_FORMAT = {1: 10400, 2: 10500}
 WAIT_TIMEOUT_SECONDS = 90
 
 
@@ -23,27 +23,29 @@ async def wait_until(condition: Callable[[], bool]) -> None:
             await asyncio.sleep(0.02)
 
 
-def fetch_move_phase() -> str:
+def fetch_move_phase(base_port: int) -> str:
     """Asks the first coordinator's status page, because a command may take longer to start than a phase lasts."""
-    with urllib.request.urlopen(f"http://127.0.0.1:{BASE_PORT + 3}/status.json", timeout=10) as page:
+    with urllib.request.urlopen(f"http://127.0.0.1:{base_port + 3}/status.json", timeout=10) as page:
         return str(json.load(page)["moves"][0]["phase"]).lower().replace("_", "-")
 
 
 class Cluster:
-    def __init__(self, launcher: Path, directory: Path) -> None:
+    def __init__(self, launcher: Path, directory: Path, format_version: int) -> None:
         self.launcher = launcher
         self.directory = directory
-        self.router = Router(f"127.0.0.1:{BASE_PORT}", None, None)
+        self.format_version = format_version
+        self.base_port = BASE_PORTS_BY_FORMAT[format_version]
+        self.router = Router(f"127.0.0.1:{self.base_port}", None, None)
 
     def run_command(self, command_line: str) -> Any:
         command = [str(self.launcher), *command_line.format(directory=self.directory).split()]
         return json.loads(subprocess.check_output([*command, "--json", "--dir", str(self.directory)], timeout=300))
 
-    def start_cluster(self) -> None:
+    def start_cluster(self, options: str) -> None:
         """The long retention keeps the expiring request records for as long as the fixtures are used."""
         self.run_command(
-            f"cluster up --detach --groups 2 --shards 4 --base-port {BASE_PORT} --memory 5120MiB"
-            " --enable-fault-injection --request-id-retention 18000d"
+            f"cluster up --detach --groups 2 --shards 4 --base-port {self.base_port} --memory 5120MiB"
+            f" --enable-fault-injection --request-id-retention 18000d {options}"
         )
 
     def find_pids(self, *node_id_prefixes: str) -> list[int]:
@@ -61,7 +63,7 @@ class Cluster:
         await wait_until(lambda: not self.find_pids(*node_id_prefixes))
 
     async def wait_for_phase(self, phase: str) -> None:
-        await wait_until(lambda: fetch_move_phase() == phase)
+        await wait_until(lambda: fetch_move_phase(self.base_port) == phase)
 
     async def wait_until_healthy(self) -> None:
         await wait_until(lambda: all(group["healthy"] for group in self.run_command("status")["groups"]))

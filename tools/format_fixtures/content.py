@@ -75,7 +75,8 @@ class Content:
         await self.execute_write(["INCR", prefix + "deleted"], 1)
         await self.execute_write(["DEL", prefix + "deleted"], 1)
         await self.execute_write(["HSET", prefix + "inline", "field", "value"], {"error": "WRONGTYPE"})
-        random_uuid = f"9b1deb4d-3b7d-4bad-9bdd-{next(self.request_numbers):012x}"
+        id_prefix = "permanent:" if self.cluster.format_version > 1 else ""
+        random_uuid = f"{id_prefix}9b1deb4d-3b7d-4bad-9bdd-{next(self.request_numbers):012x}"
         await self.execute_checked(["REQID", random_uuid, "INCR", prefix + "counter"], 1)
         for name in [*strings, *hashes, "deleted", "counter"]:
             command = ["KEYVERSION", prefix + name]

@@ -3,9 +3,11 @@
 import asyncio
 import shutil
 import signal
+import subprocess
+from pathlib import Path
 
 from .cluster import Cluster, wait_until
-from .content import HASH_TAGS, Content
+from .content import HASH_TAGS, Content, create_text
 
 START_MOVE = "move --shard 0 --to-group 1 --no-wait"
 IDLE_FLUSH_SECONDS = 45
@@ -123,6 +125,39 @@ async def kill_after_lost_handoff(cluster: Cluster, _: Content) -> None:
     await cluster.stop_nodes("")
 
 
+async def kill_with_pools(cluster: Cluster, content: Content) -> None:
+    cluster.run_command("pool add us --shards 2")
+    for pool in ("eu", "us"):
+        for player in ("a", "b"):
+            await content.write_values(f"{{@{pool}:{player}}}:")
+    content.start_load()
+    await asyncio.sleep(1)
+    await cluster.stop_nodes("")
+
+
+async def kill_while_converting(cluster: Cluster, content: Content, launcher: Path) -> None:
+    """`cluster` runs format 1, and is upgraded to `launcher`. The large hashes make each conversion take many steps."""
+    pairs = [text for index in range(40) for text in (f"field-{index}", create_text(10_000 + index))]
+    for key in [f"{hash_tag}:large-{index}" for hash_tag in HASH_TAGS for index in range(30)]:
+        await cluster.execute_command(["SESSION", "NEW", "REQID", key, "HSET", key, "name", key, *pairs])
+        await content.execute_checked(["FRESH", "HMGET", key, "name", pairs[-2]], [key, pairs[-1]])
+        await content.execute_checked(["HLEN", key], 41)
+    cluster.run_command("cluster down")
+    cluster.launcher = launcher
+
+    def is_second_shard_converting() -> bool:
+        logs = [path.read_text() for path in (cluster.directory / "logs").glob("storage-*.log")]
+        return any(log.count("Converting the rows") == 2 and log.count("Converted the last rows") == 1 for log in logs)
+
+    with subprocess.Popen([launcher, "cluster", "up", "--detach", "--dir", cluster.directory]) as start:
+        await wait_until(is_second_shard_converting)
+        await asyncio.sleep(0.1)
+        await cluster.stop_nodes("")
+        start.kill()
+    if not is_second_shard_converting():
+        raise ValueError("every conversion ended before the nodes were killed")
+
+
 SCENARIOS = {
     "stopped": stop_after_move,
     "killed-under-load": kill_under_load,
@@ -132,4 +167,5 @@ SCENARIOS = {
     "move-switched": kill_before_activation,
     "recovered": kill_after_forced_recovery,
     "handoff-lost": kill_after_lost_handoff,
+    "pools": kill_with_pools,
 }
