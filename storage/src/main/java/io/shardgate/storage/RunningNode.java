@@ -231,11 +231,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             }
             case ListFence fence -> data.member().fenceLists(fence);
             case JoinGrant grant -> roles.handleJoinGrant(grant);
-            case JoinRefusal refusal
-            when !refusal.reason().equals(loggedJoinRefusal) -> {
-                loggedJoinRefusal = refusal.reason();
-                LOGGER.error("The coordinator refuses this node: {}", refusal.reason());
-            }
+            case JoinRefusal refusal -> handleJoinRefusal(refusal);
             case Fence fence -> roles.handleFence(sender, fence);
             case Appoint appoint -> roles.handleAppoint(appoint);
             case PrepareSwitchover prepare
@@ -249,6 +245,16 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case PoolNotice notice -> pools.handleNotice(notice);
             case FormatNotice notice -> adoptFormatLevel(notice.formatLevel());
             default -> {}
+        }
+    }
+
+    private void handleJoinRefusal(JoinRefusal refusal) {
+        if (!refusal.reason().equals(loggedJoinRefusal)) {
+            loggedJoinRefusal = refusal.reason();
+            LOGGER.error("The coordinator refuses this node: {}", refusal.reason());
+        }
+        if (refusal.isOutdatedClone() && refusal.incarnation() == data.member().getIncarnation()) {
+            data.member().replaceDiskId();
         }
     }
 

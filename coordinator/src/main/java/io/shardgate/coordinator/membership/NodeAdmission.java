@@ -3,6 +3,7 @@ package io.shardgate.coordinator.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.metadata.PoolsRecord;
+import io.shardgate.coordinator.state.AppointmentRule;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
@@ -138,7 +139,7 @@ public final class NodeAdmission {
         }
         return group != null && wouldDisplaceNeededProcess(heartbeat, group)
                 ? node.getId() + " is blank at the new address=" + heartbeat.address()
-                        + ", and waits until the other two members have joined"
+                        + ", and waits until the other two members have joined, are not blank, and do not reach the former process"
                 : "";
     }
 
@@ -160,18 +161,22 @@ public final class NodeAdmission {
                 : "";
     }
 
-    /** The former process may still run at its own address, and a group that lacks another member needs it. */
+    /** The former process may still run at its own address, and its group may lack another member or still reach that process. */
     private static boolean wouldDisplaceNeededProcess(Heartbeat heartbeat, Group group) {
-        return heartbeat.isBlank()
-                && !heartbeat
+        String nodeId = heartbeat.nodeId();
+        if (!heartbeat.isBlank()
+                || heartbeat
                         .address()
-                        .equals(group.getMembership()
-                                .getMember(heartbeat.nodeId())
-                                .address())
-                && group.isCreated()
-                && !group.isRecovering()
-                && group.listNodes(node -> node.isActive() && !node.getId().equals(heartbeat.nodeId()))
-                                .size()
-                        < 2;
+                        .equals(group.getMembership().getMember(nodeId).address())
+                || !group.isCreated()
+                || group.isRecovering()) {
+            return false;
+        }
+        int peerCount = group.listNodes(node -> node.isActive()
+                        && !node.getHeartbeat().isBlank()
+                        && !node.getId().equals(nodeId))
+                .size();
+        boolean mayBeClone = heartbeat.clusterId() != 0;
+        return peerCount < 2 || (mayBeClone && AppointmentRule.canAppoint(group) && !group.isExcluded(nodeId));
     }
 }

@@ -46,7 +46,7 @@ final class MemberOutages {
                 String nodeId = member.nodeId();
                 Outage known = outagesByNodeId.getOrDefault(nodeId, new Outage(group, member, 0, 0));
                 if (isDown(nodeId)) {
-                    long reachedMillis = group.hasQuorumWithout(nodeId) && !isExcluded(group, nodeId)
+                    long reachedMillis = group.hasQuorumWithout(nodeId) && !group.isExcluded(nodeId)
                             ? known.reachedMillis() + elapsedMillis
                             : 0;
                     boolean isCounted = massOutageReason.isEmpty() && reachedMillis < EXCLUSION_TIMEOUT_MILLIS;
@@ -83,17 +83,9 @@ final class MemberOutages {
                 || !node.getRefusalReason().isEmpty();
     }
 
-    /** Returns whether the serving primary has excluded the member from the commit set, because it could not reach it. */
-    static boolean isExcluded(Group group, String nodeId) {
-        Node primary = group.findServingPrimary();
-        return primary != null
-                && primary.getHeartbeat().excludedPosition()
-                        == group.getMembership().findPosition(nodeId);
-    }
-
     private boolean hasCaughtUp(Group group, String nodeId) {
         Node node = state.getNodes().get(nodeId);
-        return node != null && node.isVerified() && !isExcluded(group, nodeId);
+        return node != null && node.isVerified() && !group.isExcluded(nodeId);
     }
 
     private String detectMassOutage() {

@@ -88,7 +88,7 @@ final class SpareReplacer {
         Group group = outage.group();
         if (!group.hasQuorumWithout(outage.member().nodeId())) {
             return Optional.of("the other two members must be verified and intact");
-        } else if (!MemberOutages.isExcluded(group, outage.member().nodeId())) {
+        } else if (!group.isExcluded(outage.member().nodeId())) {
             return Optional.of("the primary has not reported it unreachable");
         }
         return Optional.empty();
@@ -168,7 +168,7 @@ final class SpareReplacer {
                 .filter(member -> member.diskId() == former.getHeartbeat().diskId())
                 .map(Member::nodeId)
                 .filter(nodeId -> outages.isDown(nodeId) && group.countActivePeers(nodeId) == 2)
-                .filter(nodeId -> MemberOutages.isExcluded(group, nodeId) || !group.isServing())
+                .filter(nodeId -> group.isExcluded(nodeId) || !group.isServing())
                 .findFirst();
     }
 

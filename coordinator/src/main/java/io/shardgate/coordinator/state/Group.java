@@ -252,7 +252,7 @@ public final class Group {
                         .damagedStores()
                         .forEach(store -> problems.add(
                                 nodeId + " is repairing shard " + store.shardId() + ": " + store.reason()));
-            } else if (isExcluded(node)) {
+            } else if (isExcluded(nodeId)) {
                 problems.add(nodeId + " is excluded from commits until it has caught up");
             } else if (!isCurrentMember(node)) {
                 problems.add(nodeId + " has term=" + node.getHeartbeat().term() + ", expected " + getAllocatedTerm());
@@ -294,12 +294,13 @@ public final class Group {
         return !isRebuilding()
                 && node.isVerified()
                 && node.getHeartbeat().term() == getAllocatedTerm()
-                && !isExcluded(node);
+                && !isExcluded(node.getId());
     }
 
-    private boolean isExcluded(Node node) {
+    /** Returns whether the serving primary has excluded the member from the commit set. */
+    public boolean isExcluded(String nodeId) {
         Node primary = findServingPrimary();
         return primary != null
-                && primary.getHeartbeat().excludedPosition() == getMembership().findPosition(node.getId());
+                && primary.getHeartbeat().excludedPosition() == getMembership().findPosition(nodeId);
     }
 }

@@ -32,6 +32,9 @@ public final class NodeRegistry {
 
     /** Returns the sender's node, or null if the heartbeat is outdated or another process holds the node ID. */
     public @Nullable Node registerNode(Peer sender, Heartbeat heartbeat) {
+        if (mayPrecedeListedProcess(heartbeat)) {
+            return null;
+        }
         Node node = state.getNodes().get(heartbeat.nodeId());
         if (node != null && node.getHeartbeat().incarnation() != heartbeat.incarnation()) {
             if (isHeldAgainst(node, heartbeat)) {
@@ -91,7 +94,7 @@ public final class NodeRegistry {
             }
             node.refusedAtMillis = context.getMillis();
             // The reason may advise replacing a disk, which a deposed coordinator would base on an old member list.
-            JoinRefusal refusal = new JoinRefusal(node.getHeartbeat().incarnation(), reason);
+            JoinRefusal refusal = new JoinRefusal(node.getHeartbeat().incarnation(), reason, false);
             context.writer.runWhenDurable(() -> node.sendMessage(refusal));
         }
     }
@@ -112,6 +115,18 @@ public final class NodeRegistry {
             state.nodes.remove(node.getId());
         }
         return group;
+    }
+
+    /** A listed process counts as heard at the election, because its first heartbeat may arrive after that of a duplicate. */
+    private boolean mayPrecedeListedProcess(Heartbeat claim) {
+        Group group = state.findGroupOf(claim.nodeId());
+        if (group == null
+                || context.getMillis() >= TAKEOVER_TIMEOUT_MILLIS
+                || state.getNodes().containsKey(claim.nodeId())) {
+            return false;
+        }
+        Member listed = group.getMembership().getMember(claim.nodeId());
+        return listed.incarnation() != 0 && !claim.address().equals(listed.address());
     }
 
     private boolean isHeldAgainst(Node holder, Heartbeat claim) {
@@ -152,7 +167,15 @@ public final class NodeRegistry {
                     + " is already used by a running process at address="
                     + holder.getHeartbeat().address();
             LOGGER.warn("refused a storage node: {}", reason);
-            sender.sendMessage(new JoinRefusal(claim.incarnation(), reason));
+            sender.sendMessage(new JoinRefusal(claim.incarnation(), reason, isOutdatedClone(claim, holder)));
         }
+    }
+
+    /** A disk keeps its committed entries, so this cannot mistake the delayed heartbeats of a predecessor for a second disk. */
+    private static boolean isOutdatedClone(Heartbeat claim, Node holder) {
+        Heartbeat current = holder.getHeartbeat();
+        return holder.isVerified()
+                && claim.diskId() == current.diskId()
+                && claim.lastIndex() < Math.min(current.commitIndex(), current.durableIndex());
     }
 }

@@ -134,9 +134,17 @@ public sealed interface ControlMessage extends Message {
             @Tag(2) int groupId,
             @Tag(3) Membership membership) implements ControlMessage {}
 
-    /** Tells a node why it cannot join, such as a disk from another cluster. The node logs it and stays idle. */
+    /**
+     * Tells a node why it cannot join, such as a disk from another cluster. The node logs it and stays idle.
+     *
+     * @param isOutdatedClone a running member has the node's disk ID, and committed entries that the node lacks. The node takes
+     *     a new disk ID, which makes it blank
+     */
     @Tag(75)
-    record JoinRefusal(@Tag(1) long incarnation, @Tag(2) String reason) implements ControlMessage {}
+    record JoinRefusal(
+            @Tag(1) long incarnation,
+            @Tag(2) String reason,
+            @Tag(3) boolean isOutdatedClone) implements ControlMessage {}
 
     /** Ends every term before {@code term} on a joined member. It is repeated, with the same attempt ID, if the list changes. */
     @Tag(76)

@@ -35,7 +35,7 @@ public final class LocalMember {
 
     private final NodeContext context;
     private final long incarnation;
-    private final long diskId;
+    private long diskId;
     private long clusterId;
     private int groupId = -1;
     private long term;
@@ -56,7 +56,7 @@ public final class LocalMember {
     /** Reads the member file on the calling thread. */
     public LocalMember(NodeContext context) {
         this.context = context;
-        this.incarnation = context.environment().getRandom().nextLong() | 1;
+        this.incarnation = createRandomId();
         byte[] content = context.disk().readStateFile(FILE_NAME);
         long savedDiskId = 0;
         if (content != null) {
@@ -73,9 +73,7 @@ public final class LocalMember {
             isBlank = saved.isBlank();
             savedDiskId = saved.diskId();
         }
-        diskId = savedDiskId != 0
-                ? savedDiskId
-                : context.environment().getRandom().nextLong() | 1;
+        diskId = savedDiskId != 0 ? savedDiskId : createRandomId();
         joinListVersion = membership == null ? 0 : membership.version();
         submitted = createSaved();
         stored = submitted;
@@ -95,7 +93,7 @@ public final class LocalMember {
     }
 
     public long getDiskId() {
-        return diskId;
+        return stored.diskId();
     }
 
     public long getClusterId() {
@@ -186,6 +184,15 @@ public final class LocalMember {
         });
     }
 
+    /** Makes a cloned disk blank, also for later processes, unless this process has joined on it. Its data stays. */
+    public void replaceDiskId() {
+        if (!isListed() && !isBlank) {
+            diskId = createRandomId();
+            isBlank = true;
+            saveMember(() -> {});
+        }
+    }
+
     public void raiseTerm(long newTerm) {
         if (newTerm > term) {
             term = newTerm;
@@ -237,6 +244,10 @@ public final class LocalMember {
                     stored = saved;
                     callback.run();
                 });
+    }
+
+    private long createRandomId() {
+        return context.environment().getRandom().nextLong() | 1;
     }
 
     private boolean isListed() {
