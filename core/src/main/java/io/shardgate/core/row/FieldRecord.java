@@ -2,6 +2,7 @@ package io.shardgate.core.row;
 
 import io.shardgate.core.row.FieldRows.Fragment;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,11 @@ public record FieldRecord(ByteBuffer bytes) {
     public static FieldRecord foldRow(byte[] row, int rowBytes) {
         FieldRecord record = allocateRecord(rowBytes + countEntries(row, rowBytes) * Integer.BYTES);
         record.applyFragments(row, rowBytes);
-        return record;
+        // Callers count a record by its limit, and a row of many fragments needs far more capacity than that.
+        int recordBytes = record.bytes.limit();
+        return record.bytes.capacity() <= 2L * recordBytes + SMALL_ROW_BYTES
+                ? record
+                : new FieldRecord(ByteBuffer.wrap(Arrays.copyOf(record.bytes.array(), recordBytes)));
     }
 
     /** Returns the free capacity that {@link #applyFragments} needs. */
@@ -116,19 +121,24 @@ public record FieldRecord(ByteBuffer bytes) {
         // The fields that this fragment adds have distinct names, so only the earlier ones are searched.
         int earlierCount = getFieldCount();
         int offset = startOffset;
+        // Consecutive new fields are added together, because each addition moves the directory.
+        int addedOffset = startOffset;
         while (offset < endOffset) {
             int nameLength = parseLength(source, offset);
             int nameStart = offset + Field.getStringHeaderBytes(nameLength);
             int valueOffset = nameStart + nameLength + Field.CRLF_BYTES;
             boolean isDeletion = source[valueOffset] == Field.Kind.DELETION.code;
-            if (getFieldCount() == 0 && !isDeletion) {
-                addFirstEntries(source, offset, endOffset);
-                return;
+            if (earlierCount == 0 && !isDeletion) {
+                break;
             }
             int entryBytes = valueOffset + Field.getStringBytes(parseLength(source, valueOffset)) - offset;
             int fingerprint = computeFingerprint(source, nameStart, nameLength);
             long entry = findEntry(source, nameStart, nameLength, fingerprint, earlierCount);
             int index = (int) (entry >>> Integer.SIZE);
+            if (entry != NOT_FOUND || isDeletion) {
+                addEntries(source, addedOffset, offset);
+                addedOffset = offset + entryBytes;
+            }
             if (entry != NOT_FOUND && isDeletion) {
                 replaceBytes((int) entry, getEntryBytes(index), source, offset, 0);
                 removeDirectoryEntry(index);
@@ -136,19 +146,19 @@ public record FieldRecord(ByteBuffer bytes) {
             } else if (entry != NOT_FOUND) {
                 replaceBytes((int) entry, getEntryBytes(index), source, offset, entryBytes);
                 putDirectoryEntry(index, fingerprint, entryBytes);
-            } else if (!isDeletion) {
-                replaceBytes(getBodyEnd(), 0, source, offset, entryBytes);
-                putDirectoryEntry(getFieldCount(), fingerprint, entryBytes);
-                bytes.putInt(FIELD_COUNT_OFFSET, getFieldCount() + 1);
             }
             offset += entryBytes;
         }
+        addEntries(source, addedOffset, endOffset);
     }
 
-    /** Fills an empty body with one copy. */
-    private void addFirstEntries(byte[] source, int startOffset, int endOffset) {
+    /** Adds fields that the record lacks, with one copy. */
+    private void addEntries(byte[] source, int startOffset, int endOffset) {
+        if (startOffset == endOffset) {
+            return;
+        }
         replaceBytes(getBodyEnd(), 0, source, startOffset, endOffset - startOffset);
-        int fieldCount = 0;
+        int fieldCount = getFieldCount();
         for (int offset = startOffset; offset < endOffset; fieldCount++) {
             int nameLength = parseLength(source, offset);
             int nameStart = offset + Field.getStringHeaderBytes(nameLength);

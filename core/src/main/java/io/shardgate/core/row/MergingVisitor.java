@@ -1,5 +1,8 @@
 package io.shardgate.core.row;
 
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -46,11 +49,25 @@ public final class MergingVisitor implements RowVisitor {
     }
 
     private void visitChangedRow(byte[] key, byte @Nullable [] baseRow) {
-        byte[] row = baseRow;
+        int firstIndex = nextIndex;
         while (nextIndex < changes.size()
                 && Arrays.equals(changes.get(nextIndex).key(), key)) {
-            row = Records.applyChangeToRow(row, changes.get(nextIndex++));
+            nextIndex++;
         }
+        byte[] row =
+                firstIndex == nextIndex ? baseRow : applyChanges(key, baseRow, changes.subList(firstIndex, nextIndex));
         isRunning = isRunning && (row == null || target.visitRow(key, row));
+    }
+
+    /** Folds the fragments, because a busy row may have thousands of them. */
+    private static byte @Nullable [] applyChanges(byte[] key, byte @Nullable [] baseRow, List<RowChange> rowChanges) {
+        if (rowChanges.getLast().kind() != RowChange.Kind.APPEND) {
+            return Records.applyChangeToRow(null, rowChanges.getLast());
+        }
+        ByteBuffer record = Records.decodeRow(key, baseRow);
+        for (RowChange change : rowChanges) {
+            record = Records.applyChange(record, true, change);
+        }
+        return new FieldRecord(requireNonNull(record)).encodeRow();
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The stored rows of one shard at one sequence, in unsigned byte order. Returned arrays must not be modified. */
@@ -21,6 +22,11 @@ public interface RowReader {
     long getSequence();
 
     byte @Nullable [] getRow(byte[] key);
+
+    /** Like {@link #getRow(byte[])}. {@code sizeCheck} gets the size of a large row before it is allocated, and may throw. */
+    default byte @Nullable [] getRow(byte[] key, IntConsumer sizeCheck) {
+        return getRow(key);
+    }
 
     /** Visits the rows from {@code fromKey}, inclusive, to {@code toKey}, exclusive. Much slower than a lookup. */
     void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor);

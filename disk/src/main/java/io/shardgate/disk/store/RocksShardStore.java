@@ -26,6 +26,7 @@ final class RocksShardStore implements ShardStore {
     private final StoreIntegrity integrity;
     private final StoreCalls calls;
     private final StoreSizes sizes;
+    private final RowLoader loader;
     private final StoreWriter writer;
     private final StoreCompactor compactor;
     private final Set<RocksStoreSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
@@ -41,7 +42,8 @@ final class RocksShardStore implements ShardStore {
             integrity = new StoreIntegrity(storeId, directory, database, context);
             calls = new StoreCalls(database, integrity, directory, context.readHangs());
             sizes = new StoreSizes(database, context.maintenance());
-            writer = new StoreWriter(context, database, sizes);
+            loader = new RowLoader(database, context.compressor());
+            writer = new StoreWriter(context, database, sizes, loader);
             compactor = new StoreCompactor(resources, calls, writer, sizes);
             sizes.updateSizes();
         } catch (RocksDBException | RuntimeException e) {
@@ -98,8 +100,8 @@ final class RocksShardStore implements ShardStore {
     @Override
     public StoreSnapshot openSnapshot() {
         return calls.callOperation("open a snapshot of", () -> {
-            RocksStoreSnapshot snapshot = writer.callBetweenBatches(
-                    sequence -> new RocksStoreSnapshot(calls, context.compressor(), sequence, openSnapshots::remove));
+            RocksStoreSnapshot snapshot = writer.callBetweenBatches(sequence ->
+                    new RocksStoreSnapshot(calls, context.compressor(), loader, sequence, openSnapshots::remove));
             openSnapshots.add(snapshot);
             return snapshot;
         });

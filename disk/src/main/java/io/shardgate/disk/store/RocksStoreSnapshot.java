@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -25,6 +26,7 @@ final class RocksStoreSnapshot implements StoreSnapshot {
 
     private final StoreCalls calls;
     private final ValueCompressor compressor;
+    private final RowLoader loader;
     private final long sequence;
     private final Consumer<RocksStoreSnapshot> releaseListener;
     private final Snapshot snapshot;
@@ -33,9 +35,14 @@ final class RocksStoreSnapshot implements StoreSnapshot {
 
     /** RocksDB must hold exactly the batches up to {@code sequence} during this call. */
     RocksStoreSnapshot(
-            StoreCalls calls, ValueCompressor compressor, long sequence, Consumer<RocksStoreSnapshot> releaseListener) {
+            StoreCalls calls,
+            ValueCompressor compressor,
+            RowLoader loader,
+            long sequence,
+            Consumer<RocksStoreSnapshot> releaseListener) {
         this.calls = calls;
         this.compressor = compressor;
+        this.loader = loader;
         this.sequence = sequence;
         this.releaseListener = releaseListener;
         snapshot = calls.getDatabase().getSnapshot();
@@ -49,12 +56,14 @@ final class RocksStoreSnapshot implements StoreSnapshot {
 
     @Override
     public byte @Nullable [] getRow(byte[] key) {
+        return getRow(key, _ -> {});
+    }
+
+    @Override
+    public byte @Nullable [] getRow(byte[] key, IntConsumer sizeCheck) {
         guard.beginCall();
         try {
-            return calls.callRead(
-                            "read",
-                            () -> Optional.ofNullable(calls.getDatabase().get(lookupOptions, key))
-                                    .map(storedValue -> compressor.decodeValue(key, storedValue)))
+            return calls.callRead("read", () -> Optional.ofNullable(loader.loadRow(lookupOptions, key, sizeCheck)))
                     .orElse(null);
         } finally {
             guard.endCall();
@@ -110,7 +119,8 @@ final class RocksStoreSnapshot implements StoreSnapshot {
                 RocksIterator iterator = calls.getDatabase().newIterator(options)) {
             for (iterator.seek(fromKey); iterator.isValid(); iterator.next()) {
                 byte[] key = iterator.key();
-                if (Arrays.equals(key, SequenceRow.KEY) || !calls.callVisitor(visitor, key, iterator.value())) {
+                if (Arrays.equals(key, SequenceRow.KEY)
+                        || !calls.callVisitor(visitor, key, loader.loadStoredValue(iterator, key))) {
                     return;
                 }
             }

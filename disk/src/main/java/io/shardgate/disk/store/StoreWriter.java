@@ -1,10 +1,19 @@
 package io.shardgate.disk.store;
 
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowTables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -12,17 +21,22 @@ import org.rocksdb.WriteBatch;
 
 /** Applies the batches of one store, and flushes them. Thread-safe. The caller keeps the database open. */
 final class StoreWriter {
+    /** A head or page is folded once for about this many appended bytes. */
+    private static final int MEAN_APPENDED_BYTES = 64 << 10;
+
     private final StoreContext context;
     private final RocksDB database;
     private final StoreSizes sizes;
+    private final RowLoader loader;
     private final DiscardedRanges discardedRanges = new DiscardedRanges();
     private volatile long appliedSequence;
     private volatile long lastWriteNanos = System.nanoTime();
 
-    StoreWriter(StoreContext context, RocksDB database, StoreSizes sizes) throws RocksDBException {
+    StoreWriter(StoreContext context, RocksDB database, StoreSizes sizes, RowLoader loader) throws RocksDBException {
         this.context = context;
         this.database = database;
         this.sizes = sizes;
+        this.loader = loader;
         appliedSequence = SequenceRow.readSequence(database);
     }
 
@@ -77,20 +91,54 @@ final class StoreWriter {
         }
     }
 
-    /** Coalesces the rows, compresses their values, trims the ranges and appends the sequence. */
-    private List<RowChange> prepareChanges(List<RowChange> changes, long sequence) {
+    /** Coalesces and folds the rows, compresses their values, trims the ranges and appends the sequence. */
+    private List<RowChange> prepareChanges(List<RowChange> changes, long sequence) throws RocksDBException {
         List<RowChange> prepared = new ArrayList<>();
+        for (RowKey key : loader.takeOversizedKeys()) {
+            byte[] row = loadRow(key.bytes());
+            if (row != null) {
+                prepared.add(encodeChange(RowChange.createChange(key.bytes(), row)));
+            }
+        }
+        RandomGenerator random = new SplittableRandom(sequence);
         for (RowChange change : RowCoalescer.coalesceChanges(changes)) {
             switch (change.kind()) {
                 case DISCARD_RANGE -> discardedRanges.addRange(change).ifPresent(prepared::add);
                 case DELETE -> prepared.add(change);
-                default -> {
-                    byte[] storedValue = context.compressor().encodeValue(change.key(), change.value());
-                    prepared.add(new RowChange(change.kind(), change.key(), storedValue));
-                }
+                default -> prepared.add(encodeChange(isFoldDue(change, random) ? foldChange(change) : change));
             }
         }
         prepared.add(SequenceRow.createChange(sequence));
         return prepared;
+    }
+
+    /**
+     * The record cache folds the rows that it holds. This bounds all others without a counter for each row: one grows to n times
+     * {@link #MEAN_APPENDED_BYTES} with a probability below exp(-n).
+     */
+    private static boolean isFoldDue(RowChange change, RandomGenerator random) {
+        return RowTables.hasFields(change.key())
+                && change.value().length
+                        > (change.kind() == RowChange.Kind.APPEND
+                                ? random.nextInt(MEAN_APPENDED_BYTES)
+                                : MEAN_APPENDED_BYTES);
+    }
+
+    private RowChange foldChange(RowChange change) throws RocksDBException {
+        byte[] key = change.key();
+        byte[] baseRow = change.kind() == RowChange.Kind.APPEND ? loadRow(key) : null;
+        return RowChange.createChange(
+                key, Records.normalizeRow(key, requireNonNull(Records.applyChangeToRow(baseRow, change))));
+    }
+
+    private RowChange encodeChange(RowChange change) {
+        return new RowChange(
+                change.kind(), change.key(), context.compressor().encodeValue(change.key(), change.value()));
+    }
+
+    private byte @Nullable [] loadRow(byte[] key) throws RocksDBException {
+        try (ReadOptions options = new ReadOptions().setFillCache(false)) {
+            return loader.loadRow(options, key, _ -> {});
+        }
     }
 }

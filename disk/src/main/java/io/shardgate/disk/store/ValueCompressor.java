@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.Varints;
 import java.nio.ByteBuffer;
@@ -59,6 +60,23 @@ final class ValueCompressor implements AutoCloseable {
 
     byte[] decodeValue(byte[] key, byte[] storedValue) {
         return decodeValue(key, storedValue, byte[]::new).array();
+    }
+
+    /** Returns the length of {@link #decodeValue} for a key that has segments. */
+    static long computeDecodedBytes(byte[] storedValue) {
+        long valueBytes = 0;
+        for (ByteBuf input = Unpooled.wrappedBuffer(storedValue); input.isReadable(); ) {
+            valueBytes += readSegment(input).decodedBytes();
+        }
+        return valueBytes;
+    }
+
+    /** Consumes one segment of {@code input}, and returns it as a stored value of its own. */
+    static byte[] copyNextSegment(ByteBuf input) {
+        int offset = input.readerIndex();
+        int header = Math.toIntExact(Varints.readLong(input));
+        input.skipBytes(header < 0 ? ~header : header);
+        return ByteBufUtil.getBytes(input, offset, input.readerIndex() - offset);
     }
 
     /** Returns the value from index 0 to the limit. {@code arrayProvider} returns an array of at least the given length. */
