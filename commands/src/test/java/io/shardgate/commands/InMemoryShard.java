@@ -33,6 +33,8 @@ final class InMemoryShard implements RecordReader {
     long sequence;
     int lookupCount;
     int scanCount;
+    long peakUsedBytes;
+    Runnable lookupListener = () -> {};
     /** The bytes of keys and values in the last entry. */
     int lastEntryBytes;
 
@@ -143,6 +145,7 @@ final class InMemoryShard implements RecordReader {
     @Override
     public ByteBuffer findRecord(byte[] key) {
         lookupCount++;
+        lookupListener.run();
         cancelAtRandom();
         checkNotDiscarded(key);
         return Records.decodeRow(key, rows.get(key));
@@ -158,6 +161,11 @@ final class InMemoryShard implements RecordReader {
                 return;
             }
         }
+    }
+
+    @Override
+    public void checkUsage(long usedBytes) {
+        peakUsedBytes = Math.max(peakUsedBytes, usedBytes);
     }
 
     void applyEntry(List<RowChange> changes) {

@@ -16,6 +16,7 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.CoordinatorAddresses;
 import io.shardgate.core.topology.Location;
 import io.shardgate.transport.metrics.MetricRegistry;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -263,6 +264,11 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     @Override
     public long getNanoTime() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long getThreadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.LimitExceededException;
 import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.commands.keyspace.StoredHash;
+import io.shardgate.core.row.TimeLimitExceededException;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
@@ -36,7 +37,7 @@ public final class CommandExecution {
             dispatchCommand(command);
             saveOpenHash();
             return reply.takeBytes();
-        } catch (CommandException | LimitExceededException error) {
+        } catch (CommandException | LimitExceededException | TimeLimitExceededException error) {
             rows.rollBack(savepoint);
             return RespWriter.encodeError(String.valueOf(error.getMessage()));
         }

@@ -3,6 +3,7 @@ package io.shardgate.commands.execution;
 import io.shardgate.commands.keyspace.RowKeys;
 import io.shardgate.commands.keyspace.StoredHash;
 import io.shardgate.core.row.FieldRecord;
+import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.GuardOperator;
@@ -35,12 +36,7 @@ final class HashCommands {
                 reply.writeFlag(
                         Arrays.equals(hash.getField(arguments[2]), arguments[3]) && hash.removeField(arguments[2]));
             case HGET -> reply.writeValue(hash.getField(arguments[2]));
-            case HMGET -> {
-                reply.getWriter().writeArrayHeader(arguments.length - 2L);
-                for (int i = 2; i < arguments.length; i++) {
-                    reply.writeValue(hash.getField(arguments[i]));
-                }
-            }
+            case HMGET -> writeValues(hash, arguments, reply);
             case HEXISTS -> reply.writeFlag(hash.getField(arguments[2]) != null);
             case HLEN -> reply.writeInteger(hash.getFieldCount());
             case HGETALL -> {
@@ -85,6 +81,34 @@ final class HashCommands {
         });
     }
 
+    private static void writeValues(StoredHash hash, byte[][] arguments, Reply reply) {
+        reply.getWriter().writeArrayHeader(arguments.length - 2L);
+        if (!needsSorting(hash, arguments.length - 2)) {
+            for (int i = 2; i < arguments.length; i++) {
+                reply.writeValue(hash.getField(arguments[i]));
+            }
+            return;
+        }
+        RespWriter values = new RespWriter();
+        int[] offsets = new int[arguments.length];
+        int[] lengths = new int[arguments.length];
+        for (int i : listNameIndexes(hash, arguments, 1)) {
+            byte[] value = hash.getField(arguments[i]);
+            offsets[i] = values.getSize();
+            reply.checkSize(offsets[i] + (value == null ? 0 : value.length));
+            lengths[i] = values.writeBulkString(value).getSize() - offsets[i];
+        }
+        byte[] valueBytes = values.takeBytes();
+        reply.getWriter().ensureCapacity(valueBytes.length);
+        for (int i = 2; i < arguments.length; i++) {
+            reply.getWriter().writeEncoded(valueBytes, offsets[i], lengths[i]);
+        }
+    }
+
+    private static boolean needsSorting(StoredHash hash, int nameCount) {
+        return hash.isPaged() && nameCount >= MIN_SORTED_FIELDS;
+    }
+
     private static int putFields(StoredHash hash, byte[][] arguments) {
         int addedCount = 0;
         for (int i : listNameIndexes(hash, arguments, 2)) {
@@ -107,7 +131,7 @@ final class HashCommands {
         for (int i = 0; i < indexes.length; i++) {
             indexes[i] = 2 + i * step;
         }
-        return !hash.isPaged() || indexes.length < MIN_SORTED_FIELDS
+        return !needsSorting(hash, indexes.length)
                 ? indexes
                 : IntStream.of(indexes)
                         .mapToLong(
@@ -127,7 +151,7 @@ final class HashCommands {
         // Redis does not read the options if the key is absent.
         ScanOptions options =
                 hash.getFieldCount() == 0 ? DEFAULT_SCAN_OPTIONS : ScanOptions.parseFieldScanOptions(arguments);
-        ScanPage page = new ScanPage(options, 0);
+        ScanPage page = new ScanPage(options, 0, reply.getBudget());
         if (hash.isPaged()) {
             hash.scanFields(ScanCursors.parseCursor(arguments[2]), (position, name, value) -> {
                 boolean isAdmitted = page.admitPosition(position);

@@ -85,7 +85,7 @@ final class KeyCommands {
             ScanOptions options,
             long endCursor,
             Reply reply) {
-        ScanPage page = new ScanPage(options, endCursor);
+        ScanPage page = new ScanPage(options, endCursor, reply.getBudget());
         byte[] hashTag = options.findHashTag();
         String typeName = options.typeName();
         KeyScan.scanKeys(keyspace, firstPosition, lastPosition, (cursor, key, encoding, rowBytes) -> {

@@ -31,6 +31,10 @@ final class Reply {
         return writer;
     }
 
+    CommandBudget getBudget() {
+        return budget;
+    }
+
     /** Writes a bulk string, or a null. */
     void writeValue(byte @Nullable [] value) {
         checkSize(value == null ? 0 : value.length);
@@ -88,6 +92,7 @@ final class Reply {
 
     /** Discards what was written after {@link #getSize} returned {@code newSize}. */
     void truncateOutput(int newSize) {
+        budget.addWork(getSize() - newSize);
         while (!deferredBodies.isEmpty() && deferredBodies.getLast().writerOffset() + deferredBytes > newSize) {
             deferredBytes -= deferredBodies.removeLast().byteCount();
         }

@@ -1,5 +1,6 @@
 package io.shardgate.commands.execution;
 
+import io.shardgate.commands.keyspace.CommandBudget;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.command.ScanOptions;
 import java.util.ArrayList;
@@ -16,7 +17,11 @@ public final class ScanPage {
     /** In bytes examined, including those that the glob rereads. */
     private static final long MAX_COST = 8 << 20;
 
+    /** Matching a byte takes about as long as copying this many. */
+    private static final int GLOB_WORK_PER_BYTE = 16;
+
     private final ScanOptions options;
+    private final CommandBudget budget;
     private final @Nullable GlobPattern pattern;
     private final List<byte[]> elements = new ArrayList<>();
     private int examinedRowCount;
@@ -25,7 +30,8 @@ public final class ScanPage {
     private long nextCursor;
 
     /** {@code endCursor} is replied if the scan reaches the end of its range. */
-    ScanPage(ScanOptions options, long endCursor) {
+    ScanPage(ScanOptions options, long endCursor, CommandBudget budget) {
+        this.budget = budget;
         this.options = options;
         pattern = options.pattern() == null ? null : new GlobPattern(options.pattern());
         nextCursor = endCursor;
@@ -57,7 +63,7 @@ public final class ScanPage {
     /** Adds a key or field if it matches the pattern. {@code value} is null for a key. */
     void addEntry(byte[] name, byte @Nullable [] value) {
         cost += name.length + (value == null ? 0 : value.length);
-        if (pattern == null || pattern.matchesName(name, this::addCost)) {
+        if (pattern == null || pattern.matchesName(name, this::addRereadBytes)) {
             elements.add(name);
             if (value != null && options.hasValues()) {
                 elements.add(value);
@@ -75,5 +81,11 @@ public final class ScanPage {
                 .writeBulkString(Long.toUnsignedString(nextCursor))
                 .writeArrayHeader(elements.size());
         elements.forEach(reply::writeValue);
+    }
+
+    private void addRereadBytes(int byteCount) {
+        addCost(byteCount);
+        budget.addExaminedBytes(byteCount);
+        budget.addWork(GLOB_WORK_PER_BYTE * byteCount);
     }
 }

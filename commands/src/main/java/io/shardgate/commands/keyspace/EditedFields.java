@@ -62,6 +62,11 @@ final class EditedFields {
         return base.get();
     }
 
+    /** Releases what this object has copied from the base. */
+    void releaseBase() {
+        lastBaseField = null;
+    }
+
     boolean isModified() {
         return !edits.isEmpty();
     }

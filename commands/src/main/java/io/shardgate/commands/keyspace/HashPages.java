@@ -30,6 +30,8 @@ final class HashPages {
     /** Bounds the memory of a command that visits many pages of a huge hash. */
     private static final int MAX_RETAINED_PAGES = 512;
 
+    private static final int MAX_UNSPLIT_GROWTH_FACTOR = 4;
+
     private static final byte[] MARKER_ROW = FieldRows.encodeFragment(new byte[] {1}, List.of());
 
     /** {@code bodyBytes} is 0 for a deletion. It is kept here so that splitting does not load each field again. */
@@ -44,14 +46,16 @@ final class HashPages {
     }
 
     private final class Page implements Supplier<FieldRecord> {
+        final long node;
         final byte[] key;
         final EditedFields fields;
 
         @Nullable
         FieldRecord record;
 
-        Page(byte[] key) {
-            this.key = key;
+        Page(long node) {
+            this.node = node;
+            key = createKey(node);
             fields = new EditedFields(this);
         }
 
@@ -59,13 +63,21 @@ final class HashPages {
         public FieldRecord get() {
             if (record == null) {
                 if (retainedPages.size() == MAX_RETAINED_PAGES) {
-                    retainedPages.forEach(page -> page.record = null);
+                    retainedPages.forEach(Page::releaseRecord);
                     retainedPages.clear();
                 }
                 retainedPages.add(this);
-                record = new FieldRecord(Keyspace.loadRequiredRecord(rows, key));
+                record = loadPage(node);
             }
             return record;
+        }
+
+        void releaseRecord() {
+            record = null;
+            fields.releaseBase();
+            if (!fields.isModified()) {
+                openPages.remove(node);
+            }
         }
     }
 
@@ -75,6 +87,14 @@ final class HashPages {
     private final BitSet splitNodes;
     private final TreeMap<Long, Page> openPages = new TreeMap<>();
     private final List<Page> retainedPages = new ArrayList<>(2);
+
+    /** The last result of {@link #findLeaf}. Its ancestors are split, so a search nearby reads few markers. */
+    private long lastLeaf = ROOT_NODE;
+
+    /** The search for a deep page reads it, and its use follows. */
+    private long lastLoadedNode;
+
+    private @Nullable FieldRecord lastLoadedRecord;
 
     /** The methods that save pages update {@code splitNodes}. */
     HashPages(Keyspace keyspace, byte[] keyPrefix, BitSet splitNodes) {
@@ -103,12 +123,17 @@ final class HashPages {
         for (int remainingBits = position; isSplit(node); remainingBits <<= 1) {
             node = 2 * node + (remainingBits >>> (Integer.SIZE - 1));
         }
+        lastLeaf = node;
         return node;
     }
 
     /** Returns a page without its unsaved changes. */
     FieldRecord loadPage(long node) {
-        return new FieldRecord(Keyspace.loadRequiredRecord(rows, createKey(node)));
+        if (lastLoadedRecord == null || lastLoadedNode != node) {
+            lastLoadedRecord = new FieldRecord(Keyspace.loadRequiredRecord(rows, createKey(node)));
+            lastLoadedNode = node;
+        }
+        return lastLoadedRecord;
     }
 
     /** Returns the page that has, or would have, the field {@code name}. {@link #saveChanges} saves it. */
@@ -116,7 +141,7 @@ final class HashPages {
         long node = findLeaf(RowKeys.computeFieldPosition(name));
         Page page = openPages.get(node);
         if (page == null) {
-            page = new Page(createKey(node));
+            page = new Page(node);
             openPages.put(node, page);
         }
         return page.fields;
@@ -124,14 +149,15 @@ final class HashPages {
 
     void saveChanges() {
         List<Long> shrunkenNodes = new ArrayList<>();
-        openPages.forEach((node, page) -> {
+        // Saving may release pages, which changes the map.
+        for (Page page : List.copyOf(openPages.values())) {
             if (page.fields.isModified()) {
-                savePage(node, page);
+                savePage(page.node, page);
                 if (fitsInPage(page.fields.getBodyBytes() * 8L, page.fields.getFieldCount() * 8L)) {
-                    shrunkenNodes.add(node);
+                    shrunkenNodes.add(page.node);
                 }
             }
-        });
+        }
         openPages.clear();
         for (long node : shrunkenNodes) {
             // The merge of another page may have included this one.
@@ -150,15 +176,26 @@ final class HashPages {
     private void savePage(long node, Page page) {
         EditedFields fields = page.fields;
         List<Field> changes = fields.listChanges();
-        if (needsSplit(node, fields.getBodyBytes(), fields.getFieldCount())
-                && rows.getBudget().reserveCarriedBytes(fields.getBase().getBodyBytes())) {
+        if (needsSplit(node, fields.getBodyBytes(), fields.getFieldCount()) && reserveSplit(fields)) {
             List<Field> carriedFields = fields.listUnchangedFields();
-            rows.changeFields(RowChange.createChange(page.key, null), List.of());
+            changeRow(RowChange.createChange(page.key, null), List.of());
             writePages(node, carriedFields, changes);
         } else {
             byte[] fragment = FieldRows.encodeFragment(KeyHead.NO_BYTES, changes);
-            rows.changeFields(new RowChange(Kind.APPEND, page.key, fragment), changes);
+            changeRow(new RowChange(Kind.APPEND, page.key, fragment), changes);
         }
+    }
+
+    /** A page that grows severalfold is always split: that adds little to the entry, and each read of it would be slow. */
+    private boolean reserveSplit(EditedFields fields) {
+        int baseBytes = fields.getBase().getBodyBytes();
+        return rows.getBudget().reserveCarriedBytes(baseBytes)
+                || fields.getBodyBytes() / MAX_UNSPLIT_GROWTH_FACTOR > baseBytes;
+    }
+
+    private void changeRow(RowChange change, List<Field> changedFields) {
+        lastLoadedRecord = null;
+        rows.changeFields(change, changedFields);
     }
 
     private void writeSubtree(long node, List<PositionedField> fields) {
@@ -182,7 +219,7 @@ final class HashPages {
         if (node < HEAD_NODE_LIMIT) {
             splitNodes.set((int) node);
         } else {
-            rows.changeFields(RowChange.createChange(createKey(node), MARKER_ROW), List.of());
+            changeRow(RowChange.createChange(createKey(node), MARKER_ROW), List.of());
         }
         writeSubtree(2 * node, lowerFields);
         writeSubtree(2 * node + 1, upperFields);
@@ -190,7 +227,7 @@ final class HashPages {
 
     private void writePage(long node, List<Field> carriedFields, List<Field> changedFields) {
         byte[] row = FieldRows.encodeRow(KeyHead.NO_BYTES, carriedFields, KeyHead.NO_BYTES, changedFields);
-        rows.changeFields(RowChange.createChange(createKey(node), row), changedFields);
+        changeRow(RowChange.createChange(createKey(node), row), changedFields);
     }
 
     /** Merges the page of {@code leaf} with its sibling while the result fills at most half of a page. */
@@ -205,8 +242,9 @@ final class HashPages {
             }
             List<Field> fields = page.listFields();
             fields.addAll(sibling.listFields());
-            rows.changeFields(RowChange.createChange(createKey(node), null), List.of());
-            rows.changeFields(RowChange.createChange(createKey(node ^ 1), null), List.of());
+            lastLeaf = ROOT_NODE;
+            changeRow(RowChange.createChange(createKey(node), null), List.of());
+            changeRow(RowChange.createChange(createKey(node ^ 1), null), List.of());
             writePage(node / 2, fields, List.of());
             if (node / 2 < HEAD_NODE_LIMIT) {
                 splitNodes.clear((int) (node / 2));
@@ -215,9 +253,12 @@ final class HashPages {
     }
 
     private boolean isSplit(long node) {
-        return node < HEAD_NODE_LIMIT
-                ? splitNodes.get((int) node)
-                : !openPages.containsKey(node) && loadPage(node).getBodyStart() > FieldRecord.HEADER_OFFSET;
+        if (node < HEAD_NODE_LIMIT) {
+            return splitNodes.get((int) node);
+        }
+        int distance = getDepth(lastLeaf) - getDepth(node);
+        return (distance > 0 && lastLeaf >>> distance == node)
+                || (!openPages.containsKey(node) && loadPage(node).getBodyStart() > FieldRecord.HEADER_OFFSET);
     }
 
     private boolean needsSplit(long node, int bodyBytes, int fieldCount) {

@@ -154,7 +154,9 @@ final class PagedFields {
         prefetchPages();
         for (long position = 0; objectId != null && position < END_POSITION; ) {
             long node = getPages().findLeaf((int) position);
-            visitor.accept(getPages().loadPage(node));
+            FieldRecord page = getPages().loadPage(node);
+            rows.getBudget().addExaminedBytes(page.getBodyBytes());
+            visitor.accept(page);
             position = HashPages.getEndPosition(node);
         }
     }

@@ -24,6 +24,9 @@ public final class RowBuffer implements RecordReader {
     /** Up to this many changes, a linear search is cheaper than an index. */
     private static final int MAX_UNINDEXED_COUNT = 12;
 
+    /** Bounds the records of changed rows, which are far larger than the changes. A released one is folded again. */
+    private static final int MAX_FOLDED_BYTES = 4 << 20;
+
     private static final class Entry {
         final RowChange change;
         /** The preceding change of the same row. */
@@ -57,10 +60,12 @@ public final class RowBuffer implements RecordReader {
     private final CommandBudget budget;
     private final List<Entry> entries = new ArrayList<>();
     private @Nullable Map<RowKey, Entry> lastEntriesByKey;
+    private final List<Entry> foldedEntries = new ArrayList<>();
+    private long foldedBytes;
 
     public RowBuffer(RecordReader base, boolean isWrite) {
         this.base = base;
-        budget = new CommandBudget(isWrite);
+        budget = new CommandBudget(base, isWrite);
     }
 
     public CommandBudget getBudget() {
@@ -95,12 +100,9 @@ public final class RowBuffer implements RecordReader {
     @Override
     public @Nullable ByteBuffer findRecord(byte[] key) {
         Entry last = findLastEntry(key);
-        if (last == null) {
-            return base.findRecord(key);
-        } else if (last.record == null) {
-            last.record = foldChanges(last);
-        }
-        return last.record;
+        ByteBuffer record = last == null ? base.findRecord(key) : findChangedRecord(last);
+        budget.addWork(Limits.ROW_OVERHEAD_BYTES + key.length + (record == null ? 0 : record.limit()));
+        return record;
     }
 
     @Override
@@ -111,6 +113,7 @@ public final class RowBuffer implements RecordReader {
                 changes.add(entry.change);
             }
         }
+        budget.addWork(Integer.BYTES * entries.size());
         MergingVisitor.mergeRows(changes, merger -> base.scanRows(fromKey, toKey, merger), visitor);
     }
 
@@ -214,6 +217,24 @@ public final class RowBuffer implements RecordReader {
         return null;
     }
 
+    private @Nullable ByteBuffer findChangedRecord(Entry last) {
+        if (last.record != null) {
+            return last.record;
+        }
+        ByteBuffer record = foldChanges(last);
+        if (foldedBytes > MAX_FOLDED_BYTES) {
+            foldedEntries.forEach(entry -> entry.record = null);
+            foldedEntries.clear();
+            foldedBytes = 0;
+        }
+        if (record != null && RowTables.hasFields(last.change.key())) {
+            last.record = record;
+            foldedEntries.add(last);
+            foldedBytes += record.capacity();
+        }
+        return record;
+    }
+
     private @Nullable ByteBuffer foldChanges(Entry last) {
         List<RowChange> changes = new ArrayList<>();
         ByteBuffer record = null;
@@ -224,6 +245,7 @@ public final class RowBuffer implements RecordReader {
             } else if (entry.record != null) {
                 // Otherwise a long transaction would retain a copy of the row for each of its steps.
                 record = entry.record;
+                foldedBytes -= record.capacity();
                 entry.record = null;
                 break;
             }

@@ -50,6 +50,12 @@ public interface RecordReader {
      */
     default void prefetchRows(byte[] prefix, boolean needsAllRows) {}
 
+    /**
+     * Lets the reader cancel a command whose result or work has grown to {@code usedBytes}. A reader cannot tell those from its
+     * own calls, because a command may use one record many times.
+     */
+    default void checkUsage(long usedBytes) {}
+
     /** Returns a reader that decodes each row of {@code source} when it is looked up. */
     static RecordReader wrapRows(RowReader source) {
         return new RecordReader() {

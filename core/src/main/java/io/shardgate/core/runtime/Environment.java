@@ -16,6 +16,11 @@ public interface Environment {
     /** Returns monotonic time with an arbitrary origin. */
     long getNanoTime();
 
+    /** Returns the CPU time of the calling thread. Like {@link #getNanoTime}, it may be called on a worker thread. */
+    default long getThreadCpuNanos() {
+        return 0;
+    }
+
     /** Returns milliseconds since the Unix epoch. The value may jump in either direction. */
     long getWallClockMillis();
 

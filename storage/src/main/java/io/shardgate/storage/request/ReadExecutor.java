@@ -3,6 +3,7 @@ package io.shardgate.storage.request;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.ReadResult;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.protocol.command.Arguments;
@@ -11,6 +12,7 @@ import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.CacheMissException;
+import io.shardgate.storage.shard.CommandTimer;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreView;
 import io.shardgate.storage.state.ShardState;
@@ -30,6 +32,10 @@ final class ReadExecutor {
     /** The waiting scans divide this many keys among them, so more connections get shorter pages instead of timeouts. */
     private static final int SCAN_ROUND_KEY_COUNT = 80_000;
 
+    /** A router's timeout also covers the encoding, transfer and decoding of the request. */
+    private static final long TRANSFER_NANOS_PER_BYTE = 4;
+
+    private final Environment environment;
     private final CommandEngine engine;
     private final Responder responder;
     private final RoleManager roles;
@@ -40,6 +46,7 @@ final class ReadExecutor {
 
     ReadExecutor(
             NodeContext context, CommandEngine engine, Responder responder, RoleManager roles, WorkerQueues workers) {
+        this.environment = context.environment();
         this.workers = workers;
         this.engine = engine;
         this.responder = responder;
@@ -124,11 +131,18 @@ final class ReadExecutor {
         if (isCaching && miss != null) {
             view.enablePrefetching(miss);
         }
-        view.runTask(WorkerLane.READ, () -> engine.executeRead(view, arguments), result -> {
+        CommandTimer timer = new CommandTimer(
+                environment,
+                call.readNanos - call.requestBytes * TRANSFER_NANOS_PER_BYTE,
+                call.request.requestTimeoutMillis(),
+                permit.sizeClass.maxCpuNanos);
+        view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments), result -> {
             if (result.isPresent()) {
                 sendResult(call, shard, view.getSequence(), result.get());
             } else if (replica.isDamaged()) {
                 responder.sendRefusal(call, RefusalReason.DAMAGED);
+            } else if (timer.isExpired()) {
+                responder.sendRefusal(call, RefusalReason.EXPIRED);
             } else {
                 submitToWorker(call, shard, replica, permit.sizeClass.getNextClass(), miss);
             }

@@ -5,12 +5,14 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import io.shardgate.commands.WriteRequest;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.commands.idempotency.TimeBounds;
+import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.request.WorkerQueues.Permit;
 import io.shardgate.storage.request.WriteLocks.Lock;
 import io.shardgate.storage.shard.CacheMissException;
+import io.shardgate.storage.shard.CommandTimer;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreView;
 import java.util.List;
@@ -48,7 +50,11 @@ final class WriteOperation {
                 case WAITING_FOR_WORKER -> previous == DISPATCHING || previous == EXECUTING_ON_WORKER;
                 case EXECUTING_ON_WORKER -> previous == WAITING_FOR_WORKER || previous == READY_TO_LOG;
                 case READY_TO_LOG -> previous == EXECUTING_ON_WORKER;
-                case ANSWERED -> isInDispatcher || previous == WAITING_FOR_LOCK || previous == WAITING_FOR_WORKER;
+                case ANSWERED ->
+                    isInDispatcher
+                            || previous == WAITING_FOR_LOCK
+                            || previous == WAITING_FOR_WORKER
+                            || previous == EXECUTING_ON_WORKER;
             };
         }
     }
@@ -170,10 +176,16 @@ final class WriteOperation {
             view.enablePrefetching(attempt.miss());
         }
         WriteRequest request = call.getWriteRequest();
-        view.runTask(
+        CommandTimer timer = new CommandTimer(
+                context.node().environment(),
+                context.node().getNanoTime(),
+                0,
+                isExclusive ? Long.MAX_VALUE : permit.sizeClass.maxCpuNanos);
+        view.runCommand(
                 isExclusive || attempt.miss() == null ? WorkerLane.WRITE : WorkerLane.READ,
+                timer,
                 () -> speculateWrite(view, request, attempt.time()),
-                outcome -> finishAttempt(attempt, permit, view, outcome.orElse(null)));
+                outcome -> finishAttempt(attempt, permit, view, timer.isExpired(), outcome.orElse(null)));
     }
 
     private SpeculativeResult speculateWrite(StoreView view, WriteRequest request, TimeBounds time) {
@@ -183,11 +195,17 @@ final class WriteOperation {
                 view, outcome, new ShardWrite(call.getShardId(), view.getSequence() + 1, changes).encodePayload());
     }
 
-    /** {@code outcome} is null if the write has exceeded its size class, or met damage, for which the dispatcher refuses it. */
-    private void finishAttempt(Attempt attempt, Permit permit, StoreView view, @Nullable SpeculativeResult outcome) {
+    /** {@code outcome} is null if the write has expired, exceeded its size class, or met damage, for which the dispatcher refuses it. */
+    private void finishAttempt(
+            Attempt attempt, Permit permit, StoreView view, boolean isExpired, @Nullable SpeculativeResult outcome) {
         call.recordProgress(context.node().getNanoTime());
         if (outcome == null && !attempt.replica().isDamaged()) {
-            waitForWorker(attempt, permit.sizeClass.getNextClass());
+            if (isExpired) {
+                context.responder().sendRefusal(call, RefusalReason.EXPIRED);
+                attempt.releaseLock();
+            } else {
+                waitForWorker(attempt, permit.sizeClass.getNextClass());
+            }
             view.closeView();
             permit.releasePermit(view.getReadBytes());
             return;

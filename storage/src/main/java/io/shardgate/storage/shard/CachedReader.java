@@ -23,6 +23,7 @@ final class CachedReader implements RecordReader {
     private final long sequence;
     private final @Nullable LoadedRows loadedRows;
     private final List<byte[]> absentRequestKeys = new ArrayList<>();
+    private final long maxBytes;
     private long remainingBytes;
 
     /** {@code loadedRows} stand in for the records that the cache lacks. */
@@ -33,6 +34,7 @@ final class CachedReader implements RecordReader {
         this.appliedSequence = replica.getRows().applier().getAppliedSequence();
         this.sequence = sequence;
         this.loadedRows = loadedRows;
+        this.maxBytes = maxBytes;
         this.remainingBytes = maxBytes;
     }
 
@@ -77,6 +79,13 @@ final class CachedReader implements RecordReader {
     @Override
     public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
         throw new CacheMissException(null, absentRequestKeys);
+    }
+
+    @Override
+    public void checkUsage(long usedBytes) {
+        if (usedBytes > maxBytes) {
+            throw new CacheMissException(null, absentRequestKeys);
+        }
     }
 
     /** Passes one copy of the record on from change to change, so a busy player's writes do not each copy it. */

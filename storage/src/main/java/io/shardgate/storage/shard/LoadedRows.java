@@ -20,6 +20,8 @@ final class LoadedRows {
     private static final int MAX_HEADS_PER_TAG = 64;
     /** A command beyond {@link StoreView#MAX_PLAYER_BYTES} still retains rows up to this size, such as the markers of a hash. */
     private static final int SMALL_RECORD_BYTES = 64;
+
+    private static final int MAX_RECORD_COUNT = 32_768;
     /** A command takes what it reads beyond this from the {@link ViewMemory}. */
     private static final int UNSHARED_BYTES = 128 << 10;
 
@@ -74,7 +76,9 @@ final class LoadedRows {
         ByteBuffer filter = bytes[0] == RowTables.HEADS
                 ? getRecord(new RowKey(HeadFilter.createKey(RowTables.getTagPrefix(bytes))))
                 : null;
-        byte[] row = filter == null || HeadFilter.mayHaveHead(filter, bytes) ? snapshot.getRow(bytes) : null;
+        byte[] row = filter == null || HeadFilter.mayHaveHead(filter, bytes)
+                ? snapshot.getRow(bytes, rowBytes -> reserveMemory(readBytes + rowBytes))
+                : null;
         return addRecord(bytes, Records.decodeRow(bytes, row));
     }
 
@@ -112,10 +116,15 @@ final class LoadedRows {
     /** Throws {@link ReadLimitExceededException} if the command may not read {@code byteCount} more. */
     void countRow(int byteCount) {
         readBytes += TailWrite.CHANGE_OVERHEAD_BYTES + byteCount;
-        if (readBytes > maxBytes) {
+        reserveMemory(readBytes);
+    }
+
+    /** Throws {@link ReadLimitExceededException} if the command may not use {@code totalBytes}. */
+    void reserveMemory(long totalBytes) {
+        if (totalBytes > maxBytes) {
             throw new ReadLimitExceededException();
         }
-        while (sharedMemory != null && readBytes > UNSHARED_BYTES + reservedBytes) {
+        while (sharedMemory != null && totalBytes > UNSHARED_BYTES + reservedBytes) {
             if (!sharedMemory.tryReserveBytes(UNSHARED_BYTES)) {
                 throw new ReadLimitExceededException();
             }
@@ -131,7 +140,8 @@ final class LoadedRows {
 
     private @Nullable ByteBuffer addRecord(byte[] key, @Nullable ByteBuffer record) {
         int recordBytes = record == null ? 0 : record.limit();
-        if (readBytes < StoreView.MAX_PLAYER_BYTES || recordBytes <= SMALL_RECORD_BYTES) {
+        if (readBytes < StoreView.MAX_PLAYER_BYTES
+                || (recordBytes <= SMALL_RECORD_BYTES && recordsByKey.size() < MAX_RECORD_COUNT)) {
             recordsByKey.put(new RowKey(key), record);
         }
         countRow(key.length + recordBytes);

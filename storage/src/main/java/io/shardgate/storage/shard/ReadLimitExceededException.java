@@ -1,6 +1,6 @@
 package io.shardgate.storage.shard;
 
-/** Cancels a command on a worker thread, because it has read more than its {@link StoreView} allows. */
+/** Cancels a command on a worker thread, because it needs more memory or time than its {@link StoreView} allows. */
 final class ReadLimitExceededException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

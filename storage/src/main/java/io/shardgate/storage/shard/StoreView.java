@@ -46,6 +46,7 @@ public final class StoreView implements RecordReader {
 
     private final List<Integer> claimedTagPrefixes = new ArrayList<>();
 
+    private @Nullable CommandTimer timer;
     private boolean hasScannedHeads;
     private boolean loadsWholeHashes;
     private boolean loadsNextHashTag;
@@ -120,6 +121,13 @@ public final class StoreView implements RecordReader {
                 .runTask(lane, limitedTask, result -> callback.accept(replica.isDamaged() ? Optional.empty() : result));
     }
 
+    /** Like {@link #runTask}, for a client's command. The result is also empty if {@code commandTimer} cancels it. */
+    public <T> void runCommand(
+            WorkerLane lane, CommandTimer commandTimer, Supplier<T> task, Consumer<Optional<T>> callback) {
+        timer = commandTimer;
+        runTask(lane, () -> commandTimer.callTask(task), callback);
+    }
+
     public long getReadBytes() {
         return loadedRows.getReadBytes();
     }
@@ -177,6 +185,7 @@ public final class StoreView implements RecordReader {
 
     @Override
     public @Nullable ByteBuffer findRecord(byte[] key) {
+        checkTime();
         RowKey rowKey = new RowKey(key);
         if (readerNumber > 0 && key[0] != RowTables.PAGES && key[0] != RowTables.CHUNKS) {
             examinedKeys.add(rowKey);
@@ -195,11 +204,13 @@ public final class StoreView implements RecordReader {
 
     @Override
     public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+        checkTime();
         hasScannedHeads |= fromKey[0] == RowTables.HEADS;
         MergingVisitor.mergeRows(
                 tail.listChangesInRange(fromKey, toKey, snapshot.sequence, sequence),
                 merger -> snapshot.rows.scanRows(fromKey, toKey, merger),
                 (key, row) -> {
+                    checkTime();
                     loadedRows.countRow(row.length);
                     return visitor.visitRow(key, row);
                 });
@@ -212,12 +223,24 @@ public final class StoreView implements RecordReader {
         }
     }
 
+    @Override
+    public void checkUsage(long usedBytes) {
+        loadedRows.reserveMemory(usedBytes);
+        checkTime();
+    }
+
     LoadedRows getLoadedRows() {
         return loadedRows;
     }
 
     boolean belongsTo(ShardReplica other) {
         return replica == other;
+    }
+
+    private void checkTime() {
+        if (timer != null) {
+            timer.checkTime();
+        }
     }
 
     private void cacheNextRecords(Iterator<RowKey> keys, Runnable callback) {
