@@ -72,8 +72,11 @@ class AppointmentTest {
         cluster.wipeNode("c0");
         cluster.advanceTime(1_000);
 
-        assertServing("a0", 2);
-        assertThat(cluster.listMessages(Appoint.class).stream().filter(appoint -> appoint.term() == 2))
+        long term = cluster.getGroup(0).term();
+        assertThat(term).isGreaterThan(1);
+        assertServing("a0", term);
+        assertThat(cluster.listMessages(Appoint.class).stream().filter(appoint -> appoint.term() > 1))
+                .allMatch(appoint -> appoint.term() == term)
                 .allMatch(appoint -> appoint.initialShardIds().isEmpty());
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.util.SafeEncoder;
 
 /** Follows the backup and restore runbook. */
 class RestoreTest {
@@ -81,6 +82,49 @@ class RestoreTest {
 
             assertThat(readValue(cluster)).isEqualTo("saved");
             writeValue(cluster, "new");
+        }
+    }
+
+    @Test
+    void declaredRestoreRefusesTheTokenAndKeyVersionOfALostWrite(@TempDir Path backupDirectory) {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 2, "--pool", "eu=2")) {
+            Path dataDirectory = cluster.getDirectory().resolve("data");
+            String keptToken = writeInSession(cluster, "saved");
+            cluster.runCommand("cluster", "up", "--detach", "--restored").assertFailure("needs a stopped cluster");
+            cluster.runCommand("cluster", "restore").assertFailure("before any member starts");
+            cluster.runCommand("cluster", "down").assertSuccess();
+            runProgram("cp", "-a", dataDirectory, backupDirectory).assertSuccess();
+            cluster.startAllNodes();
+            String lostToken = writeInSession(cluster, "lost");
+            Object lostVersion = sendCommand(cluster, "KEYVERSION", KEY);
+
+            cluster.runCommand("cluster", "down").assertSuccess();
+            runProgram("rm", "-r", dataDirectory).assertSuccess();
+            runProgram("mv", backupDirectory.resolve("data"), dataDirectory).assertSuccess();
+            cluster.runCommand("cluster", "up", "--detach", "--restored").assertSuccess();
+
+            assertThat(((List<?>) sendCommand(cluster, "SESSION", keptToken, "GET", KEY)).getLast())
+                    .isEqualTo("saved");
+            for (int index = 0; index < 20; index++) {
+                writeValue(cluster, "new");
+                assertThat(sendCommand(cluster, "KEYVERSION", KEY)).isNotEqualTo(lostVersion);
+                assertThatThrownBy(
+                                () -> sendCommand(cluster, "SESSION", lostToken, "REQID", "stale", "SET", KEY, "stale"))
+                        .hasMessageStartingWith("BADTOKEN");
+            }
+            assertThat(readValue(cluster)).isEqualTo("new");
+        }
+    }
+
+    /** Returns the token of the write. */
+    private static String writeInSession(ClusterFixture cluster, String value) {
+        return (String)
+                ((List<?>) sendCommand(cluster, "SESSION", "NEW", "REQID", value, "SET", KEY, value)).getFirst();
+    }
+
+    private static Object sendCommand(ClusterFixture cluster, String name, String... arguments) {
+        try (Jedis jedis = cluster.connectJedis(0)) {
+            return SafeEncoder.encodeObject(jedis.sendCommand(() -> SafeEncoder.encode(name), arguments));
         }
     }
 

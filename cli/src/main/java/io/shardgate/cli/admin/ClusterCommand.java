@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cluster",
-        description = "Run a local cluster, or initialize or upgrade a deployed one.",
+        description = "Run a local cluster, or initialize, upgrade or restore a deployed one.",
         subcommands = ClusterUpCommand.class)
 public final class ClusterCommand {
     @Command(name = "start-node", description = "Start one stopped process of a local cluster.")
@@ -55,6 +55,14 @@ public final class ClusterCommand {
                     "Raise the format level once every process runs the new release. Earlier releases then cannot start.")
     void upgradeCluster(@Mixin AdminOptions admin) {
         admin.executeAndPrint(new AdminCommand.UpgradeCluster());
+    }
+
+    @Command(
+            name = "restore",
+            description =
+                    "Declare a restore from a backup, after the coordinators and before the storage nodes have started.")
+    void restoreCluster(@Mixin AdminOptions admin) {
+        admin.executeAndPrint(new AdminCommand.RestoreCluster());
     }
 
     @Command(name = "init", description = "Fix the shard count, and spread the shards over the groups added so far.")

@@ -24,15 +24,23 @@ record ClusterRequest(
         @Nullable Integer basePort,
         LocalPlacementOptions placement,
         boolean adoptsCoordinators,
+        boolean isRestored,
         Map<String, String> settings,
         @Nullable List<PoolSpecification> pools) {
     static final String MEMORY_OPTION = "--memory";
+    static final String RESTORED_OPTION = "--restored";
     static final int DEFAULT_GROUP_COUNT = 2;
     static final int DEFAULT_ROUTER_COUNT = 1;
     static final int DEFAULT_SHARDS_PER_GROUP = 8;
     static final int DEFAULT_BASE_PORT = 7400;
 
     LaunchConfiguration resolveConfiguration(@Nullable LaunchConfiguration saved, boolean isRunning) {
+        if (isRestored && (saved == null || isRunning)) {
+            throw new CliException(RESTORED_OPTION + " needs a stopped cluster in --dir, but "
+                    + (saved == null
+                            ? "there is none"
+                            : "it is running; run 'cluster down' before you restore its directory"));
+        }
         if (saved == null) {
             return createConfiguration(createLayout(), settings, false);
         }

@@ -94,6 +94,12 @@ public final class ClusterUpCommand implements Callable<Integer> {
             description = "Let a stopped cluster, such as a copy of another one, take a new --base-port.")
     private boolean adoptsCoordinators;
 
+    @Option(
+            names = ClusterRequest.RESTORED_OPTION,
+            description =
+                    "Run 'cluster restore' before the storage nodes start. Pass it once after restoring a backup.")
+    private boolean isRestored;
+
     @Option(names = "--detach", description = "Return once every shard takes writes, and leave the cluster running.")
     private boolean isDetached;
 
@@ -158,6 +164,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
                     basePort,
                     placementOptions,
                     adoptsCoordinators,
+                    isRestored,
                     collectSettings(),
                     pools));
             new ClusterReadiness(cluster, configuration, timeout).waitUntilReady();

@@ -61,6 +61,7 @@ public final class DemoCommand implements Callable<Integer> {
                 basePort,
                 new LocalPlacementOptions(),
                 false,
+                false,
                 Map.of("--enable-fault-injection", "true"),
                 null));
         new ClusterReadiness(cluster, configuration, STARTUP_TIMEOUT).waitUntilReady();

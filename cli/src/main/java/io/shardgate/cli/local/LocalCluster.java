@@ -4,6 +4,8 @@ import io.shardgate.cli.process.Role;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.server.RecordedCoordinators;
 import io.shardgate.transport.CoordinatorDirectory;
 import io.shardgate.transport.Deadline;
@@ -90,8 +92,28 @@ public final class LocalCluster {
             }
             directory.writeConfiguration(configuration);
             isLaunched = true;
-            startProcesses(stoppedNodes, configuration, running);
+            if (request.isRestored()) {
+                declareRestore(configuration, running);
+            }
+            startProcesses(
+                    stoppedNodes.stream()
+                            .filter(node -> !running.containsKey(node.id()))
+                            .toList(),
+                    configuration,
+                    running);
             return configuration;
+        }
+    }
+
+    private void declareRestore(LaunchConfiguration configuration, Map<String, ProcessHandle> running)
+            throws IOException {
+        List<LocalNode> coordinators = configuration.layout().listNodes().stream()
+                .filter(node -> node.role() == Role.COORDINATOR)
+                .toList();
+        startProcesses(coordinators, configuration, running);
+        coordinators.forEach(this::waitUntilListening);
+        try (AdminSession session = openAdminSession(null, null, LISTEN_TIMEOUT, ProgressLine.TERMINAL)) {
+            session.executeCommand(new AdminCommand.RestoreCluster(), AdminResult.Done.class);
         }
     }
 

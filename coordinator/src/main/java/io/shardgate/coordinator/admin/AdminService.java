@@ -28,6 +28,7 @@ import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.RemoveGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
+import io.shardgate.core.admin.AdminCommand.RestoreCluster;
 import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import io.shardgate.core.admin.AdminCommand.SetLag;
 import io.shardgate.core.admin.AdminCommand.SetLinkFault;
@@ -224,6 +225,7 @@ public final class AdminService {
             case ReplaceNode replace -> topology.replaceNode(requestId, replace);
             case SwitchPrimary switchover -> maintenance.switchPrimary(requestId, switchover);
             case RecoverGroup recover -> recovery.recoverGroup(requestId, recover);
+            case RestoreCluster _ -> recovery.restoreCluster();
             case PreviewRecovery preview -> recovery.previewRecovery(preview);
             case CheckStop check -> maintenance.checkStop(requestId, check);
             case SetLag lag -> maintenance.setLag(requestId, lag);
@@ -248,7 +250,7 @@ public final class AdminService {
         return switch (command) {
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;
-            case SetLinkFault _, AddPool _, BindPool _ -> true;
+            case SetLinkFault _, AddPool _, BindPool _, RestoreCluster _ -> true;
             default -> false;
         };
     }

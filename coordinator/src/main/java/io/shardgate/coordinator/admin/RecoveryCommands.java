@@ -19,6 +19,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.Membership;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,6 +84,28 @@ public final class RecoveryCommands {
         return new Pending("groupId=" + group.id + " is recovering");
     }
 
+    /** Nothing in a backup tells how far the abandoned history went, so the clock bounds its list versions and generations. */
+    AdminResult restoreCluster() throws AdminCommandException {
+        requireInitialized();
+        List<String> runningIds = state.getGroups().values().stream()
+                .flatMap(group -> group.listNodes(Node::isRunning).stream())
+                .map(Node::getId)
+                .toList();
+        if (!runningIds.isEmpty()) {
+            throw new AdminCommandException("a restore must be declared before any member starts, but "
+                    + runningIds.size() + " are running, including " + runningIds.getFirst()
+                    + "; stop every process, restore the directories again, and start only the coordinators");
+        }
+        state.saveCluster(state.getRecord().withMinRecoveredGeneration(context.getWallClockSeconds()));
+        for (Group group : List.copyOf(state.getGroups().values())) {
+            Membership membership = group.getMembership();
+            state.setMembership(
+                    group, membership.withVersion(Math.max(membership.version() + 1, context.getWallClockMillis())));
+            supervisors.getSupervisor(group).startRecovery();
+        }
+        return new AdminResult.Done("Declared the restore; now start the storage nodes");
+    }
+
     /**
      * Returns whether the command still waits for an ordinary failover. That wait is limited, because an appointed primary never
      * commits if no follower can copy a store that its log needs.
@@ -101,10 +124,14 @@ public final class RecoveryCommands {
 
     private Group requireGroup(int groupId) throws AdminCommandException {
         Group group = state.requireGroup(groupId);
+        requireInitialized();
+        return group;
+    }
+
+    private void requireInitialized() throws AdminCommandException {
         if (!state.isInitialized()) {
             throw new AdminCommandException("the cluster is not initialized");
         }
-        return group;
     }
 
     /** The command must name exactly what is given up, so that a stale or mistyped one discards nothing else. */

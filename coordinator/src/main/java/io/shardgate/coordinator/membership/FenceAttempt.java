@@ -189,7 +189,7 @@ final class FenceAttempt {
     private void appointPrimary(FenceReply appointee, String syncFollowerId, @Nullable ForcedRecovery forced) {
         LogPosition logEnd =
                 forced == null ? new LogPosition(appointee.lastTerm(), appointee.lastIndex()) : forced.keptEnd();
-        state.recoveryRecords.recordAppointment(group, new Appointment(fence.term(), logEnd, forced != null));
+        state.appointments.recordAppointment(group, new Appointment(fence.term(), logEnd, forced != null));
         appointment = new Appoint(
                 appointee.incarnation(),
                 fence.term(),

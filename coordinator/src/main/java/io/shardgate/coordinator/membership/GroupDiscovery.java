@@ -6,6 +6,8 @@ import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.protocol.ClusterIds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,8 +28,9 @@ final class GroupDiscovery {
     }
 
     /**
-     * Adds the group of {@code heartbeat} unless another group has its number or one of its node IDs. Only a group that is
-     * itself unconfirmed gives way, to one with more members that store shards, or else with more running members.
+     * Adds the group of {@code heartbeat} if it {@link #mayBeMissing}, unless another group has its number or one of its node IDs.
+     * Only a group that is itself unconfirmed gives way, to one with more members that store shards, or else with more running
+     * members.
      */
     void discoverGroup(Heartbeat heartbeat) {
         Membership membership = heartbeat.membership();
@@ -46,6 +49,9 @@ final class GroupDiscovery {
                 return;
             }
         }
+        if (overlapping.isEmpty() && !mayBeMissing(groupId, membership, reporters)) {
+            return;
+        }
         overlapping.forEach(state::dropGroup);
         LOGGER.warn("found groupId={} with {} in the heartbeat of {}", groupId, membership, heartbeat.nodeId());
         if (!state.getRecord().hasPlacedShards()) {
@@ -53,6 +59,49 @@ final class GroupDiscovery {
         }
         state.addGroup(
                 GroupRecord.createInitial(groupId, membership).withCreated(true).withRebuilding(true));
+    }
+
+    /** Returns why the metadata does not have the group of {@code heartbeat}. */
+    String describeAbsence(Heartbeat heartbeat) {
+        Membership membership = heartbeat.membership();
+        if (state.isRemoved(heartbeat.groupId())) {
+            return "but is not a member of that group, which was removed";
+        }
+        return membership != null
+                        && state.listOverlappingGroups(heartbeat.groupId(), membership)
+                                .isEmpty()
+                ? "but no known group has given a shard to that one, as if it was added after a restored backup"
+                : "but another group has that number or one of its node IDs";
+    }
+
+    /**
+     * Returns whether the known groups leave room for this one, or it claims nothing. A group that was added after a restored
+     * backup claims shards that their owners have never handed off.
+     */
+    private boolean mayBeMissing(int groupId, Membership membership, List<Node> reporters) {
+        boolean isOwnerUnconfirmed = state.getShards().stream()
+                .map(shard -> state.getGroups().get(shard.getRoute().groupId()))
+                .anyMatch(owner -> owner == null || owner.isRebuilding());
+        boolean isInMove = state.getShards().stream()
+                .flatMap(shard -> shard.getMoves().stream())
+                .flatMap(move ->
+                        Stream.of(move.getPlan().source(), move.getPlan().target()))
+                .anyMatch(route -> route.groupId() == groupId && route.groupIdentity() == membership.groupIdentity());
+        return isOwnerUnconfirmed
+                || isInMove
+                || reporters.stream().filter(this::claimsNothing).count() >= 2;
+    }
+
+    private boolean claimsNothing(Node node) {
+        PoolCatalog catalog = state.getPoolCatalog();
+        PoolCatalog reportedCatalog = node.getPools();
+        List<Integer> shardIds = node.getStoredShardIds();
+        return shardIds != null
+                && catalog.listProposedShardIds(node.getHeartbeat().groupId()).containsAll(shardIds)
+                && (!ClusterIds.hasPools(state.getClusterId())
+                        || (reportedCatalog != null
+                                && reportedCatalog.pools().size()
+                                        <= catalog.pools().size()));
     }
 
     private List<Node> listReporters(int groupId, Membership membership) {

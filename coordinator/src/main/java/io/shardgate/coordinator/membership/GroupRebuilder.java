@@ -5,7 +5,6 @@ import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.message.ControlMessage.ListFence;
-import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import java.util.List;
 import org.slf4j.Logger;
@@ -60,18 +59,7 @@ final class GroupRebuilder {
     }
 
     void finishRebuild(String reason) {
-        Membership reported = group.getMembership();
-        long version = getRebuiltVersion();
-        List<Member> members = reported.members().stream()
-                .map(member -> new Member(
-                        member.nodeId(),
-                        member.address(),
-                        member.incarnation(),
-                        member.diskId(),
-                        version,
-                        member.location()))
-                .toList();
-        Membership rebuilt = new Membership(version, members, reported.groupIdentity());
+        Membership rebuilt = group.getMembership().withVersion(getRebuiltVersion());
         LOGGER.warn("groupId={}: rebuilt {}: {}", group.id, rebuilt, reason);
         group.updateRecord(stored -> stored.withMembership(rebuilt).withRebuilding(false));
     }

@@ -106,6 +106,7 @@ public final class GroupSupervisor {
             rebuilder.handleHeartbeat(node);
             return;
         }
+        state.appointments.learnAppointment(group);
         memberList.handleHeartbeat(node);
         if (node.equals(group.findServingPrimary())) {
             commits.recordCommit(node.getHeartbeat().commitIndex(), context.getMillis());
@@ -340,7 +341,8 @@ public final class GroupSupervisor {
     }
 
     private void allocateTerm(String reason, Preference preference) {
-        group.updateRecord(stored -> stored.withAllocatedTerm(stored.allocatedTerm() + 1));
+        long nextTerm = state.appointments.reserveNextTerm(group);
+        group.updateRecord(stored -> stored.withAllocatedTerm(nextTerm));
         LOGGER.info("groupId={}: allocated term={}: {}", group.id, group.getAllocatedTerm(), reason);
         state.termChanges.recordChange(
                 new TermChange(group.id, group.getAllocatedTerm(), context.getWallClockMillis(), reason));

@@ -49,7 +49,9 @@ public final class NodeAdmission {
             return false;
         }
         GroupSupervisor supervisor = supervisors.getSupervisor(group);
-        supervisor.learnFromDisk(heartbeat);
+        if (mayRepairMetadata(heartbeat, group)) {
+            supervisor.learnFromDisk(heartbeat);
+        }
         Membership membership = group.getMembership();
         boolean isSuperseded = heartbeat.hasJoined()
                 && !group.isRebuilding()
@@ -59,6 +61,16 @@ public final class NodeAdmission {
             supervisor.dismissProcess(sender);
         }
         return isSuperseded;
+    }
+
+    /** A directory from after a restored backup is ahead of the metadata too, so only a listed member is believed. */
+    private boolean mayRepairMetadata(Heartbeat heartbeat, Group group) {
+        Membership listed = group.getMembership();
+        String nodeId = heartbeat.nodeId();
+        boolean isListed = listed.hasDisk(nodeId, heartbeat.diskId())
+                || listed.hasDisk(nodeId, 0)
+                || (listed.hasMember(nodeId) && heartbeat.hasJoined());
+        return group.isRebuilding() || (isListed && !state.appointments.isAbandoned(heartbeat));
     }
 
     /** Returns the node's group, or null if the node is refused, is in no group, or the cluster is not initialized. */
@@ -146,9 +158,9 @@ public final class NodeAdmission {
     private String findDirectoryProblem(Heartbeat heartbeat, @Nullable Group group) {
         Group diskGroup = state.findGroupOfDisk(heartbeat);
         if (diskGroup == null) {
-            return state.isRemoved(heartbeat.groupId())
-                    ? "but is not a member of that group, which was removed"
-                    : "but another group has that number or one of its node IDs";
+            return discovery.describeAbsence(heartbeat);
+        } else if (state.appointments.isAbandoned(heartbeat)) {
+            return "but it was written after a restored backup, in term=" + heartbeat.lastTerm();
         } else if (!diskGroup.equals(group)) {
             return "but is not a member of that group";
         }

@@ -207,7 +207,9 @@ public final class MoveTracker {
             return;
         }
         highestMoveId = Math.max(highestMoveId, report.highestMoveId());
-        state.learnShardRoute(report.route());
+        if (report.isServed() || !hasOtherKnownOwner(shard, group)) {
+            state.learnShardRoute(report.route());
+        }
         if (report.isServed() && report.route().equals(shard.getRoute())) {
             shard.setActivatedGeneration(shard.getRoute().generation());
             state.recoveryRecords.learnLostRanges(shard.id, report.lostRanges());
@@ -232,6 +234,12 @@ public final class MoveTracker {
                 endUnreportedMove(shard, move);
             }
         }
+    }
+
+    /** Such an owner reports its own handoff, whereas a third group may remember moves that a restore has undone. */
+    private boolean hasOtherKnownOwner(Shard shard, Group reporter) {
+        Group owner = state.getGroups().get(shard.getRoute().groupId());
+        return owner != null && !owner.isRebuilding() && !owner.equals(reporter);
     }
 
     private void handleProgress(Shard shard, MoveProgress progress) {

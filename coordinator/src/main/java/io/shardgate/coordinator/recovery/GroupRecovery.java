@@ -245,7 +245,7 @@ public final class GroupRecovery {
                 && answers.size()
                         >= Math.max(2, other.listNodes(Node::isRunning).size())
                 && answers.stream().allMatch(answer -> answer.holdings().term() == other.getAllocatedTerm())
-                && state.recoveryRecords.listAppointments(other).stream()
+                && state.appointments.listAppointments(other).stream()
                         .noneMatch(appointment -> appointment.term() == other.getAllocatedTerm())
                 && recoveries.getRecovery(other).consent.abandonedMemberIds().containsAll(listAbsentMemberIds(other));
     }
@@ -351,6 +351,17 @@ public final class GroupRecovery {
                 || group.getMoves().stream().anyMatch(move -> move.getPlan().shardId() == shardId);
     }
 
+    /**
+     * Returns the clock's bound, raised by whole skips until it is one skip above {@code highestSequence}. The result always depends
+     * on the clock, so two restores of one backup continue at different sequences.
+     */
+    private long computeNextSequence(long highestSequence) {
+        long clockSequence = context.getWallClockSeconds() * MAX_SEQUENCES_PER_SECOND;
+        long minSequence = highestSequence + SKIPPED_SEQUENCE_COUNT;
+        return Math.max(
+                clockSequence, minSequence + Math.floorMod(clockSequence - minSequence, SKIPPED_SEQUENCE_COUNT));
+    }
+
     private RecoveredStore createStore(RecoveryPlan plan, KeptShard kept) {
         int shardId = kept.route().shardId();
         ShardCopy copy = kept.copy();
@@ -361,9 +372,7 @@ public final class GroupRecovery {
                 : Math.max(
                         copy.committedSequence(),
                         lostRanges.isEmpty() ? 0 : lostRanges.getLast().last() + 1);
-        long nextSequence = Math.max(
-                plan.findHighestSequence(shardId) + SKIPPED_SEQUENCE_COUNT,
-                context.getWallClockMillis() / 1000 * MAX_SEQUENCES_PER_SECOND);
+        long nextSequence = computeNextSequence(plan.findHighestSequence(shardId));
         lostRanges.add(new SequenceRange(certainSequence + 1, sequence + 1, nextSequence - 1));
         return new RecoveredStore(
                 kept.route(), copy == null ? -plan.primary.holdings().term() : copy.storeMoveId(), lostRanges);

@@ -92,7 +92,7 @@ final class HoldingsSurvey {
                     node.sendMessage(new HoldingsRequest(
                             surveyId,
                             isCandidate,
-                            isCandidate ? state.recoveryRecords.listAppointments(each) : List.of()));
+                            isCandidate ? state.appointments.listAppointments(each) : List.of()));
                 }
             }
         }

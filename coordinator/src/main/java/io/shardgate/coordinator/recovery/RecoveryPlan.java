@@ -71,7 +71,7 @@ final class RecoveryPlan {
         this.primariesByGroupId = primariesByGroupId;
         this.candidates = survey.listAnswers(group.listMemberIds());
         this.primary = requireNonNull(primariesByGroupId.get(group.id));
-        if (state.recoveryRecords.listAppointments(group).isEmpty()) {
+        if (state.appointments.listAppointments(group).isEmpty()) {
             // The records of moves may be lost as well, so any group may have received a shard.
             state.getGroups().keySet().forEach(this::requireGroupState);
         }
@@ -156,7 +156,7 @@ final class RecoveryPlan {
         }
         ShardRoute newRoute = new ShardRoute(
                 shard.id,
-                route.generation() + GENERATION_STEP,
+                Math.max(route.generation() + GENERATION_STEP, state.getRecord().minRecoveredGeneration()),
                 chooseOwner(shard.id, isOwnerRecovering ? owner : primary).id);
         routesByShardId.put(shard.id, newRoute);
         if (newRoute.groupId() == group.id) {

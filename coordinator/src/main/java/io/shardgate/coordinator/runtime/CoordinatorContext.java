@@ -48,6 +48,10 @@ public final class CoordinatorContext {
         return environment.getWallClockMillis();
     }
 
+    public long getWallClockSeconds() {
+        return MILLISECONDS.toSeconds(getWallClockMillis());
+    }
+
     /** Returns a positive random number. */
     public long createRandomId() {
         return environment.getRandom().nextLong(1, Long.MAX_VALUE);

@@ -35,6 +35,7 @@ public final class ClusterState {
     private final NavigableMap<Integer, Group> groups = new TreeMap<>();
     private final List<Shard> shards = new ArrayList<>();
     public final RecoveryRecords recoveryRecords;
+    public final AppointmentHistory appointments;
     public final PrimaryPins primaryPins;
     public final ShardPins shardPins;
     public final RequestLog requestLog;
@@ -54,6 +55,7 @@ public final class ClusterState {
         this.pools = stored.pools();
         this.durableCatalog = pools.catalog();
         this.recoveryRecords = new RecoveryRecords(context.writer, stored);
+        this.appointments = new AppointmentHistory(context, stored.appointments());
         this.primaryPins = new PrimaryPins(context.writer, stored.primaryPins());
         this.requestLog = new RequestLog(context.writer, stored.requests());
         this.shardPins = new ShardPins(context.writer, stored.shardPins());

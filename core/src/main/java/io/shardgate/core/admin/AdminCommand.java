@@ -94,6 +94,13 @@ public sealed interface AdminCommand {
         }
     }
 
+    /**
+     * Declares that the cluster was restored from a backup, while no member runs. Every group then starts with a forced recovery,
+     * so that no sequence of the abandoned history is used again.
+     */
+    @Tag(31)
+    record RestoreCluster() implements AdminCommand {}
+
     /** Returns {@link AdminResult.Recovery}, and changes nothing. */
     @Tag(30)
     record PreviewRecovery(@Tag(1) int groupId) implements AdminCommand {}

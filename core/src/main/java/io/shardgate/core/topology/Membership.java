@@ -68,6 +68,22 @@ public record Membership(
                                 >= other.members.get(position).listVersion());
     }
 
+    /** Returns this list as one in which every position has changed in {@code newVersion}. */
+    public Membership withVersion(long newVersion) {
+        return new Membership(
+                newVersion,
+                members.stream()
+                        .map(member -> new Member(
+                                member.nodeId(),
+                                member.address(),
+                                member.incarnation(),
+                                member.diskId(),
+                                newVersion,
+                                member.location()))
+                        .toList(),
+                groupIdentity);
+    }
+
     /** Returns the list of version {@code member.listVersion()} that has {@code member} in {@code position}. */
     public Membership withMember(int position, Member member) {
         if (member.listVersion() <= version) {

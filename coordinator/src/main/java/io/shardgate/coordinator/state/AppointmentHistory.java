@@ -1,0 +1,139 @@
+package io.shardgate.coordinator.state;
+
+import io.shardgate.coordinator.metadata.AppointmentsRecord;
+import io.shardgate.coordinator.metadata.AppointmentsRecord.TermRange;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.RecoveryMessage.Appointment;
+import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.LogPosition;
+import io.shardgate.core.topology.Membership;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The terms that each group has appointed and skipped. The former tell which entries of an old log a later term replaced, and
+ * the latter which data directories belong to a history that a restore has abandoned.
+ */
+public final class AppointmentHistory {
+    /** A record is rewritten with each appointment, so it passes this many to an archive page when it has twice as many. */
+    private static final int ARCHIVE_PAGE_SIZE = 128;
+    /** No log has this term, so a chain of appointments ends here without a result. */
+    private static final LogPosition UNKNOWN_LOG_END = new LogPosition(-1, 0);
+
+    private final CoordinatorContext context;
+    private final Map<Integer, AppointmentsRecord> recordsByGroupId = new HashMap<>();
+    private final Map<Integer, List<AppointmentsRecord>> archivePagesByGroupId = new HashMap<>();
+
+    AppointmentHistory(CoordinatorContext context, List<AppointmentsRecord> storedRecords) {
+        this.context = context;
+        storedRecords.forEach(this::indexRecord);
+    }
+
+    /** The appointment must not be sent before this write is durable. */
+    public void recordAppointment(Group group, Appointment appointment) {
+        AppointmentsRecord current = getRecord(group.id, group.getMembership());
+        List<Appointment> appointments = appendElement(current.appointments(), appointment);
+        if (appointments.size() >= 2 * ARCHIVE_PAGE_SIZE) {
+            saveRecord(current.createArchivePage(appointments.subList(0, ARCHIVE_PAGE_SIZE)));
+            appointments = appointments.subList(ARCHIVE_PAGE_SIZE, appointments.size());
+        }
+        saveRecord(current.withAppointments(appointments));
+    }
+
+    /** Begins the chain again at the term of a healthy group, if the metadata has lost that appointment. */
+    public void learnAppointment(Group group) {
+        if (getLastAppointedTerm(group) < group.getAllocatedTerm() && group.isHealthy()) {
+            recordAppointment(group, new Appointment(group.getAllocatedTerm(), UNKNOWN_LOG_END, false));
+        }
+    }
+
+    /** Returns an empty list if a primary of a later term is known, which shows that metadata was lost. */
+    public List<Appointment> listAppointments(Group group) {
+        GroupRoute route = group.getRoute();
+        return route != null && route.term() > getLastAppointedTerm(group)
+                ? List.of()
+                : listStoredAppointments(group.id, group.getMembership());
+    }
+
+    /** Lists the appointments of a group that may have been removed, oldest first. */
+    public List<Appointment> listStoredAppointments(int groupId, Membership membership) {
+        // A failover between the writes of a page and of the shortened record leaves appointments in both.
+        Map<Long, Appointment> appointmentsByTerm = new TreeMap<>();
+        appendElement(archivePagesByGroupId.getOrDefault(groupId, List.of()), getRecord(groupId, membership)).stream()
+                .filter(stored -> stored.groupIdentity() == membership.groupIdentity())
+                .flatMap(stored -> stored.appointments().stream())
+                .forEach(appointment -> appointmentsByTerm.put(appointment.term(), appointment));
+        return List.copyOf(appointmentsByTerm.values());
+    }
+
+    /**
+     * Returns the next term of {@code group}. If all of its members have restarted, the cluster may have been restored from a
+     * backup, and the following terms used already. The term then advances to the clock, and the skipped ones are stored.
+     */
+    public long reserveNextTerm(Group group) {
+        long nextTerm = group.getAllocatedTerm() + 1;
+        long clockTerm = context.getWallClockSeconds();
+        if (clockTerm <= nextTerm
+                || group.getRoute() == null
+                || !group.listNodes(Node::isVerified).isEmpty()) {
+            return nextTerm;
+        }
+        // Metadata that is behind a member cannot tell that no absent member has a skipped term.
+        long appointedTerm = getLastAppointedTerm(group);
+        if (appointedTerm > 0
+                && group.listNodes(
+                                node -> node.isActive() && node.getHeartbeat().lastTerm() > appointedTerm)
+                        .isEmpty()) {
+            AppointmentsRecord current = getRecord(group.id, group.getMembership());
+            saveRecord(current.withSkippedTerms(
+                    appendElement(current.skippedTerms(), new TermRange(nextTerm, clockTerm - 1))));
+        }
+        return clockTerm;
+    }
+
+    /** Returns whether the sender's log ends in a skipped term, and was therefore written after a restored backup. */
+    public boolean isAbandoned(Heartbeat heartbeat) {
+        Membership membership = heartbeat.membership();
+        return membership != null
+                && getRecord(heartbeat.groupId(), membership).skippedTerms().stream()
+                        .anyMatch(
+                                range -> range.first() <= heartbeat.lastTerm() && heartbeat.lastTerm() <= range.last());
+    }
+
+    private long getLastAppointedTerm(Group group) {
+        List<Appointment> appointments =
+                getRecord(group.id, group.getMembership()).appointments();
+        return appointments.isEmpty() ? 0 : appointments.getLast().term();
+    }
+
+    private AppointmentsRecord getRecord(int groupId, Membership membership) {
+        AppointmentsRecord stored = recordsByGroupId.get(groupId);
+        return stored != null && stored.groupIdentity() == membership.groupIdentity()
+                ? stored
+                : new AppointmentsRecord(groupId, membership.groupIdentity(), List.of(), List.of(), false);
+    }
+
+    private void saveRecord(AppointmentsRecord changed) {
+        indexRecord(changed);
+        context.writer.putEntry(changed);
+    }
+
+    private void indexRecord(AppointmentsRecord stored) {
+        if (stored.isArchivePage()) {
+            archivePagesByGroupId
+                    .computeIfAbsent(stored.groupId(), _ -> new ArrayList<>())
+                    .add(stored);
+        } else {
+            recordsByGroupId.put(stored.groupId(), stored);
+        }
+    }
+
+    private static <T> List<T> appendElement(List<T> elements, T element) {
+        return Stream.concat(elements.stream(), Stream.of(element)).toList();
+    }
+}

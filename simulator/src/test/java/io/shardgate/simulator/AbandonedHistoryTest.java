@@ -1,0 +1,213 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.storage.log.ControlEntry.Activate;
+import io.shardgate.storage.log.ControlEntry.Handoff;
+import io.shardgate.storage.log.ControlEntry.MoveInBegin;
+import io.shardgate.storage.log.ControlEntry.MoveInPrepare;
+import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The directories, tokens and key versions from between a backup and its restore have no effect on the restored cluster. */
+class AbandonedHistoryTest extends BackupFixture {
+    private int writeCount;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberThatJoinedAfterTheBackupIsRefused(boolean startsFirst) {
+        StorageHost laterMember = replaceMember();
+        stopServers();
+        restoreFiles(backup);
+        if (startsFirst) {
+            cluster.getCoordinators().forEach(Host::startProcess);
+            laterMember.startProcess();
+            runForSeconds(5);
+        }
+        startServers();
+
+        assertHostsChangeNothing(List.of(laterMember));
+        assertThat(laterMember.getStatus().hasJoined()).isFalse();
+    }
+
+    @Test
+    void laterDirectoryOfAListedMemberIsRefused() {
+        StorageHost member = cluster.getGroupHosts(0).getLast();
+        stopServers();
+        DiskImage laterImage = member.getImage().createCopy();
+        restoreFiles(backup);
+        startServers();
+        member.replaceImage(laterImage);
+        runForSeconds(3);
+
+        assertHostsChangeNothing(List.of(member));
+        assertThat(cluster.fetchStatus().groups().getFirst().problem()).contains("written after a restored backup");
+    }
+
+    @Test
+    void groupThatWasAddedAfterTheBackupIsRefused() {
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        stopServers();
+        restoreFiles(backup);
+        startServers();
+
+        assertHostsChangeNothing(laterHosts);
+        assertThat(cluster.fetchStatus().groups()).hasSize(3);
+    }
+
+    @Test
+    void emptyLaterGroupDoesNotRepeatTheUndoneMoves() {
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        moveShard(1);
+        runForSeconds(3);
+        stopServers();
+        restoreFiles(backup);
+        startServers();
+
+        assertHostsChangeNothing(laterHosts);
+    }
+
+    @Test
+    void declaredRestoreOutranksLaterDirectoriesWhenTheCoordinatorsAreRebuilt() {
+        StorageHost laterMember = replaceMember();
+        List<StorageHost> laterHosts = addGroup();
+        List.of(1, 2, 3).forEach(this::moveShard);
+        runDeclaredRestore(backup);
+        assertThat(runCommand("SET", KEY, "new")).isEqualTo("OK");
+
+        stopServers();
+        cluster.getMetadata().restoreContents(Map.of());
+        laterMember.startProcess();
+        laterHosts.forEach(Host::startProcess);
+        startServers();
+
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isZero();
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    @Test
+    void declaredRestoreRefusesLostTokensAndReusesNoKeyVersion() {
+        assertRestoreSkipsLostWrite(backup);
+    }
+
+    @Test
+    void repeatedRestoresOfARecoveredClusterReuseNoKeyVersion() {
+        runDeclaredRestore(backup);
+        Backup recoveredBackup = takeBackup();
+        runDeclaredRestore(recoveredBackup);
+
+        assertRestoreSkipsLostWrite(recoveredBackup);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            classes = {
+                MoveInPrepare.class,
+                MoveInBegin.class,
+                Handoff.class,
+                HandoffNotice.class,
+                Activate.class,
+                MoveOutEnd.class
+            })
+    void declaredRestoreKeepsTheTokensAndKeyVersionsOfABackupFromDuringAMove(Class<?> moveStep) {
+        String token = writeValue("kept");
+        String version = fetchVersion();
+        boolean[] isReached = {false};
+        cluster.getNetwork().addObserver(envelope -> isReached[0] = isReached[0] || envelope.hasContent(moveStep));
+        cluster.getAdmin().sendCommand(new AdminCommand.MoveShard(0, 1), Durations.SECOND, _ -> {});
+        assertThat(context.scheduler().runUntil(() -> isReached[0], SimulatedCluster.LIVENESS_TIMEOUT_NANOS))
+                .isTrue();
+
+        runDeclaredRestore(takeBackup());
+
+        assertThat(fetchReply("SESSION", token, "GET", KEY).getElement(1).getText())
+                .isEqualTo("kept");
+        assertThat(fetchVersion()).isEqualTo(version);
+        moveShard(2);
+    }
+
+    @Test
+    void restoreCannotBeDeclaredWhileAMemberRuns() {
+        assertThat(cluster.runCommand(new AdminCommand.RestoreCluster(), AdminResult.Failed.class)
+                        .reason())
+                .contains("before any member starts");
+    }
+
+    private void assertRestoreSkipsLostWrite(Backup restored) {
+        String lostToken = writeValue("lost");
+        String lostVersion = fetchVersion();
+
+        runDeclaredRestore(restored);
+
+        assertThat(runCommand("GET", KEY)).isEqualTo("saved");
+        for (int index = 0; index < 5; index++) {
+            writeValue("new");
+            assertThat(fetchVersion()).isNotEqualTo(lostVersion);
+            assertThat(fetchReply("SESSION", lostToken, "GET", KEY).toString()).contains("BADTOKEN");
+        }
+    }
+
+    private void assertHostsChangeNothing(List<StorageHost> laterHosts) {
+        assertThat(runCommand("GET", KEY)).isEqualTo("saved");
+        assertThat(runCommand("SET", KEY, "new")).isEqualTo("OK");
+
+        laterHosts.forEach(Host::startProcess);
+        runForSeconds(10);
+
+        assertThat(cluster.listStorageHosts()).allMatch(Host::isRunning);
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isZero();
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    private void runDeclaredRestore(Backup restored) {
+        stopServers();
+        restoreFiles(restored);
+        cluster.getCoordinators().forEach(Host::startProcess);
+        cluster.runCommand(new AdminCommand.RestoreCluster(), AdminResult.Done.class);
+        startServers();
+    }
+
+    private StorageHost replaceMember() {
+        String formerId = cluster.getGroupHosts(0).getLast().getNodeId();
+        StorageHost host = cluster.addStorageHost(0);
+        host.startProcess();
+        cluster.runCommand(new AdminCommand.ReplaceNode(formerId, host.getNodeId(), false), AdminResult.Done.class);
+        return host;
+    }
+
+    private List<StorageHost> addGroup() {
+        List<StorageHost> hosts =
+                Stream.generate(() -> cluster.addStorageHost(2)).limit(3).toList();
+        hosts.forEach(Host::startProcess);
+        cluster.runCommand(
+                new AdminCommand.AddGroup(hosts.stream().map(Host::getNodeId).toList(), false),
+                AdminResult.GroupAdded.class);
+        return hosts;
+    }
+
+    /** Returns the token of the write. */
+    private String writeValue(String value) {
+        return fetchReply("SESSION", "NEW", "REQID", "write-" + writeCount++, "SET", KEY, value)
+                .getElement(0)
+                .getText();
+    }
+
+    private String fetchVersion() {
+        return fetchReply("KEYVERSION", KEY).toString();
+    }
+}
