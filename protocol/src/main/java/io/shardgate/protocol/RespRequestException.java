@@ -9,17 +9,24 @@ public final class RespRequestException extends Exception {
     private final String errorText;
     private final boolean isFatal;
     private final boolean isDiscarding;
+    private final boolean isRepeated;
     private final transient List<byte[]> leadingArguments;
 
     RespRequestException(String errorText, boolean isFatal) {
-        this(errorText, isFatal, false, List.of());
+        this(errorText, isFatal, false, false, List.of());
     }
 
-    RespRequestException(String errorText, boolean isFatal, boolean isDiscarding, List<byte[]> leadingArguments) {
+    RespRequestException(
+            String errorText,
+            boolean isFatal,
+            boolean isDiscarding,
+            boolean isRepeated,
+            List<byte[]> leadingArguments) {
         super(errorText, null, false, false);
         this.errorText = errorText;
         this.isFatal = isFatal;
         this.isDiscarding = isDiscarding;
+        this.isRepeated = isRepeated;
         this.leadingArguments = leadingArguments;
     }
 
@@ -48,5 +55,10 @@ public final class RespRequestException extends Exception {
     /** Returns whether the parser can continue after the frame. */
     public boolean isDiscarding() {
         return isDiscarding;
+    }
+
+    /** Returns whether the frame was already being discarded, so that an earlier error is its reply. */
+    public boolean isRepeated() {
+        return isRepeated;
     }
 }

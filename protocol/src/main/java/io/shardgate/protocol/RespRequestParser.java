@@ -98,10 +98,11 @@ public final class RespRequestParser {
     private RespRequestException discardRequest(String errorText, boolean isFatal) {
         List<byte[]> leadingArguments =
                 isDiscarding ? List.of() : List.of(Arrays.copyOf(arguments, Math.min(argumentCount, 2)));
+        boolean isRepeated = isDiscarding;
         isDiscarding = true;
         arguments = NO_ARGUMENTS;
         content = NO_BYTES;
-        return new RespRequestException(errorText, isFatal, true, leadingArguments);
+        return new RespRequestException(errorText, isFatal, true, isRepeated, leadingArguments);
     }
 
     private byte[][] parseElement(ByteBuf input) throws RespRequestException {

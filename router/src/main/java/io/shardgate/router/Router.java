@@ -63,21 +63,29 @@ public final class Router implements StateMachine {
     private final CallMonitor monitor;
     private final PoolRefresher poolRefresher;
     private final TrafficReporter trafficReporter;
-    private final StallDetector stallDetector = new StallDetector();
+    private final StallDetector stallDetector;
+    private final ErrorFloors errorFloors;
     private final PipelineWindow pipelineWindow = new PipelineWindow();
     private final SequenceFloors sequenceFloors = new SequenceFloors();
     private boolean isIgnoringMapUpdates;
     private boolean hasLoggedForeignCluster;
 
     public Router(Environment environment, RouterSettings settings) {
+        this(environment, settings, new ErrorFloors());
+    }
+
+    /** The routers of one process share {@code errorFloors}. */
+    public Router(Environment environment, RouterSettings settings, ErrorFloors errorFloors) {
+        this.errorFloors = errorFloors;
         this.environment = environment;
         this.settings = settings;
+        stallDetector = new StallDetector(environment);
         routes = new RoutingTable(environment);
         subscription =
                 new MapSubscription(environment, settings.coordinatorAddresses(), routes, this::scheduleContactCheck);
         contact = new ClusterContact(environment, routes, subscription);
         reachability = new ReachabilityReporter(environment, routes, subscription, stallDetector);
-        dispatcher = new CallDispatcher(environment, settings, routes, stallDetector, reachability);
+        dispatcher = new CallDispatcher(environment, settings, routes, reachability);
         responses = new ResponseHandler(routes, dispatcher);
         monitor = new CallMonitor(environment, routes, dispatcher);
         poolRefresher = new PoolRefresher(environment, routes, dispatcher, monitor);
@@ -148,6 +156,10 @@ public final class Router implements StateMachine {
 
     public ReplySizeEstimator getReplySizes() {
         return dispatcher.getReplySizes();
+    }
+
+    public ErrorFloors getErrorFloors() {
+        return errorFloors;
     }
 
     public SequenceFloors getSequenceFloors() {

@@ -3,6 +3,8 @@ package io.shardgate.router;
 import io.shardgate.protocol.Slots;
 import io.shardgate.router.dispatch.CallResult;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The highest sequence that a router's ordered connections have been shown in each slot of each pool.
@@ -12,7 +14,18 @@ import java.util.Arrays;
  * because a table for each would outgrow the heap.
  */
 public final class SequenceFloors {
+    /** The floors that a scan of all keys has set for every slot of a shard. */
+    private final Map<Integer, Long> floorsByShardId = new HashMap<>();
+
     private long[] floors = {};
+
+    public long getShardFloor(int shardId) {
+        return floorsByShardId.isEmpty() ? 0 : floorsByShardId.getOrDefault(shardId, 0L);
+    }
+
+    public void raiseShardFloor(int shardId, long sequence) {
+        floorsByShardId.merge(shardId, sequence, Math::max);
+    }
 
     public long getFloor(int slot) {
         return slot >= floors.length ? 0 : floors[slot];
@@ -20,6 +33,7 @@ public final class SequenceFloors {
 
     /** Raises each floor to that of {@code other}. */
     public void addFloors(SequenceFloors other) {
+        other.floorsByShardId.forEach(this::raiseShardFloor);
         if (floors.length < other.floors.length) {
             floors = Arrays.copyOf(floors, other.floors.length);
         }

@@ -2,6 +2,7 @@ package io.shardgate.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.router.ErrorFloors;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterHeartbeats;
 import io.shardgate.router.server.RespServer;
@@ -48,14 +49,15 @@ public final class RouterProcess extends ServerProcess {
     @Override
     void startComponents(HttpServer httpServer) {
         List<RouterLoop> loops = new ArrayList<>();
+        ErrorFloors errorFloors = new ErrorFloors();
         for (int index = 0; index < settings.eventLoopCount(); index++) {
             String name = "router-" + index;
             NettyEnvironment environment = settings.eventLoopCount() == 1
                     ? createEnvironment(name, Service.STORAGE)
                     : createEnvironment(name, Service.STORAGE, "event_loop", name);
             environment.prioritizeThreads();
-            Router router =
-                    environment.startStateMachine(() -> new Router(environment, settings.createRouterSettings()));
+            Router router = environment.startStateMachine(
+                    () -> new Router(environment, settings.createRouterSettings(), errorFloors));
             loops.add(new RouterLoop(environment, router));
         }
         respServer = addResource(

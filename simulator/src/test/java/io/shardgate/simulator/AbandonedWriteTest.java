@@ -3,11 +3,13 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +92,46 @@ class AbandonedWriteTest {
         scenario.runForMillis(200);
         connection.closeConnection();
         assertThat(readSettledValue()).isEqualTo("0");
+    }
+
+    @Test
+    void dropsAWriteBehindAWriteThatWaitedForAPausedPrimary() {
+        scenario.getPrimary(0).setPaused(true);
+        connection.sendCommand(
+                List.of("SESSION", "NEW", "REQID", "order-1", "HSET", "inventory", "shield", "1"), replies::add);
+        sendWrite();
+        scenario.runForMillis(600);
+        connection.closeConnection();
+        assertThat(readSettledValue()).isEqualTo("0");
+        assertThat(scenario.runCommand("HGET", "inventory", "shield").getText()).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void runsAWriteThatWasDelayedBetweenRouterAndNodeOnlyForAConnectedClient(boolean isClosed, String expectedValue) {
+        Fault delay = scenario.network.holdMessages(Scenario.hasType(DataRequest.class));
+        sendWrite();
+        scenario.runForMillis(600);
+        if (isClosed) {
+            connection.closeConnection();
+        }
+        scenario.runForMillis(50);
+        delay.endFault();
+        assertThat(readSettledValue()).isEqualTo(expectedValue);
+    }
+
+    /** The router must run this write: it sees the same input as from a client that writes and closes without waiting. */
+    @Test
+    @ExpectedFailure("the newer value")
+    void keepsANewerValueAfterAShortPauseOfTheRouter() {
+        firstRouter.setPaused(true);
+        sendWrite();
+        connection.closeConnection();
+        scenario.runForMillis(100);
+        assertThat(scenario.runCommand("HSET", "inventory", "sword", "2").isError())
+                .isFalse();
+        firstRouter.setPaused(false);
+        assertThat(readSettledValue()).as("the newer value").isEqualTo("2");
     }
 
     private Host getHost(String role) {

@@ -12,6 +12,7 @@ import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,24 @@ class ErrorSequenceTest {
         assertThat(scenario.runCommand("SESSION", "NEW", "GET", "k").getText())
                 .startsWith("WRONGTYPE")
                 .doesNotContain("token=");
+    }
+
+    /** Neither the other router nor the lagging follower has seen the error. */
+    @Test
+    @ExpectedFailure("the type after the error")
+    void sessionThatDiscardsTheRaisedTokenReadsNoOlderValueOnAnotherRouter() {
+        assertThat(scenario.runCommand("SESSION", token, "REQID", "b", "INCR", "k")
+                        .getText())
+                .startsWith("WRONGTYPE");
+        RouterConnection connection =
+                new RouterConnection(scenario.cluster.getRouters().getLast());
+        for (int index = 0; index < 50; index++) {
+            Reply reply = scenario.awaitResult(
+                    callback -> connection.sendCommand(List.of("SESSION", token, "TYPE", "k"), callback));
+            assertThat(reply.getElement(1).getText())
+                    .as("the type after the error")
+                    .isEqualTo("hash");
+        }
     }
 
     private Reply runCall(String sequence, String requestId, String commandName) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the fields of {@link RecordCodec} directly in a buffer, without allocating a stream. The tag of a scalar
- * field is from 1 to 15, so that its key is one byte. A reader returns the zero value unless its field is the next one.
+ * field is normally from 1 to 15, so that its key is one byte. A reader returns the zero value unless its field is the next one.
  */
 public final class DirectFields {
     private static final byte[] NO_BYTES = {};
@@ -31,6 +31,23 @@ public final class DirectFields {
 
     public static long readLong(ByteBuf input, int tag) {
         return CodedInputStream.decodeZigZag64(readKeyAndVarint(input, createKey(tag, WIRETYPE_VARINT), 0));
+    }
+
+    /** Like {@link #writeLong}, for a tag above 15. */
+    public static void writeHighTagLong(ByteBuf output, int tag, long value) {
+        if (value != 0) {
+            Varints.writeUnsigned(output, createKey(tag, WIRETYPE_VARINT));
+            Varints.writeUnsigned(output, CodedOutputStream.encodeZigZag64(value));
+        }
+    }
+
+    public static long readHighTagLong(ByteBuf input, int tag) {
+        int startIndex = input.readerIndex();
+        if (Varints.readUnsigned(input) == createKey(tag, WIRETYPE_VARINT)) {
+            return CodedInputStream.decodeZigZag64(Varints.readUnsigned(input));
+        }
+        input.readerIndex(startIndex);
+        return 0;
     }
 
     public static int readInt(ByteBuf input, int tag) {

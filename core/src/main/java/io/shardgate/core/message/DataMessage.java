@@ -21,6 +21,7 @@ public sealed interface DataMessage extends Message {
      * @param flowId equal for the requests of one client and traffic class, on every router. Queues are fair between flows
      * @param timeoutMillis for how long after its arrival anyone waits for the request, or 0 without a limit
      * @param requestTimeoutMillis the router's {@code --request-timeout} for a read, or 0. It limits the read's execution
+     * @param watchAgeMillis the time since the first {@code WATCH} of a transaction, or 0 without one
      */
     @Tag(1)
     record DataRequest(
@@ -38,9 +39,10 @@ public sealed interface DataMessage extends Message {
             @Tag(12) boolean isPlainWrite,
             @Tag(13) int flowId,
             @Tag(14) int timeoutMillis,
-            @Tag(15) int requestTimeoutMillis)
+            @Tag(15) int requestTimeoutMillis,
+            @Tag(16) long watchAgeMillis)
             implements DataMessage {
-        /** Creates a request without the router's request timeout. */
+        /** Creates a request without the router's request timeout and without watched keys. */
         public DataRequest(
                 long callId,
                 long clusterId,
@@ -71,6 +73,7 @@ public sealed interface DataMessage extends Message {
                     isPlainWrite,
                     flowId,
                     timeoutMillis,
+                    0,
                     0);
         }
 
@@ -186,7 +189,7 @@ public sealed interface DataMessage extends Message {
         /** The node's store of the shard is damaged, or no follower could rebuild it. Try another member. */
         @Tag(12)
         DAMAGED,
-        /** The plain write may have waited through a stall of the node. Send it again unless its client has left. */
+        /** The plain write may have waited through a stall since its send. Send it again unless its client has left. */
         @Tag(13)
         STALLED,
         /** The group lacks the disk space for the write, whose request ID stays unused. The client gets NOSPACE at once. */

@@ -5,6 +5,7 @@ import static io.shardgate.core.codec.DirectFields.readByteArrays;
 import static io.shardgate.core.codec.DirectFields.readBytes;
 import static io.shardgate.core.codec.DirectFields.readChunk;
 import static io.shardgate.core.codec.DirectFields.readEnd;
+import static io.shardgate.core.codec.DirectFields.readHighTagLong;
 import static io.shardgate.core.codec.DirectFields.readInt;
 import static io.shardgate.core.codec.DirectFields.readLong;
 import static io.shardgate.core.codec.DirectFields.readNullableBytes;
@@ -15,6 +16,7 @@ import static io.shardgate.core.codec.DirectFields.writeBoolean;
 import static io.shardgate.core.codec.DirectFields.writeBytes;
 import static io.shardgate.core.codec.DirectFields.writeChunk;
 import static io.shardgate.core.codec.DirectFields.writeEnd;
+import static io.shardgate.core.codec.DirectFields.writeHighTagLong;
 import static io.shardgate.core.codec.DirectFields.writeLong;
 import static io.shardgate.core.codec.DirectFields.writeNullableBytes;
 import static io.shardgate.core.codec.DirectFields.writeStart;
@@ -119,6 +121,7 @@ final class RequestPathCodecs {
         writeLong(output, 13, request.flowId());
         writeLong(output, 14, request.timeoutMillis());
         writeLong(output, 15, request.requestTimeoutMillis());
+        writeHighTagLong(output, 16, request.watchAgeMillis());
         writeEnd(output, DATA_REQUEST);
     }
 
@@ -138,7 +141,8 @@ final class RequestPathCodecs {
                 readBoolean(input, 12),
                 readInt(input, 13),
                 readInt(input, 14),
-                readInt(input, 15));
+                readInt(input, 15),
+                readHighTagLong(input, 16));
     }
 
     private static void writeReply(ByteBuf output, DataReply reply) {

@@ -16,13 +16,28 @@ public final class StallDetector {
     /** This exceeds the longest tick interval, which is 300 ms on an idle storage node. */
     public static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(450);
 
-    /** The time in which the thread is assumed to accept the connections and read the input that a stall has queued. */
+    /** The shortest time in which the thread is assumed to read the input that a stall has queued. */
     private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(300);
 
+    /** One poll of an event loop returns at least 1,024 ready sockets, so this many reach all sockets of a process. */
+    private static final int CATCH_UP_POLL_COUNT = 16;
+
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
+    private final Environment environment;
     private long lastTickNanos;
     private long stallEndNanos;
+    private long catchUpNanos;
     private int stallCount;
+
+    /** The number of stalls after which the thread has polled all of its sockets. */
+    private int polledStallCount;
+
     private boolean hasTicked;
+
+    public StallDetector(Environment environment) {
+        this.environment = environment;
+    }
 
     public void recordTick(long nowNanos) {
         detectStall(nowNanos);
@@ -34,7 +49,12 @@ public final class StallDetector {
     public boolean mayPrecedeStall(long readNanos, long nowNanos) {
         // After a stall, the sockets may be read before the overdue tick runs.
         detectStall(nowNanos);
-        return stallCount > 0 && readNanos - stallEndNanos < CATCH_UP_NANOS;
+        return polledStallCount < stallCount || (stallCount > 0 && readNanos - stallEndNanos < catchUpNanos);
+    }
+
+    /** Runs {@code task} once the thread has read from each socket that has input now, however long that takes. */
+    public void runAfterPollingSockets(Runnable task) {
+        runAfterPolls(CATCH_UP_POLL_COUNT, task);
     }
 
     /** Returns whether a stall has ended after {@code startNanos}. */
@@ -47,18 +67,22 @@ public final class StallDetector {
         return stallCount;
     }
 
-    /** Returns when the last stall was detected. */
-    public long getStallEndNanos() {
-        return stallEndNanos;
-    }
-
     private void detectStall(long nowNanos) {
         if (hasTicked && nowNanos - lastTickNanos >= MIN_STALL_NANOS) {
             LOGGER.warn(
                     "The event loop ran no tick for stallMillis={}", NANOSECONDS.toMillis(nowNanos - lastTickNanos));
             stallCount++;
             stallEndNanos = nowNanos;
+            runAfterPollingSockets(() -> {
+                polledStallCount++;
+                catchUpNanos = Math.max(CATCH_UP_NANOS, environment.getNanoTime() - stallEndNanos);
+            });
             lastTickNanos = nowNanos;
         }
+    }
+
+    /** An event loop polls its sockets between the start of a timer and its task. */
+    private void runAfterPolls(int pollCount, Runnable task) {
+        environment.scheduleTask(POLL_INTERVAL_NANOS, pollCount == 1 ? task : () -> runAfterPolls(pollCount - 1, task));
     }
 }

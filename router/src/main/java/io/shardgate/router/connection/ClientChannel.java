@@ -55,6 +55,11 @@ public interface ClientChannel {
         return 0;
     }
 
+    /** Returns the number of received bytes up to the end of the last command that was passed to the connection. */
+    default long getParsedBytes() {
+        return 0;
+    }
+
     /** Reports that a command has completed, so {@link ClientConnection#isAcceptingCommands} may have become true. */
     default void handleProgress() {}
 

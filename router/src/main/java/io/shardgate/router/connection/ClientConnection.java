@@ -130,7 +130,12 @@ public final class ClientConnection {
 
     /** Returns whether the connection needs to know if a close follows its input, so the channel should keep reading. */
     public boolean isCheckingForClose() {
-        return pipeline.getStallGuard().isWaiting();
+        return pipeline.getStallGuard().isReadingAhead();
+    }
+
+    /** Reports, before any input, that the connection may have waited in the accept queue through a stall. */
+    public void handleStalledAccept() {
+        pipeline.getStallGuard().recordStalledAccept();
     }
 
     /** Reports new input, before {@link ClientChannel#hasUnparsedInput} includes it. */
@@ -195,7 +200,9 @@ public final class ClientConnection {
         deferredCommands = laterCommands;
         long requestBytes = Arguments.estimateHeapBytes(arguments);
         memory.addBytes(requestBytes);
+        long startNanos = router.getEnvironment().getNanoTime();
         router.getPoolRefresher().refreshPools(router.computeDeadlineNanos(), outcome -> {
+            pipeline.getStallGuard().recordWait(router.getEnvironment().getNanoTime() - startNanos);
             deferredCommands = null;
             memory.addBytes(-requestBytes);
             executeCommand(arguments, parser, outcome);
@@ -220,21 +227,33 @@ public final class ClientConnection {
                     && RouterCommand.findCommand(arguments[0]) != RouterCommand.EXEC) {
                 executeAfterPoolRefresh(arguments, parser);
             } else {
-                if (RouterCommand.findCommand(arguments[0]) == RouterCommand.WATCH) {
-                    transaction.abortTransaction(TransactionCommands.ABORT_ERROR);
-                }
-                addError(refreshOutcome.formatError(error));
+                refuseCommand(arguments, refreshOutcome.formatError(error));
             }
         } catch (CommandException error) {
-            addError(error.getMessage());
+            refuseCommand(arguments, error.getMessage());
         } catch (InvalidTokenException error) {
-            addError("BADTOKEN " + error.getMessage());
+            refuseCommand(arguments, "BADTOKEN " + error.getMessage());
         }
+    }
+
+    private void refuseCommand(byte[][] arguments, String errorText) {
+        if (RouterCommand.findCommand(arguments[0]) == RouterCommand.WATCH) {
+            // A pipelined EXEC must not run unguarded.
+            transaction.abortTransaction(TransactionCommands.ABORT_ERROR);
+        }
+        addError(errorText);
     }
 
     /** Answers a frame that the parser refused, and ends the connection if the error is fatal. */
     public void handleRefusedFrame(RespRequestException error) {
         if (isInputEnded) {
+            return;
+        }
+        boolean isFatal = error.isFatal() && !(error.isDiscarding() && mayRepeatWrite());
+        if (error.isRepeated()) {
+            if (isFatal) {
+                endInput();
+            }
             return;
         }
         if (countRefusedCommand()) {
@@ -245,8 +264,8 @@ public final class ClientConnection {
         }
         List<byte[]> arguments = error.getLeadingArguments();
         RouterCommand command = arguments.isEmpty() ? null : RouterCommand.findCommand(arguments.getFirst());
-        if (command == RouterCommand.WATCH || (arguments.isEmpty() && error.isFatal())) {
-            // A pipelined EXEC must not run unguarded.
+        if (command == RouterCommand.WATCH || arguments.isEmpty()) {
+            // A frame without a known name may have been a WATCH too.
             transaction.abortTransaction(TransactionCommands.ABORT_ERROR);
         }
         boolean isCallAnswered = multiplexedCalls != null
@@ -256,7 +275,6 @@ public final class ClientConnection {
         if (!isCallAnswered) {
             addError(error.getMessage());
         }
-        boolean isFatal = error.isFatal() && !(error.isDiscarding() && mayRepeatWrite());
         // A multiplexing client cannot match a plain error to a call.
         if (isFatal || (multiplexedCalls != null && !isCallAnswered)) {
             endInput();
@@ -386,7 +404,8 @@ public final class ClientConnection {
             throw new CommandException("ERR MULTIPLEX must wait for the replies of earlier data commands");
         }
         if (multiplexedCalls == null) {
-            multiplexedCalls = new MultiplexedCalls(router, channel, memory, state, this::handleProgress);
+            multiplexedCalls = new MultiplexedCalls(
+                    router, channel, memory, state, pipeline.getStallGuard(), this::handleProgress);
         }
         multiplexedCalls.enableOptions(options);
         if (options.clientName() != null) {

@@ -89,7 +89,7 @@ final class CommandBatcher {
                 null,
                 first.deadlineNanos,
                 true,
-                first.isPlainWrite() ? pipeline.getStallGuard()::isClientClosed : null,
+                pipeline.createOrigin(first),
                 client.getClientHash(),
                 first.deadlineNanos);
         router.submitRequest(request, received -> {
@@ -115,7 +115,9 @@ final class CommandBatcher {
                 pipeline.completeCommand(
                         pending,
                         prefix,
-                        reply[0] == '-' ? SessionReplies.appendToken(session, shardId, result, reply) : reply);
+                        reply[0] == '-'
+                                ? SessionReplies.completeError(router, pending, shardId, result, reply)
+                                : reply);
             }
         });
     }

@@ -1,10 +1,9 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
-import io.shardgate.router.connection.StallGuard.Decision;
+import io.shardgate.router.dispatch.RequestOrigin;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +48,10 @@ final class CommandPipeline {
     private final ArrayDeque<PendingCommand> readyCommands = new ArrayDeque<>();
     private final Map<Integer, PendingCommand> lastCommandsBySlot = new HashMap<>();
     private @Nullable PendingCommand barrier;
+
+    /** The last temporary error that the router has computed itself, until it is written. */
+    private @Nullable PendingCommand unwrittenRefusal;
+
     private int waitingCount;
     private int unfinishedCount;
     private long unfinishedBytes;
@@ -73,6 +76,10 @@ final class CommandPipeline {
 
     StallGuard getStallGuard() {
         return stallGuard;
+    }
+
+    RequestOrigin createOrigin(PendingCommand command) {
+        return new RequestOrigin(stallGuard, command.isPlainWrite(), command.inputOffset, command.watchStartNanos);
     }
 
     boolean isEmpty() {
@@ -104,7 +111,9 @@ final class CommandPipeline {
 
     /** Reports new input while all earlier input has been handled. */
     void handleNewInput(boolean wasIdle) {
-        failures.clearRefusals();
+        if (unwrittenRefusal == null) {
+            failures.clearRefusals();
+        }
         if (wasIdle) {
             addedCount = 0;
             hasPlainWrite = false;
@@ -114,11 +123,12 @@ final class CommandPipeline {
 
     /** Adds a reply that the router has computed itself. */
     void addReply(byte[] reply, boolean isResp3) {
+        PendingCommand command = new PendingCommand(NO_SLOTS, false, isResp3);
         if (PipelineFailures.isRetryableError(reply)) {
             // The command may have been a write on any slot.
             failures.refuseAllSlots();
+            unwrittenRefusal = command;
         }
-        PendingCommand command = new PendingCommand(NO_SLOTS, false, isResp3);
         addedCount++;
         pendingCommands.add(command);
         storeReply(command, null, reply);
@@ -128,6 +138,7 @@ final class CommandPipeline {
     /** Adds a data command. One without slots, a scan, runs after all earlier and before all later ones. */
     void addCommand(PendingCommand command, long requestBytes, Consumer<PendingCommand> action) {
         command.action = action;
+        command.inputOffset = channel.getParsedBytes();
         command.deadlineNanos = router.computeDeadlineNanos();
         command.bufferedBytes = requestBytes;
         command.windowBytes = requestBytes + (command.isWrite ? 0 : memory.getEstimatedReplyBytes());
@@ -161,6 +172,9 @@ final class CommandPipeline {
     void completeCommand(PendingCommand command, byte @Nullable [] replyPrefix, byte[] reply) {
         command.action = null;
         command.batchableCommand = null;
+        if (!command.isBatched) {
+            stallGuard.recordWait(router.getEnvironment().getNanoTime() - command.startNanos);
+        }
         if (congestionWindow.isUtilized() || channel.hasUnparsedInput()) {
             congestionWindow.recordLatency(command.bufferedBytes, measureLatencyNanos(command));
         }
@@ -170,7 +184,7 @@ final class CommandPipeline {
             barrier = null;
         }
         boolean isRetryable = PipelineFailures.isRetryableError(reply);
-        command.hasFailed |= command.isWrite ? PipelineFailures.isTemporaryWriteError(reply) : isAbandonedRead(command);
+        command.hasFailed |= command.isWrite && PipelineFailures.isTemporaryWriteError(reply);
         if (command.hasFailed) {
             failures.refuseSlots(command.slots);
         }
@@ -231,11 +245,6 @@ final class CommandPipeline {
         resumeCommands();
     }
 
-    /** Returns whether the client left while a stalled node delayed {@code read}, and with it the writes behind it. */
-    private boolean isAbandonedRead(PendingCommand read) {
-        return stallGuard.isClientClosed() && measureLatencyNanos(read) >= StallDetector.MIN_STALL_NANOS;
-    }
-
     /** Returns the time since the timeout of {@code command} began. */
     private long measureLatencyNanos(PendingCommand command) {
         return router.computeDeadlineNanos() - command.deadlineNanos;
@@ -293,15 +302,14 @@ final class CommandPipeline {
     private void startReadyCommands() {
         while (!readyCommands.isEmpty() && (isClosed || channel.isWritable())) {
             PendingCommand command = readyCommands.element();
-            Decision decision = command.isPlainWrite() ? stallGuard.checkWrite() : Decision.RUN;
-            if (decision == Decision.WAIT) {
+            // Waiting here instead of in the dispatcher does not use up the write's timeout.
+            if (command.isPlainWrite() && stallGuard.shouldDelayWrites()) {
                 return;
             }
             readyCommands.remove();
             waitingCount--;
-            if (decision == Decision.REFUSE) {
-                completeCommand(command, null, StallGuard.ABANDONED_WRITE_ERROR);
-            } else if (command.hasFailed) {
+            command.startNanos = router.getEnvironment().getNanoTime();
+            if (command.hasFailed) {
                 completeCommand(command, null, PipelineFailures.PREDECESSOR_ERROR);
             } else {
                 Objects.requireNonNull(command.action).accept(command);
@@ -314,6 +322,9 @@ final class CommandPipeline {
                 command != null && command.reply != null && !command.isConverting;
                 command = pendingCommands.peek()) {
             pendingCommands.remove();
+            if (command.equals(unwrittenRefusal)) {
+                unwrittenRefusal = null;
+            }
             memory.addBytes(-command.bufferedBytes);
             for (int slot : command.slots) {
                 lastCommandsBySlot.remove(slot, command);

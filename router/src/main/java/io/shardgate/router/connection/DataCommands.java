@@ -20,7 +20,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class DataCommands {
     private static final byte[] REPLY_TOO_LARGE = RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR);
 
+    /** Replaces the refusal of a node that has started after the {@code WATCH} of a transaction. */
+    private static final CallResult FAILED_WATCH =
+            new CallResult(CallResult.Status.EXECUTED, RespValues.NULL, NO_SEQUENCE);
+
     private final Router router;
     private final CommandPipeline pipeline;
     private final ConnectionMemory memory;
     private final ClientState client;
     private final SequenceFloors floors;
-    private final BooleanSupplier isClientClosed;
     private final CommandBatcher batcher;
 
     /** Until a command has completed, no read has to follow one. */
@@ -45,7 +47,6 @@ final class DataCommands {
         this.pipeline = pipeline;
         this.memory = memory;
         floors = router.getSequenceFloors();
-        isClientClosed = pipeline.getStallGuard()::isClientClosed;
         batcher = new CommandBatcher(router, pipeline, memory, client, (result, slot) -> recordFloor(slot, result));
     }
 
@@ -103,26 +104,29 @@ final class DataCommands {
             int partIndex = i;
             ShardCommand part = parts.get(i);
             int[] slots = part.listClusterSlots(router.getPools());
-            long floorSequence = NO_SEQUENCE;
-            for (int j = 0; needsFloors && session != null && j < slots.length; j++) {
-                floorSequence = Math.max(floorSequence, floors.getFloor(slots[j]));
-            }
             ShardRequest request = new ShardRequest(
                     part.shardId(),
                     part.command(),
                     session == null ? NO_SEQUENCE : session.token().getSequence(part.shardId()),
-                    floorSequence,
+                    session == null || pending.isWrite ? NO_SEQUENCE : computeFloor(part.shardId(), slots),
                     session != null && (session.isFresh() || slots.length == 0),
                     session == null ? null : session.requestId(),
                     pending.deadlineNanos,
                     pipeline.isPipelining(),
-                    pending.isPlainWrite() ? isClientClosed : null,
+                    pipeline.createOrigin(pending),
                     client.getClientHash(),
                     pending.deadlineNanos);
             router.submitRequest(request, received -> {
-                CallResult result = memory.admitResult(received, part.command().isWrite());
+                CallResult result =
+                        pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
+                                ? FAILED_WATCH
+                                : memory.admitResult(received, part.command().isWrite());
                 for (int slot : slots) {
                     recordFloor(slot, result);
+                }
+                if (slots.length == 0) {
+                    requireFloors();
+                    floors.raiseShardFloor(part.shardId(), result.sequence());
                 }
                 collector.addResult(partIndex, result);
             });
@@ -131,6 +135,15 @@ final class DataCommands {
 
     void requireFloors() {
         needsFloors = true;
+    }
+
+    private long computeFloor(int shardId, int[] slots) {
+        long floorSequence = needsFloors ? floors.getShardFloor(shardId) : NO_SEQUENCE;
+        for (int slot : slots) {
+            floorSequence = Math.max(floorSequence, router.getErrorFloors().getFloor(slot));
+            floorSequence = Math.max(floorSequence, needsFloors ? floors.getFloor(slot) : NO_SEQUENCE);
+        }
+        return floorSequence;
     }
 
     private void recordFloor(int slot, CallResult result) {
@@ -210,8 +223,8 @@ final class DataCommands {
 
         void addResult(int partIndex, CallResult result) {
             if (error == null && result.isError()) {
-                error = SessionReplies.appendToken(
-                        pending.session, parts.get(partIndex).shardId(), result, result.reply());
+                error = SessionReplies.completeError(
+                        router, pending, parts.get(partIndex).shardId(), result, result.reply());
             } else if (error == null
                     && results.length > 1
                     && replyBytes + result.reply().length > Limits.MAX_REPLY_BYTES) {

@@ -17,9 +17,11 @@ import io.shardgate.protocol.command.UnknownPoolException;
 import io.shardgate.router.PoolRefresher;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -32,10 +34,15 @@ import java.util.function.Consumer;
 final class MultiplexedCalls {
     private static final int TIMEOUT_INDEX = 5;
     private static final int MAX_PENDING_COUNT = 2 * MAX_QUEUE_LENGTH;
+    private static final int MAX_PENDING_COUNT_AFTER_CLOSE = 64;
     private static final int MAX_WAITING_COUNT = MAX_QUEUE_LENGTH;
     private static final long MAX_BUFFERED_BYTES = 2 * CONNECTION_WINDOW_BYTES;
     private static final CallResult OVERLOADED =
             CallResult.createError(CallResult.Status.TRYAGAIN, "the connection has too many unanswered calls");
+
+    /** A call as the router took it up. {@code inputOffset} is its end in the connection's input. */
+    private record Arrival(
+            long callId, byte[][] arguments, CommandParser parser, long deadlineNanos, long inputOffset) {}
 
     private final Router router;
     private final ClientChannel channel;
@@ -44,6 +51,7 @@ final class MultiplexedCalls {
     private final RespWriter prefixWriter = new RespWriter();
     private final ReplyFragments fragments;
     private final ClientState client;
+    private final StallGuard stallGuard;
     private final ReplySizeEstimator replySizes;
     private final ArrayDeque<PendingCall> waitingReads = new ArrayDeque<>(0);
     private final CoalescedTask timedResumeTask;
@@ -61,12 +69,14 @@ final class MultiplexedCalls {
             ClientChannel channel,
             ConnectionMemory memory,
             ClientState client,
+            StallGuard stallGuard,
             Runnable progressListener) {
         this.router = router;
         this.channel = channel;
         this.memory = memory;
         this.progressListener = progressListener;
         this.client = client;
+        this.stallGuard = stallGuard;
         replySizes = router.getReplySizes();
         timedResumeTask = new CoalescedTask(router.getEnvironment(), this::resumeReads);
         fragments = new ReplyFragments(channel, memory);
@@ -115,6 +125,10 @@ final class MultiplexedCalls {
      * reading stops only if the client reads no replies, or for large requests, which would be sent again after a refusal.
      */
     boolean isAcceptingCalls() {
+        if (isClosed) {
+            // The remaining writes must not be refused for their number, because no client would repeat them.
+            return pendingCount < MAX_PENDING_COUNT_AFTER_CLOSE && largeRequestBytes < CONNECTION_WINDOW_BYTES;
+        }
         return largeRequestBytes < CONNECTION_WINDOW_BYTES
                 && (channel.isWritable() || channel.getUnsentBytes() < MAX_BUFFERED_BYTES);
     }
@@ -131,21 +145,19 @@ final class MultiplexedCalls {
     /** Throws only if the call ID is not an integer; every other error is the call's reply. */
     void startCall(byte[][] arguments, CommandParser parser) {
         long callId = Arguments.parseInteger(arguments[1], "ERR call-id must be a 64-bit integer");
-        admitCall(callId, arguments, parser, router.computeDeadlineNanos(), PoolRefresher.Outcome.NOT_REFRESHED);
+        admitCall(
+                new Arrival(callId, arguments, parser, router.computeDeadlineNanos(), channel.getParsedBytes()),
+                PoolRefresher.Outcome.NOT_REFRESHED);
     }
 
-    private void admitCall(
-            long callId,
-            byte[][] arguments,
-            CommandParser parser,
-            long deadlineNanos,
-            PoolRefresher.Outcome refreshOutcome) {
+    private void admitCall(Arrival arrival, PoolRefresher.Outcome refreshOutcome) {
+        long callId = arrival.callId();
         ShardRequest request;
         try {
-            request = parseRequest(arguments, parser, deadlineNanos);
+            request = parseRequest(arrival);
         } catch (UnknownPoolException error) {
             if (refreshOutcome == PoolRefresher.Outcome.NOT_REFRESHED && !isAtCallLimit()) {
-                admitAfterPoolRefresh(callId, arguments, parser, deadlineNanos);
+                admitAfterPoolRefresh(arrival);
             } else {
                 writeReply(callId, NO_SEQUENCE, RespWriter.encodeError(refreshOutcome.formatError(error)));
             }
@@ -154,12 +166,15 @@ final class MultiplexedCalls {
             writeReply(callId, NO_SEQUENCE, RespWriter.encodeError(error.getMessage()));
             return;
         }
+        if (isClosed && !request.command().isWrite()) {
+            return;
+        }
         if (router.getPools().getPoolCount() > announcedPoolCount) {
             // The client needs the call's shard ID when the reply arrives.
             channel.writeBytes(announcePools(new RespWriter().writePushHeader(2).writeBulkString("pools"))
                     .toByteArray());
         }
-        long requestBytes = Arguments.estimateHeapBytes(arguments);
+        long requestBytes = Arguments.estimateHeapBytes(arrival.arguments());
         if (isAtCallLimit()) {
             writeReply(callId, NO_SEQUENCE, OVERLOADED.reply());
             return;
@@ -177,15 +192,14 @@ final class MultiplexedCalls {
         }
     }
 
-    private void admitAfterPoolRefresh(long callId, byte[][] arguments, CommandParser parser, long deadlineNanos) {
-        long requestBytes = Arguments.estimateHeapBytes(arguments);
+    private void admitAfterPoolRefresh(Arrival arrival) {
+        long requestBytes = Arguments.estimateHeapBytes(arrival.arguments());
         countRequest(1, requestBytes);
-        router.getPoolRefresher().refreshPools(deadlineNanos, outcome -> {
+        router.getPoolRefresher().refreshPools(arrival.deadlineNanos(), outcome -> {
+            stallGuard.recordWait(router.computeDeadlineNanos() - arrival.deadlineNanos());
             countRequest(-1, requestBytes);
-            if (!isClosed) {
-                admitCall(callId, arguments, parser, deadlineNanos, outcome);
-                progressListener.run();
-            }
+            admitCall(arrival, outcome);
+            progressListener.run();
         });
     }
 
@@ -239,7 +253,9 @@ final class MultiplexedCalls {
         }
     }
 
-    private ShardRequest parseRequest(byte[][] arguments, CommandParser parser, long deadlineNanos) {
+    private ShardRequest parseRequest(Arrival arrival) {
+        byte[][] arguments = arrival.arguments();
+        long deadlineNanos = arrival.deadlineNanos();
         if (arguments.length <= getCommandIndex()) {
             throw new CommandException(Arguments.formatArityError("call"));
         }
@@ -256,7 +272,7 @@ final class MultiplexedCalls {
 
         long clientDeadlineNanos =
                 hasDeadlines ? parseDeadline(arguments[TIMEOUT_INDEX], deadlineNanos) : deadlineNanos;
-        DataCommand command = parser.parseCall(arguments, getCommandIndex());
+        DataCommand command = arrival.parser().parseCall(arguments, getCommandIndex());
         List<ShardCommand> parts = ShardCommand.splitCommand(command, router.getPools());
         if (parts.size() > 1) {
             throw new CommandException("CROSSSLOT the keys of a CALL must be in one shard, not in " + parts.size());
@@ -271,7 +287,11 @@ final class MultiplexedCalls {
                 requestId,
                 deadlineNanos,
                 false,
-                null,
+                new RequestOrigin(
+                        stallGuard,
+                        command.isWrite() && requestId == null,
+                        arrival.inputOffset(),
+                        OptionalLong.empty()),
                 client.getClientHash(),
                 clientDeadlineNanos);
     }
@@ -344,8 +364,8 @@ final class MultiplexedCalls {
             if (!isClosed) {
                 byte[] reply = hasScan ? CallCursors.convertReply(request.command(), result.reply()) : result.reply();
                 writeReply(callId, result.computeTokenEntry(tokenSequence), reply);
-                progressListener.run();
             }
+            progressListener.run();
         }
     }
 }

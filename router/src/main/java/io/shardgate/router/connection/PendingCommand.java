@@ -5,6 +5,7 @@ import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.PoolTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,15 @@ final class PendingCommand {
 
     /** Whether it has started as part of a batch, before its predecessor completed. */
     boolean isBatched;
+
+    /** The end of the command in the connection's input. */
+    long inputOffset;
+
+    /** For an {@code EXEC} with watched keys, when the first {@code WATCH} arrived. */
+    OptionalLong watchStartNanos = OptionalLong.empty();
+
+    /** When the command started, unless it {@link #isBatched}. */
+    long startNanos;
 
     long deadlineNanos;
     long bufferedBytes;

@@ -2,38 +2,48 @@ package io.shardgate.router.connection;
 
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
-import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
-import io.shardgate.router.dispatch.CallDispatcher;
+import io.shardgate.router.dispatch.StallObserver;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps one connection's plain writes from running after a stall of the router if the client has closed the connection. That
- * client may have repeated them through another router, and written newer values since.
+ * Keeps one connection's plain writes from running after a stall if the client has closed the connection. That client may
+ * have repeated them through another router, and written newer values since.
  *
- * <p>The close follows the writes in the input. So they wait until the input that was queued has been read.
+ * <p>A stall of the router or of any one request covers all input that the client has sent until then. The close follows that
+ * input, so the router reads ahead during a stall, and plain writes wait until the queued input has been read.
  */
-final class StallGuard {
-    static final byte[] ABANDONED_WRITE_ERROR = RespWriter.encodeError(
-            "TRYAGAIN not executed, because the router stalled and the client has closed the connection");
+final class StallGuard implements StallObserver {
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int ROUTER_STALL_CHECK_COUNT = 20;
 
-    private static final int MAX_CHECK_COUNT = 20;
+    /** Fewer, because the stalled request may be a plain write that has to be sent again within its timeout. */
+    private static final int REQUEST_STALL_CHECK_COUNT = 10;
 
     /** A connection that delivers this much between two checks may still be delivering queued input. */
     private static final long MIN_QUEUED_INPUT_BYTES = 16 << 10;
 
-    enum Decision {
-        RUN,
-        WAIT,
-        REFUSE
-    }
+    /** More than the kernels buffer for one connection, so a client that delivers this much is still sending. */
+    private static final long MAX_READ_AHEAD_BYTES = 64 << 20;
+
+    private static final long NO_OFFSET = -1;
 
     private final Environment environment;
     private final StallDetector detector;
     private final ClientChannel channel;
     private final Runnable decisionListener;
-    private Decision decision = Decision.RUN;
     private long pipelineStartNanos;
     private int checkedStallCount;
+
+    /** The end of the input that has waited through a stall. */
+    private long stalledInputOffset = NO_OFFSET;
+
+    /** Positive while the client's close may be behind input that the router has not read. */
+    private int remainingCheckCount;
+
+    private boolean isCheckScheduled;
+    private boolean hasStalledSinceCheck;
+    private boolean hasInputFromAcceptQueue;
     private boolean isClientClosed;
 
     /** {@code decisionListener} runs when a {@link Decision#WAIT} ends. */
@@ -47,42 +57,96 @@ final class StallGuard {
     /** Reports input on an idle connection. */
     void recordPipelineStart() {
         pipelineStartNanos = environment.getNanoTime();
+        if (!isClientClosed) {
+            stalledInputOffset = NO_OFFSET;
+        }
+        if (hasInputFromAcceptQueue) {
+            hasInputFromAcceptQueue = false;
+            startChecks(ROUTER_STALL_CHECK_COUNT);
+        }
+    }
+
+    /** Reports that the new connection may have waited in the accept queue through a stall. */
+    void recordStalledAccept() {
+        hasInputFromAcceptQueue = true;
+        detector.runAfterPollingSockets(() -> hasInputFromAcceptQueue = false);
     }
 
     void recordClientClose() {
         isClientClosed = true;
     }
 
-    boolean isClientClosed() {
-        return isClientClosed;
+    @Override
+    public void recordStall() {
+        markInputStalled();
+        hasStalledSinceCheck = true;
+        if (!isCheckScheduled) {
+            startChecks(channel.hasUnparsedInput() || channel.isInputPaused() ? REQUEST_STALL_CHECK_COUNT : 0);
+        }
     }
 
-    boolean isWaiting() {
-        return decision == Decision.WAIT;
+    @Override
+    public Decision checkWrite(long inputOffset) {
+        if (shouldDelayWrites()) {
+            return Decision.WAIT;
+        }
+        boolean hasWaitedThroughStall = remainingCheckCount > 0 || inputOffset <= stalledInputOffset;
+        return hasWaitedThroughStall && isClientClosed ? Decision.REFUSE : Decision.RUN;
     }
 
-    /** Decides about a plain write that is ready to start. */
-    Decision checkWrite() {
-        if (decision == Decision.RUN
-                && detector.mayPrecedeStall(pipelineStartNanos, environment.getNanoTime())
+    /** Returns whether {@link #checkWrite} would return {@link Decision#WAIT}. */
+    boolean shouldDelayWrites() {
+        if (detector.mayPrecedeStall(pipelineStartNanos, environment.getNanoTime())
                 && checkedStallCount != detector.getStallCount()) {
             checkedStallCount = detector.getStallCount();
-            decision = Decision.WAIT;
-            scheduleCheck(MAX_CHECK_COUNT);
+            startChecks(ROUTER_STALL_CHECK_COUNT);
         }
-        return decision;
+        return remainingCheckCount > 0 && !isClientClosed;
     }
 
-    private void scheduleCheck(int remainingCheckCount) {
+    /** Returns whether the channel should read input that the connection cannot handle yet, to find a close behind it. */
+    boolean isReadingAhead() {
+        return isCheckScheduled
+                && !isClientClosed
+                && channel.getReceivedBytes() - channel.getParsedBytes() < MAX_READ_AHEAD_BYTES;
+    }
+
+    /** After the close, that includes the input that the router has yet to read. */
+    private void markInputStalled() {
+        stalledInputOffset = isClientClosed ? Long.MAX_VALUE : channel.getReceivedBytes();
+    }
+
+    private void startChecks(int checkCount) {
+        remainingCheckCount = checkCount;
+        if (!isCheckScheduled) {
+            scheduleCheck();
+        }
+    }
+
+    private void scheduleCheck() {
+        isCheckScheduled = true;
+        hasStalledSinceCheck = false;
         long startReceivedBytes = channel.getReceivedBytes();
-        environment.scheduleTask(CallDispatcher.CLOSE_DETECTION_NANOS, () -> {
-            boolean hasQueuedInput = channel.getReceivedBytes() - startReceivedBytes >= MIN_QUEUED_INPUT_BYTES;
-            if (hasQueuedInput && !isClientClosed && remainingCheckCount > 1) {
-                scheduleCheck(remainingCheckCount - 1);
-            } else {
-                decision = isClientClosed ? Decision.REFUSE : Decision.RUN;
-                decisionListener.run();
-            }
-        });
+        long startNanos = environment.getNanoTime();
+        environment.scheduleTask(CHECK_INTERVAL_NANOS, () -> checkInput(startReceivedBytes, startNanos));
+        channel.handleProgress();
+    }
+
+    private void checkInput(long startReceivedBytes, long startNanos) {
+        boolean wasWaiting = remainingCheckCount > 0;
+        if (wasWaiting) {
+            markInputStalled();
+            boolean mayHaveQueuedInput = channel.isInputPaused()
+                    || channel.getReceivedBytes() - startReceivedBytes >= MIN_QUEUED_INPUT_BYTES
+                    || detector.hasStalledSince(startNanos, environment.getNanoTime());
+            remainingCheckCount = mayHaveQueuedInput && isReadingAhead() ? remainingCheckCount - 1 : 0;
+        }
+        isCheckScheduled = false;
+        if (remainingCheckCount > 0 || hasStalledSinceCheck) {
+            scheduleCheck();
+        }
+        if (wasWaiting && !shouldDelayWrites()) {
+            decisionListener.run();
+        }
     }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ final class TransactionCommands {
         /** The replies of queued commands that the router answers itself, by their index in the reply of EXEC. */
         final Map<Integer, byte[]> localReplies = new TreeMap<>();
 
+        OptionalLong watchStartNanos = OptionalLong.empty();
         long byteCount;
         boolean isQueuing;
 
@@ -135,30 +137,27 @@ final class TransactionCommands {
 
     void addWatch(byte[][] arguments, boolean isResp3) {
         if (transaction.isQueuing) {
-            pipeline.addReply(RespWriter.encodeError("ERR WATCH inside MULTI is not allowed"), isResp3);
-            return;
+            throw new CommandException("ERR WATCH inside MULTI is not allowed");
         }
         List<byte[]> keys = Arrays.asList(arguments).subList(1, arguments.length);
         List<WatchedKey> watchedKeys = keys.stream().map(WatchedKey::new).toList();
         List<ShardCommand> parts = new ArrayList<>();
         int[] partIndexes = new int[keys.size()];
         long requestBytes = Arguments.estimateHeapBytes(arguments);
-        try {
-            DataCommands.checkReady(router);
-            Map<Integer, Integer> partIndexesByShardId = new TreeMap<>();
-            for (int i = 0; i < keys.size(); i++) {
-                DataCommand read = InternalCommands.createWatch(keys.get(i));
-                int shardId = router.getPools().computeShardId(keys.get(i));
-                partIndexes[i] = partIndexesByShardId.computeIfAbsent(shardId, _ -> parts.size());
-                if (partIndexes[i] == parts.size()) {
-                    parts.add(new ShardCommand(shardId, read));
-                }
+        DataCommands.checkReady(router);
+        Map<Integer, Integer> partIndexesByShardId = new TreeMap<>();
+        for (int i = 0; i < keys.size(); i++) {
+            DataCommand read = InternalCommands.createWatch(keys.get(i));
+            int shardId = router.getPools().computeShardId(keys.get(i));
+            partIndexes[i] = partIndexesByShardId.computeIfAbsent(shardId, _ -> parts.size());
+            if (partIndexes[i] == parts.size()) {
+                parts.add(new ShardCommand(shardId, read));
             }
-            reserveBytes(requestBytes + (long) keys.size() * ENTRY_OVERHEAD_BYTES);
-        } catch (CommandException error) {
-            // A pipelined EXEC must not run unguarded.
-            abortTransaction(ABORT_ERROR);
-            throw error;
+        }
+        reserveBytes(requestBytes + (long) keys.size() * ENTRY_OVERHEAD_BYTES);
+        if (transaction.watchStartNanos.isEmpty()) {
+            transaction.watchStartNanos =
+                    OptionalLong.of(router.getEnvironment().getNanoTime());
         }
         transaction.watchedKeys.addAll(watchedKeys);
         pipeline.addCommand(
@@ -199,8 +198,9 @@ final class TransactionCommands {
                 .distinct()
                 .toArray();
         boolean isWrite = queued.commands.stream().anyMatch(DataCommand::isWrite);
-        pipeline.addCommand(
-                new PendingCommand(slots, isWrite, isResp3), queued.byteCount, pending -> sendExec(pending, queued));
+        PendingCommand exec = new PendingCommand(slots, isWrite, isResp3);
+        exec.watchStartNanos = queued.watchStartNanos;
+        pipeline.addCommand(exec, queued.byteCount, pending -> sendExec(pending, queued));
     }
 
     private IntStream streamClusterSlots(DataCommand command) {

@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Environment;
-import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.admission.TrafficClass;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.dispatch.RoutedRequest.State;
+import io.shardgate.router.dispatch.StallObserver.Decision;
 import io.shardgate.router.routing.ConcurrencyLimit;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.Node;
@@ -17,7 +17,6 @@ import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.Shard;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -27,9 +26,6 @@ import java.util.function.Consumer;
  * sets {@link RoutedRequest#isOutcomeUnknown}, and from then on the write ends in a node's reply or in {@code TIMEOUT}.
  */
 public final class CallDispatcher {
-    /** How long a plain write waits after a stall, so that the router reads a close that its client has sent meanwhile. */
-    public static final long CLOSE_DETECTION_NANOS = MILLISECONDS.toNanos(50);
-
     static final long TIMEOUT_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
     /** The part of a timeout that is left for executing a request and returning its reply. */
     private static final long ANSWER_TIME_NANOS = AdmissionLimits.REQUEST_TIMEOUT_NANOS / 10;
@@ -41,7 +37,6 @@ public final class CallDispatcher {
     private final Environment environment;
     private final RouterSettings settings;
     private final RoutingTable routes;
-    private final StallDetector stallDetector;
 
     // ResponseHandler and CallMonitor share these.
     final CallTable calls;
@@ -55,12 +50,7 @@ public final class CallDispatcher {
     private int callsSinceSparseCall = AdmissionLimits.MAX_QUEUE_LENGTH;
 
     public CallDispatcher(
-            Environment environment,
-            RouterSettings settings,
-            RoutingTable routes,
-            StallDetector stallDetector,
-            ReachabilityReporter reachability) {
-        this.stallDetector = stallDetector;
+            Environment environment, RouterSettings settings, RoutingTable routes, ReachabilityReporter reachability) {
         this.environment = environment;
         this.settings = settings;
         this.routes = routes;
@@ -185,21 +175,21 @@ public final class CallDispatcher {
      * may have written a newer value since. Returns whether the call was ended or is held for that decision.
      */
     private boolean withholdAfterStall(RoutedRequest call, long nowNanos) {
-        BooleanSupplier isClientClosed = call.request.isClientClosed();
-        if (isClientClosed == null) {
+        RequestOrigin origin = call.request.origin();
+        if (origin == null || !origin.isPlainWrite()) {
             return false;
         }
-        boolean hasRouterStalled = stallDetector.hasStalledSince(call.startNanos, nowNanos);
-        if ((hasRouterStalled || call.hasWaitedThroughStall) && isClientClosed.getAsBoolean()) {
-            call.delayReason = "the client closed the connection during a stall";
-            expireCall(call, nowNanos);
-            return true;
-        }
-        if (hasRouterStalled && nowNanos - stallDetector.getStallEndNanos() < CLOSE_DETECTION_NANOS) {
+        call.recordWait(nowNanos);
+        Decision decision = origin.stallObserver().checkWrite(origin.inputOffset());
+        if (decision == Decision.REFUSE) {
+            completeCall(
+                    call,
+                    call.isOutcomeUnknown ? CallErrors.CLOSED_IN_STALL_AFTER_SEND : CallErrors.CLOSED_IN_STALL,
+                    nowNanos);
+        } else if (decision == Decision.WAIT) {
             deferredCalls.holdCall(call, nowNanos);
-            return true;
         }
-        return false;
+        return decision != Decision.RUN;
     }
 
     /** Ends a call that meets an overload with {@code error}. A pipelined one waits instead, which slows its client down. */
@@ -255,9 +245,20 @@ public final class CallDispatcher {
                 request.command().arguments(),
                 request.floorSequence(),
                 call.isWrite ? requestIds.getTimeMillis(nowNanos) : 0,
-                request.isClientClosed() != null,
+                request.origin() != null && request.origin().isPlainWrite(),
                 call.flowId,
-                computeTimeoutMillis(call, nowNanos)));
+                computeTimeoutMillis(call, nowNanos),
+                call.isWrite ? 0 : Math.clamp(settings.requestTimeoutMillis(), 1, Integer.MAX_VALUE),
+                computeWatchAgeMillis(request, nowNanos)));
+    }
+
+    private static long computeWatchAgeMillis(ShardRequest request, long nowNanos) {
+        RequestOrigin origin = request.origin();
+        return origin == null || origin.watchStartNanos().isEmpty()
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(
+                                nowNanos - origin.watchStartNanos().getAsLong())
+                        + 1;
     }
 
     void expireCall(RoutedRequest call, long nowNanos) {

@@ -16,6 +16,10 @@ final class CallErrors {
             CallResult.createError(Status.TRYAGAIN, "the call was not executed within its timeout");
     static final CallResult ABANDONED_AFTER_SEND =
             CallResult.createError(Status.TIMEOUT, "the outcome of the write is unknown after the call's timeout");
+    static final CallResult CLOSED_IN_STALL = CallResult.createError(
+            Status.TRYAGAIN, "not executed, because the client closed the connection during a stall");
+    static final CallResult CLOSED_IN_STALL_AFTER_SEND = CallResult.createError(
+            Status.TIMEOUT, "the outcome of the write is unknown, and the client closed the connection during a stall");
     private static final CallResult THROTTLED =
             CallResult.createError(Status.TRYAGAIN, "a move is throttling the shard's writes");
     private static final CallResult NO_SPACE = CallResult.createError(

@@ -89,6 +89,7 @@ public final class CallMonitor {
     private void checkCallTimeouts() {
         long nowNanos = environment.getNanoTime();
         calls.visitCalls(call -> {
+            call.recordWait(nowNanos);
             Node node = call.findNode();
             if (dispatcher.isDeadlineNear(call.deadlineNanos, nowNanos)) {
                 dispatcher.expireCall(call, nowNanos);
@@ -121,7 +122,6 @@ public final class CallMonitor {
         long waitNanos = nowNanos - call.sendNanos;
         long silenceNanos = Math.min(waitNanos, nowNanos - node.lastMessageNanos);
         long timeoutNanos = node.group.silenceTimeout.getTimeoutNanos(nowNanos);
-        call.recordWait(nowNanos);
         boolean isOverdue = waitNanos >= SilenceTimeout.SHORT_NANOS;
         if (silenceNanos >= timeoutNanos) {
             node.health = Node.Health.SILENT;
@@ -139,6 +139,10 @@ public final class CallMonitor {
                 resendCall(call, node, nowNanos);
             }
         } else if (node.group.route.term() != call.term) {
+            if (node.health == Node.Health.SILENT) {
+                // The primary was replaced for a stall, which may have begun long before this call.
+                call.recordStall();
+            }
             call.abandonSend(node);
             deferredCalls.awaitFailover(call, node.group, nowNanos);
         } else if (isOverdue && call.hasNewEpoch(routes)) {

@@ -90,8 +90,9 @@ public final class ResponseHandler {
         call.stopWaiting();
         call.delayReason = CallErrors.describeRefusal(reason);
         call.isOutcomeUnknown |= call.isWrite && reason == RefusalReason.OUTCOME_UNKNOWN;
-        call.hasWaitedThroughStall |= reason == RefusalReason.STALLED;
-        call.recordWait(nowNanos);
+        if (reason == RefusalReason.STALLED) {
+            call.recordStall();
+        }
         // A node has a separate limit for large requests, so their refusal says nothing about small ones.
         if (reason == RefusalReason.OVERLOADED && !call.isLarge()) {
             node.recordOverload(call.isWrite);

@@ -87,9 +87,6 @@ final class RoutedRequest {
     /** Whether a send of this write may have been, or may still be, executed. It is never cleared. */
     boolean isOutcomeUnknown;
 
-    /** Whether a node left a send unanswered for the time of a stall, or reported its own stall. */
-    boolean hasWaitedThroughStall;
-
     private State state = State.ROUTING;
 
     boolean isInBulkWindow;
@@ -169,9 +166,17 @@ final class RoutedRequest {
         failedRoles |= receiver.role.getBit();
     }
 
-    /** Records that the last send was unanswered until {@code nowNanos}. */
+    /** Reports a stall to the call's connection if the call has been unanswered for that long, sent or not. */
     void recordWait(long nowNanos) {
-        hasWaitedThroughStall |= nowNanos - sendNanos >= StallDetector.MIN_STALL_NANOS;
+        if (nowNanos - startNanos >= StallDetector.MIN_STALL_NANOS) {
+            recordStall();
+        }
+    }
+
+    void recordStall() {
+        if (request.origin() != null) {
+            request.origin().stallObserver().recordStall();
+        }
     }
 
     /** Returns whether the shard's generation or its group's term has changed since the last routing decision. */

@@ -2,7 +2,6 @@ package io.shardgate.router.dispatch;
 
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.PipelineWindow;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadlineNanos the time by which the router answers
  * @param isPipelined whether the request is part of an ordered pipeline, and so waits for an overloaded node instead of
  *     being refused. The {@link PipelineWindow} bounds the number of those
- * @param isClientClosed present exactly for a plain write; tells whether its client has closed the connection
+ * @param origin null for a request of the router itself
  * @param clientHash equal for all connections of one client, on every router
  * @param clientDeadlineNanos the time after which the client no longer waits, at most {@code deadlineNanos}. The request is
  *     not started later, but no promise depends on that
@@ -28,6 +27,6 @@ public record ShardRequest(
         byte @Nullable [] requestId,
         long deadlineNanos,
         boolean isPipelined,
-        @Nullable BooleanSupplier isClientClosed,
+        @Nullable RequestOrigin origin,
         int clientHash,
         long clientDeadlineNanos) {}

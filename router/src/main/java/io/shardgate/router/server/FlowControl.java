@@ -38,6 +38,7 @@ final class FlowControl {
     private final ConnectionTimer inputTimer;
     private long reportedBytes;
     private long reportedInputBytes;
+    private boolean hasCloseCheckPermit;
 
     /** The number of consecutive checks in which the client has read none of its waiting replies. */
     private int blockedCheckCount;
@@ -65,12 +66,14 @@ final class FlowControl {
     }
 
     boolean admitsInput() {
+        if (admitsCloseCheck()) {
+            return true;
+        }
         long queuedBytes = input.getQueuedBytes();
         if (queuedBytes < MAX_INPUT_BYTES) {
             return queuedBytes == 0 || budget.admitsInput();
         }
-        boolean isBlocked = connection.isCheckingForClose()
-                || (blockedCheckCount > 0 && connection.isAuthenticated() && !connection.isMultiplexed());
+        boolean isBlocked = blockedCheckCount > 0 && connection.isAuthenticated() && !connection.isMultiplexed();
         long maxBytes = isBlocked
                 ? MAX_INPUT_BYTES_WHILE_BLOCKED
                 : output.getBufferedBytes() > 0 ? MAX_INPUT_BYTES_WHILE_SENDING : 0;
@@ -134,7 +137,27 @@ final class FlowControl {
     void releaseResources() {
         outputTimer.cancelTask();
         inputTimer.cancelTask();
+        releaseCloseCheckPermit();
         reportBytes(0, 0);
+    }
+
+    private boolean admitsCloseCheck() {
+        if (!connection.isCheckingForClose() || !connection.isAuthenticated() || connection.isRefusingCommands()) {
+            releaseCloseCheckPermit();
+            return false;
+        } else if (budget.admitsReadAhead()) {
+            return true;
+        }
+        hasCloseCheckPermit =
+                hasCloseCheckPermit || budget.getCloseCheckPermit().tryAcquire();
+        return hasCloseCheckPermit && budget.admitsCloseCheck();
+    }
+
+    private void releaseCloseCheckPermit() {
+        if (hasCloseCheckPermit) {
+            hasCloseCheckPermit = false;
+            budget.getCloseCheckPermit().release();
+        }
     }
 
     private void checkOutput(long startProgress, long startReceivedBytes) {

@@ -1,5 +1,6 @@
 package io.shardgate.router.server;
 
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -18,6 +19,7 @@ final class MemoryBudget {
     private final long maxBytes;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong inputBytes = new AtomicLong();
+    private final Semaphore closeCheckPermit = new Semaphore(1);
     private final LongAdder refusalCount = new LongAdder();
 
     MemoryBudget(long maxBytes) {
@@ -39,6 +41,18 @@ final class MemoryBudget {
 
     boolean admitsReadAhead() {
         return inputBytes.get() < getMaxReadAheadBytes();
+    }
+
+    /**
+     * Returns the permit with which one connection reads beyond the read-ahead limit to find its client's close. Connections
+     * that shared the rest of the memory could all stop short of their closes.
+     */
+    Semaphore getCloseCheckPermit() {
+        return closeCheckPermit;
+    }
+
+    boolean admitsCloseCheck() {
+        return inputBytes.get() < maxBytes / 8 * 7;
     }
 
     /** Returns false while a connection should read only a little, and only after it has parsed all earlier input. */

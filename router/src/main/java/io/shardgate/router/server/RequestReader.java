@@ -32,6 +32,7 @@ final class RequestReader {
     private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
     private long queuedBytes;
     private long receivedBytes;
+    private long parsedBytes;
     private long commandCount;
     private long iterationBytes;
 
@@ -65,6 +66,10 @@ final class RequestReader {
 
     long getReceivedBytes() {
         return receivedBytes;
+    }
+
+    long getParsedBytes() {
+        return parsedBytes;
     }
 
     /** Returns the heap size of the request that is being parsed. */
@@ -161,7 +166,9 @@ final class RequestReader {
         try {
             return parser.parseRequest(input);
         } finally {
-            iterationBytes += readableBytes - input.readableBytes();
+            int consumedBytes = readableBytes - input.readableBytes();
+            iterationBytes += consumedBytes;
+            parsedBytes += consumedBytes;
             if (!input.isReadable()) {
                 queuedBytes -= input.capacity();
                 buffers.remove().release();

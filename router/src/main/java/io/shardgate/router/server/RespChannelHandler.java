@@ -90,6 +90,9 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        if (AcceptStallMarker.isMarked(channel)) {
+            connection.handleStalledAccept();
+        }
         if (!registry.addClient(this)) {
             connection.refuseClient("ERR max number of clients reached");
         } else if (!connection.isAuthenticated()) {
@@ -217,6 +220,11 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     @Override
+    public long getParsedBytes() {
+        return input.getParsedBytes();
+    }
+
+    @Override
     public void handleProgress() {
         deferService();
     }
@@ -294,8 +302,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
             releaseResources();
             return;
         }
-        // A multiplexing client repeats its calls elsewhere, with their request IDs.
-        if (isOutputClosed && (connection.isMultiplexed() || !phase.isBefore(Phase.FLUSHING))) {
+        if (isOutputClosed && !phase.isBefore(Phase.FLUSHING)) {
             releaseResources();
             return;
         }

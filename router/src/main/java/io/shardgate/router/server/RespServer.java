@@ -67,6 +67,7 @@ public final class RespServer implements AutoCloseable {
         }
         serverChannel = Listeners.bindAddress(
                 address, createLoopGroup(loops), firstEnvironment.getSettings(), this::initializeChannel);
+        serverChannel.pipeline().addFirst(new AcceptStallMarker(getOwner(serverChannel)));
         this.address = new HostPort(address.host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
     }
 
@@ -140,19 +141,22 @@ public final class RespServer implements AutoCloseable {
         channel.config().setAutoClose(false);
         channel.config().setRecvByteBufAllocator(new ReadBufferAllocator(budget));
         channel.config().setWriteBufferWaterMark(WATER_MARK);
-        RouterLoop owner = loops.stream()
-                .filter(loop -> loop.environment().getEventLoop().inEventLoop())
-                .findFirst()
-                .orElseThrow();
         long clientId = registry.generateClientId();
         channel.pipeline()
                 .addLast(new RespChannelHandler(
                         this,
                         registry,
-                        owner,
+                        getOwner(channel),
                         channel,
                         new ConnectionMigration(this, channel, clientId),
                         (router, handler) -> new ClientConnection(router, handler, clientId)));
+    }
+
+    private RouterLoop getOwner(Channel channel) {
+        return loops.stream()
+                .filter(loop -> loop.environment().getEventLoop().equals(channel.eventLoop()))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns a group that consists of the existing loops and starts no thread. */

@@ -7,15 +7,18 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After an error in a pipeline, a client's repetition must neither reorder writes nor apply one twice. */
 class PipelineFailureTest {
@@ -115,5 +118,50 @@ class PipelineFailureTest {
         fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1);
         assertThat(client.takeOutput()).startsWith(":1\r\n-TOOLARGE");
         assertThat(client.isClosed).isEqualTo(isCloseExpected);
+    }
+
+    @Test
+    void answersARequestWithTwoOversizedValuesOnce() {
+        client.sendCommands("SET b 1");
+        RespRequestParser parser = new RespRequestParser();
+        ByteBuf input = Unpooled.copiedBuffer(
+                "*3\r\n$3\r\nSET\r\n$9000000\r\n" + "x".repeat(9_000_000) + "\r\n$600000000\r\n", ISO_8859_1);
+        while (input.isReadable()) {
+            client.connection.handleRefusedFrame(
+                    catchThrowableOfType(RespRequestException.class, () -> parser.parseRequest(input)));
+        }
+        fixture.sendReply(fixture.takeOnlyRequest(), "+OK\r\n", 1);
+        assertThat(client.sendCommands("PING")).matches("\\+OK\r\n-TOOLARGE .*\r\n\\+PONG\r\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MULTI,WATCH b", "WATCH,MULTI"})
+    void doesNotRunExecAfterARefusedWatch(String commands) {
+        assertThat(client.sendCommands((commands + ",SET b 1,EXEC").split(",", -1)))
+                .contains("-EXECABORT");
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    /** The client cannot have reacted to an error that still waits behind an earlier reply. */
+    @Test
+    void doesNotUnlockBeforeTheRefusalOfADiscardedSaveIsWritten() throws RespRequestException {
+        client.sendCommands("GET a");
+        fixture.takeOnlyRequest();
+        RespRequestParser parser = new RespRequestParser();
+        assertThat(parser.parseRequest(Unpooled.copiedBuffer("*3\r\n$3\r\nSET\r\n", ISO_8859_1)))
+                .isNull();
+        client.connection.handleRefusedFrame(parser.discardRequest("TRYAGAIN no memory"));
+        client.sendCommands("DEL {b}:lock");
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    /** RESP does not mark the end of a pipeline, so this input equals an unlock that the client sends after the error. */
+    @Test
+    @ExpectedFailure("the requests after the refusal")
+    void doesNotUnlockIfTheNetworkDelaysTheUnlockUntilTheRefusalIsWritten() {
+        client.sendCommands("SET {b}:save 1");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+        client.sendCommands("DEL {b}:lock");
+        assertThat(fixture.takeRequests()).as("the requests after the refusal").isEmpty();
     }
 }

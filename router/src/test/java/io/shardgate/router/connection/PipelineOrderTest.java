@@ -230,6 +230,23 @@ class PipelineOrderTest {
     }
 
     @Test
+    void addsAFloorToAReadThatWasPipelinedBehindAScanOfAllKeys() {
+        SessionToken token = SessionToken.createEmpty(CLUSTER_ID).raiseEntry(0, 3);
+        client.sendCommands("SESSION " + token + " SCAN 0", "SESSION " + token + " GET b");
+        fixture.sendReply(fixture.takeOnlyRequest(), "*2\r\n$1\r\n0\r\n*1\r\n$1\r\nb\r\n", 40);
+        assertThat(fixture.takeOnlyRequest().message().floorSequence()).isEqualTo(40);
+    }
+
+    @Test
+    void addsAFloorToAReadOfAnotherConnectionAfterASessionError() {
+        SessionToken token = SessionToken.createEmpty(CLUSTER_ID).raiseEntry(0, 3);
+        client.sendCommands("SESSION " + token + " GET b");
+        fixture.sendReply(fixture.takeOnlyRequest(), "-WRONGTYPE\r\n", 40);
+        new RecordingClient(fixture.router).sendCommands("SESSION " + token + " GET b");
+        assertThat(fixture.takeOnlyRequest().message().floorSequence()).isEqualTo(40);
+    }
+
+    @Test
     void runsScanAfterEarlierCommands() {
         client.sendCommands("SET b 1", "SCAN 0");
         assertThat(client.connection.isAcceptingCommands()).isFalse();

@@ -13,6 +13,7 @@ final class RecordingClient implements ClientChannel {
     boolean isWritable = true;
     boolean isClosed;
     boolean isInputPaused;
+    private long receivedCount;
     int freeReplyBytes = Integer.MAX_VALUE;
     private final ArrayDeque<String> queuedCommands = new ArrayDeque<>();
     private final StringBuilder output = new StringBuilder();
@@ -34,6 +35,7 @@ final class RecordingClient implements ClientChannel {
     void queueCommands(String... commands) {
         connection.handleInputArrival();
         Collections.addAll(queuedCommands, commands);
+        receivedCount += commands.length;
     }
 
     /** Passes on queued commands while the connection accepts them. */
@@ -51,6 +53,17 @@ final class RecordingClient implements ClientChannel {
     @Override
     public boolean isInputPaused() {
         return isInputPaused;
+    }
+
+    /** Each command counts as one byte. */
+    @Override
+    public long getReceivedBytes() {
+        return receivedCount;
+    }
+
+    @Override
+    public long getParsedBytes() {
+        return receivedCount - queuedCommands.size();
     }
 
     String takeOutput() {

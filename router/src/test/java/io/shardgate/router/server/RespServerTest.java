@@ -4,25 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shardgate.router.Router;
-import io.shardgate.router.dispatch.RouterSettings;
-import io.shardgate.transport.HostPort;
-import io.shardgate.transport.NettyEnvironment;
-import io.shardgate.transport.ProcessIdentity;
-import io.shardgate.transport.Service;
-import io.shardgate.transport.TransportSettings;
-import io.shardgate.transport.metrics.MetricRegistry;
-import io.shardgate.transport.security.SecuritySettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,16 +24,12 @@ class RespServerTest {
     private static final String ECHO_REQUEST = "*2\r\n$4\r\nECHO\r\n" + ECHO_REPLY;
     private static final String REQUEST_REFUSAL = "-TRYAGAIN the router has no free memory for a large request\r\n";
 
-    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-    private final List<AutoCloseable> resources = new ArrayList<>();
+    private ServerFixture fixture;
     private RespServer server;
 
     @AfterEach
-    void closeResources() throws Exception {
-        for (AutoCloseable resource : resources.reversed()) {
-            resource.close();
-        }
-        assertThat(failures).isEmpty();
+    void closeResources() throws IOException {
+        fixture.close();
     }
 
     @Test
@@ -238,14 +222,16 @@ class RespServerTest {
             Thread.sleep(20);
         }
         CompletableFuture<Boolean> secondLoopRelease = new CompletableFuture<>();
-        resources.add(() -> secondLoopRelease.complete(true));
         server.selectLoop(1, false).environment().execute(secondLoopRelease::join);
-        for (Socket client : clients) {
-            assertReply(client, "CLIENT GETNAME", "$4\r\ngame");
-            assertReply(client, "MULTI", "+OK");
-            assertReply(client, "EXEC", "-EXECABORT Transaction discarded because of previous errors.");
+        try {
+            for (Socket client : clients) {
+                assertReply(client, "CLIENT GETNAME", "$4\r\ngame");
+                assertReply(client, "MULTI", "+OK");
+                assertReply(client, "EXEC", "-EXECABORT Transaction discarded because of previous errors.");
+            }
+        } finally {
+            secondLoopRelease.complete(true);
         }
-        secondLoopRelease.complete(true);
 
         // With one connection fewer, the next reply starts a migration back, which overlaps the following input and its
         // end.
@@ -292,33 +278,12 @@ class RespServerTest {
     }
 
     private void startServer(RespServerSettings settings, String password) throws IOException {
-        InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
-        ServerSocket silentCoordinator = new ServerSocket(0, 50, loopback);
-        resources.add(silentCoordinator);
-        RouterSettings routerSettings = new RouterSettings(
-                List.of("127.0.0.1:" + silentCoordinator.getLocalPort()), 1_500, password, false, false);
-        List<RouterLoop> loops = new ArrayList<>();
-        for (int i = 0; i < 2; i++) {
-            NettyEnvironment environment = new NettyEnvironment(
-                    "router-" + i,
-                    new ProcessIdentity("router"),
-                    Service.STORAGE,
-                    TransportSettings.createDefault(SecuritySettings.NONE),
-                    new MetricRegistry(),
-                    failures::add);
-            resources.add(environment);
-            loops.add(new RouterLoop(
-                    environment, environment.startStateMachine(() -> new Router(environment, routerSettings))));
-        }
-        server = new RespServer(loops, new HostPort("127.0.0.1", 0), settings);
-        resources.add(server);
+        fixture = new ServerFixture(settings, password, 1_500);
+        server = fixture.server;
     }
 
     private Socket connectClient() throws IOException {
-        Socket socket = new Socket(
-                InetAddress.ofLiteral("127.0.0.1"), server.getAddress().port());
-        resources.add(socket);
-        return socket;
+        return fixture.connectClient();
     }
 
     private static String encodeValue(int length) {

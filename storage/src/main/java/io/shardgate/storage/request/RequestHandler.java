@@ -7,7 +7,6 @@ import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.Peer;
-import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.InternalCommands;
@@ -59,8 +58,8 @@ public final class RequestHandler {
     private final PendingReplies pendingReplies;
     private final ReadExecutor reads;
     private final HeadPrefetcher prefetcher;
+    private final RequestAges ages;
 
-    private final StallDetector stallDetector = new StallDetector();
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
     private boolean isHoldingWrites;
@@ -70,6 +69,7 @@ public final class RequestHandler {
         this.context = context;
         this.data = data;
         this.roles = roles;
+        this.ages = new RequestAges(context.environment());
         StorageSettings settings = context.settings();
         CommandEngine engine = new CommandEngine(
                 settings.requestIdRetentionMillis(),
@@ -112,9 +112,12 @@ public final class RequestHandler {
         call.recordArrival(context.getNanoTime());
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
+        } else if (ages.hasWatchBeforeStart(request)) {
+            responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
         } else if (!responder.reserveMemory(call)) {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
         } else if (call.isWrite()) {
+            ages.recordWrite(call);
             writeFlows.recordRequest(request.flowId());
             if (!writeContext.isLarge(call)) {
                 largeWrites.recordSmallWrite(call.readNanos);
@@ -191,8 +194,12 @@ public final class RequestHandler {
         pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
     }
 
+    public void handleDisconnect(Peer peer) {
+        ages.handleDisconnect(peer);
+    }
+
     public void handleTick() {
-        stallDetector.recordTick(context.getNanoTime());
+        ages.handleTick();
         confirmations.handleTick();
     }
 
@@ -260,10 +267,13 @@ public final class RequestHandler {
                 ? Long.compare(request.generation(), generation)
                 : Long.compare(request.term(), data.member().getTerm());
         WriteGate gate = serving.access().findGate(request.shardId());
+        long nowNanos = context.getNanoTime();
         if (epochOrder < 0) {
             responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
-        } else if (request.isPlainWrite() && stallDetector.mayPrecedeStall(call.readNanos, context.getNanoTime())) {
+        } else if (request.isPlainWrite() && ages.hasStalled(call, nowNanos)) {
             responder.sendRefusal(call, RefusalReason.STALLED);
+        } else if (call.isExpired(nowNanos)) {
+            responder.sendRefusal(call, RefusalReason.EXPIRED);
         } else if (epochOrder > 0 || isHoldingWrites()) {
             heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
         } else if (shard.isSequenceLost(request.tokenSequence())) {

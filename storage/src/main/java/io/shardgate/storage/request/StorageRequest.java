@@ -22,6 +22,9 @@ public final class StorageRequest {
     /** When the request arrived, or a write last finished a step. */
     private long progressNanos;
 
+    /** See {@link TransitDelay}. */
+    boolean hasStalledInTransit;
+
     /** When the request last entered an {@link AdmissionQueue}. */
     long queuedNanos;
 
@@ -72,8 +75,13 @@ public final class StorageRequest {
         progressNanos = nowNanos;
     }
 
+    /** Returns the time since the request arrived or last finished a step. */
+    long measureIdleNanos(long nowNanos) {
+        return nowNanos - progressNanos;
+    }
+
     boolean isExpired(long nowNanos) {
-        return request.timeoutMillis() > 0 && nowNanos - progressNanos > deadlineNanos - readNanos;
+        return request.timeoutMillis() > 0 && measureIdleNanos(nowNanos) > deadlineNanos - readNanos;
     }
 
     int getShardId() {

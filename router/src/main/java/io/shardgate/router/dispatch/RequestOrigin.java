@@ -1,0 +1,13 @@
+package io.shardgate.router.dispatch;
+
+import java.util.OptionalLong;
+
+/**
+ * What each send of a request needs from its client connection.
+ *
+ * @param isPlainWrite whether the request is a write for which the client has sent no request ID
+ * @param inputOffset the end of the request in the connection's input
+ * @param watchStartNanos for an {@code EXEC} with watched keys, when the first {@code WATCH} arrived
+ */
+public record RequestOrigin(
+        StallObserver stallObserver, boolean isPlainWrite, long inputOffset, OptionalLong watchStartNanos) {}

@@ -1,0 +1,25 @@
+package io.shardgate.router.dispatch;
+
+import io.shardgate.core.runtime.StallDetector;
+
+/** Collects the stalls of all requests of one client connection, and decides before each send of its plain writes. */
+public interface StallObserver {
+    enum Decision {
+        RUN,
+        WAIT,
+        REFUSE
+    }
+
+    /** Reports that a stall is delaying a request, and with it everything that the client has sent so far. */
+    void recordStall();
+
+    /** Reports that a request has been unanswered for {@code waitNanos}, wherever it has waited. */
+    default void recordWait(long waitNanos) {
+        if (waitNanos >= StallDetector.MIN_STALL_NANOS) {
+            recordStall();
+        }
+    }
+
+    /** Decides about the plain write that ends at {@code inputOffset} of the connection's input. */
+    Decision checkWrite(long inputOffset);
+}

@@ -1,0 +1,141 @@
+package io.shardgate.router.connection;
+
+import static io.shardgate.router.RouterFixture.formatCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.DataMessage.RouteReply;
+import io.shardgate.router.RouterFixture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stall drops exactly the plain writes of a closed connection, wherever they have waited. */
+class StalledConnectionTest {
+    private static final String OK = "+OK\r\n";
+
+    private final RouterFixture fixture = new RouterFixture();
+    private final RecordingClient client = new RecordingClient(fixture.router);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET b", "SET b first", "SESSION NEW REQID order-1 SET b first"})
+    void dropsPlainWriteBehindStalledCommand(String firstCommand) {
+        client.sendCommands(firstCommand, "SET b old");
+        var stalledRequest = fixture.takeOnlyRequest();
+        closeAfterMillis(500);
+        fixture.sendReply(stalledRequest, OK, 1);
+        assertNoWriteIsSent();
+        assertThat(client.takeOutput()).contains("-TRYAGAIN not executed, because the client closed the connection");
+    }
+
+    @Test
+    void dropsPlainWriteThatWasUnparsedDuringStall() {
+        client.sendCommands("SET b first");
+        client.queueCommands("SET a old");
+        var stalledRequest = fixture.takeOnlyRequest();
+        fixture.environment.advanceMillis(500);
+        fixture.sendReply(stalledRequest, OK, 1);
+        closeAfterMillis(200);
+        client.parseQueuedCommands();
+        assertNoWriteIsSent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void readsPausedInputBeforeSendingPlainWrite(boolean isCloseBehindInput) {
+        client.sendCommands("SET b first", "SET b second");
+        var stalledRequest = fixture.takeOnlyRequest();
+        client.isInputPaused = true;
+        fixture.environment.advanceMillis(550);
+        fixture.sendReply(stalledRequest, OK, 1);
+        assertThat(client.connection.isCheckingForClose()).isTrue();
+        assertNoWriteIsSent();
+
+        client.isInputPaused = false;
+        if (isCloseBehindInput) {
+            client.connection.handleClientShutdown();
+        }
+        fixture.environment.advanceMillis(90);
+        assertThat(fixture.takeRequests()).hasSize(isCloseBehindInput ? 0 : 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET b ", "MULTIPLEX,CALL 1 -1 0  SET b "})
+    void dropsPlainWriteThatWaitedForCongestedConnection(String commands) {
+        fixture.environment.setPeersWritable(false);
+        client.sendCommands((commands + "x".repeat(40_000)).split(",", -1));
+        closeAfterMillis(500);
+        fixture.environment.setPeersWritable(true);
+        assertNoWriteIsSent();
+    }
+
+    @Test
+    void dropsPlainWriteAfterRepeatedQuickRefusals() {
+        client.sendCommands("SET b old");
+        for (int round = 0; round < 12; round++) {
+            fixture.environment.advanceMillis(40);
+            fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.UNAVAILABLE);
+        }
+        closeAfterMillis(0);
+        assertNoWriteIsSent();
+    }
+
+    @Test
+    void doesNotResendPlainWriteThatWasSentShortlyBeforeSilentPrimaryIsReplaced() {
+        client.sendCommands("SET b old");
+        fixture.takeOnlyRequest();
+        closeAfterMillis(200);
+        fixture.deliverMessage(
+                "a1", new RouteReply(RouterFixture.CLUSTER_ID, RouterFixture.createRoute(0, 2, "a1", "a2", "a0")));
+        assertNoWriteIsSent();
+        assertThat(client.takeOutput()).startsWith("-TIMEOUT");
+    }
+
+    @Test
+    void runsWriteWithRequestIdBehindStalledRead() {
+        client.sendCommands("GET b", "SESSION NEW REQID order-1 SET b 1");
+        var stalledRequest = fixture.takeOnlyRequest();
+        closeAfterMillis(500);
+        fixture.takeRequests();
+        fixture.sendReply(stalledRequest, "_\r\n", 1);
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET b 1");
+    }
+
+    @Test
+    void runsPlainWriteThatArrivesAfterStallOnBusyConnection() {
+        client.sendCommands("SET b first", "SET b second");
+        var stalledRequest = fixture.takeOnlyRequest();
+        fixture.environment.advanceMillis(500);
+        fixture.sendReply(stalledRequest, OK, 1);
+        fixture.environment.advanceMillis(200);
+        client.sendCommands("SET b third");
+        closeAfterMillis(0);
+        fixture.sendReply(fixture.takeOnlyRequest(), OK, 2);
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET b third");
+    }
+
+    @Test
+    void runsLongPipelineOfClosedConnectionWithoutStall() {
+        client.sendCommands(IntStream.range(0, 30)
+                .mapToObj(index -> index % 3 == 0 ? "SET b " + index : "GET b")
+                .toArray(String[]::new));
+        closeAfterMillis(0);
+        for (int round = 0; round < 20; round++) {
+            fixture.environment.advanceMillis(60);
+            fixture.sendReply(fixture.takeOnlyRequest(), round % 2 == 0 ? OK : "*2\r\n" + OK + OK, round);
+        }
+        assertThat(client.takeOutput()).isEqualTo(OK.repeat(30));
+    }
+
+    private void closeAfterMillis(long delayMillis) {
+        fixture.environment.advanceMillis(delayMillis);
+        client.connection.handleClientShutdown();
+    }
+
+    private void assertNoWriteIsSent() {
+        fixture.environment.advanceMillis(100);
+        assertThat(fixture.takeRequests())
+                .noneMatch(request -> request.message().requestId() != null);
+    }
+}

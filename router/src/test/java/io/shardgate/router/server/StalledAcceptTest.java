@@ -1,0 +1,46 @@
+package io.shardgate.router.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Connections wait in the kernel while the event loop that accepts them stalls. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StalledAcceptTest {
+    /** Shorter than a stall, so that a write that is sent ends in another error. */
+    private static final long REQUEST_TIMEOUT_MILLIS = 300;
+
+    @Test
+    void dropsPlainWritesOfClosedConnectionsOnEveryEventLoop() throws Exception {
+        try (ServerFixture fixture =
+                new ServerFixture(RespServerSettings.createDefault(), null, REQUEST_TIMEOUT_MILLIS)) {
+            fixture.publishSilentGroup();
+            CompletableFuture<Boolean> stallStart = new CompletableFuture<>();
+            CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+            fixture.server.selectLoop(0, false).environment().execute(() -> {
+                stallStart.complete(true);
+                stallEnd.join();
+            });
+            stallStart.join();
+            List<Socket> clients = new ArrayList<>();
+            for (int index = 0; index < 40; index++) {
+                clients.add(fixture.connectClient());
+                clients.getLast().getOutputStream().write("SET key old\r\n".getBytes(ISO_8859_1));
+                clients.getLast().shutdownOutput();
+            }
+            Thread.sleep(500);
+            stallEnd.complete(true);
+            for (Socket client : clients) {
+                assertThat(client.getInputStream().readAllBytes())
+                        .asString(ISO_8859_1)
+                        .startsWith("-TRYAGAIN not executed, because the client closed the connection");
+            }
+        }
+    }
+}

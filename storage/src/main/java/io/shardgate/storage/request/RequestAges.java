@@ -1,0 +1,60 @@
+package io.shardgate.storage.request;
+
+import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.StallDetector;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Recognizes the requests that are too old to execute: a plain write after a stall, and a watch from before this process. */
+final class RequestAges {
+    /** Allows for monotonic clocks whose rates differ by 0.1%. */
+    private static final int CLOCK_RATE_DIVISOR = 1_000;
+
+    private final Environment environment;
+    private final StallDetector stallDetector;
+    private final Map<Peer, TransitDelay> transitDelaysByRouter = new HashMap<>();
+    private final long startNanos;
+
+    RequestAges(Environment environment) {
+        this.environment = environment;
+        stallDetector = new StallDetector(environment);
+        startNanos = environment.getNanoTime();
+    }
+
+    void handleTick() {
+        stallDetector.recordTick(environment.getNanoTime());
+    }
+
+    void handleDisconnect(Peer peer) {
+        transitDelaysByRouter.remove(peer);
+    }
+
+    void recordWrite(StorageRequest call) {
+        long routerTimeMillis = call.request.routerTimeMillis();
+        call.hasStalledInTransit = routerTimeMillis != 0
+                && transitDelaysByRouter
+                        .computeIfAbsent(call.router, _ -> new TransitDelay())
+                        .recordArrival(routerTimeMillis, call.readNanos);
+    }
+
+    /** Returns whether the client of the write {@code call} may have left since its router last checked. */
+    boolean hasStalled(StorageRequest call, long nowNanos) {
+        return call.hasStalledInTransit
+                || call.measureIdleNanos(nowNanos) >= StallDetector.MIN_STALL_NANOS
+                || stallDetector.mayPrecedeStall(call.readNanos, nowNanos);
+    }
+
+    /**
+     * Returns whether {@code request} has a watch that may be older than this process. A restore restarts every storage node and
+     * takes the sequences back, so the sequence of such a watch may belong to another history.
+     */
+    boolean hasWatchBeforeStart(DataRequest request) {
+        long ageMillis = request.watchAgeMillis();
+        return ageMillis > 0
+                && ageMillis + ageMillis / CLOCK_RATE_DIVISOR
+                        > TimeUnit.NANOSECONDS.toMillis(environment.getNanoTime() - startNanos);
+    }
+}
