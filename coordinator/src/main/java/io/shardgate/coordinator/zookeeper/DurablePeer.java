@@ -1,13 +1,22 @@
 package io.shardgate.coordinator.zookeeper;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.util.function.Consumer;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
 
-/** A ZooKeeper peer that keeps its database and its epochs in a {@link DurableSnapshotLog}. */
+/**
+ * A ZooKeeper peer that keeps its database and its epochs in a {@link DurableSnapshotLog}, and limits its {@link
+ * UnauthenticatedSockets}.
+ */
 final class DurablePeer extends QuorumPeer {
     /** An epoch was accepted since the start of this process. */
     volatile boolean hasAcceptedEpoch;
@@ -33,6 +42,39 @@ final class DurablePeer extends QuorumPeer {
     public synchronized void start() {
         super.start();
         startListener.accept(this);
+    }
+
+    @Override
+    protected Leader makeLeader(FileTxnSnapLog logFactory) throws IOException {
+        return new ConcurrentAuthLeader(
+                this,
+                new LeaderZooKeeperServer(logFactory, this, getZkDb()),
+                new BoundedAuthServer(quorumServerLoginContext));
+    }
+
+    /** ZooKeeper's own manager shares 20 threads between unauthenticated connections and its outbound ones. */
+    @Override
+    public QuorumCnxManager createCnxnManager() {
+        UnauthenticatedSockets sockets = new UnauthenticatedSockets();
+        try {
+            return new QuorumCnxManager(
+                    this,
+                    getMyId(),
+                    getView(),
+                    new BoundedAuthServer(quorumServerLoginContext),
+                    new SaslQuorumAuthLearner(true, quorumServicePrincipal, quorumLearnerLoginContext),
+                    getTickTime() * getSyncLimit(),
+                    getQuorumListenOnAllIPs(),
+                    quorumCnxnThreadsSize,
+                    true) {
+                @Override
+                public void receiveConnectionAsync(Socket socket) {
+                    sockets.startAuthentication(socket, () -> receiveConnection(socket));
+                }
+            };
+        } catch (SaslException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

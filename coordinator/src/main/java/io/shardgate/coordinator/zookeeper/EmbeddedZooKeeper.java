@@ -107,7 +107,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         boolean usesTls = settings.tls() != null;
         String portProperty = usesTls ? "secureClientPort" : "clientPort";
         properties.setProperty(portProperty, String.valueOf(self.getClientPort()));
-        properties.setProperty(portProperty + "Address", self.host());
+        properties.setProperty(
+                portProperty + "Address", self.resolveClientHost().getHostAddress());
         properties.setProperty("sslQuorum", String.valueOf(usesTls));
         properties.setProperty(
                 "serverCnxnFactory", (usesTls ? NettyServerCnxnFactory.class : NIOServerCnxnFactory.class).getName());

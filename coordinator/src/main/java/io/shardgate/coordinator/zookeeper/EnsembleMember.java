@@ -1,6 +1,9 @@
 package io.shardgate.coordinator.zookeeper;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
 
 /** A coordinator as a member of the embedded ensemble. Its ports follow the coordinator's own port. */
 record EnsembleMember(String host, int basePort) {
@@ -21,6 +24,23 @@ record EnsembleMember(String host, int basePort) {
 
     int getClientPort() {
         return basePort + 2;
+    }
+
+    /**
+     * Returns the loopback address of the client port, which only this process uses. It ends like the host's address, so
+     * coordinators on different addresses of one machine can have equal ports.
+     */
+    InetAddress resolveClientHost() throws UnknownHostException {
+        InetAddress address = InetAddress.getAllByName(host)[0];
+        if (address.isAnyLocalAddress()) {
+            return InetAddress.getLoopbackAddress();
+        } else if (address.isLoopbackAddress()) {
+            return address;
+        }
+        byte[] bytes = address.getAddress();
+        byte[] loopbackBytes = Arrays.copyOfRange(bytes, bytes.length - 4, bytes.length);
+        loopbackBytes[0] = 127;
+        return InetAddress.getByAddress(loopbackBytes);
     }
 
     String formatConnectString() {

@@ -12,15 +12,23 @@ import java.net.Socket;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
-import java.util.concurrent.Semaphore;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.zookeeper.common.QuorumX509Util;
+import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.server.quorum.UnifiedServerSocket;
+import org.apache.zookeeper.server.quorum.UnifiedServerSocket.UnifiedSocket;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Asks for and sends a {@link MemberReport}. A request is a version byte, a nonce and the caller's address, and a reply is
  * the report. Both have a MAC of the nonce and their content, under the cluster secret.
+ *
+ * <p>A release of format 2 may probe in plain text although the cluster uses TLS. Such a request has already exposed a MAC, so
+ * it is answered, and permits plain requests to its sender until that answers with TLS.
  */
 final class HistoryProbe implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryProbe.class);
@@ -28,13 +36,14 @@ final class HistoryProbe implements AutoCloseable {
     private static final int NONCE_BYTES = 16;
     private static final int MAX_CONTENT_BYTES = 16 << 10;
     private static final int TIMEOUT_MILLIS = 1_000;
-    private static final int MAX_CONNECTION_COUNT = 16;
 
     private final ZooKeeperSettings settings;
     private final Supplier<MemberReport> ownReport;
     private final Consumer<String> callerListener;
-    private final ServerSocket listener = new ServerSocket();
-    private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
+    private final ServerSocket listener;
+    private final QuorumX509Util tlsFactory = new QuorumX509Util();
+    private final Set<String> plainTextCallers = ConcurrentHashMap.newKeySet();
+    private final UnauthenticatedSockets sockets = new UnauthenticatedSockets();
     private final SecureRandom random = new SecureRandom();
     private final Thread acceptor;
 
@@ -44,6 +53,7 @@ final class HistoryProbe implements AutoCloseable {
         this.ownReport = ownReport;
         this.callerListener = callerListener;
         EnsembleMember self = EnsembleMember.getListeningMember(settings);
+        listener = settings.tls() == null ? new ServerSocket() : new UnifiedServerSocket(tlsFactory, true);
         try {
             listener.setReuseAddress(true);
             listener.bind(self.getProbeAddress());
@@ -55,9 +65,27 @@ final class HistoryProbe implements AutoCloseable {
     }
 
     MemberReport queryReport(String address) throws IOException {
+        if (settings.tls() != null) {
+            try {
+                MemberReport report = exchangeMessages(tlsFactory.createSSLSocket(), address);
+                plainTextCallers.remove(address);
+                return report;
+            } catch (X509Exception e) {
+                throw new IOException("cannot load the TLS keys: " + e.getMessage(), e);
+            } catch (IOException e) {
+                if (!plainTextCallers.contains(address)) {
+                    throw e;
+                }
+            }
+        }
+        return exchangeMessages(new Socket(), address);
+    }
+
+    private MemberReport exchangeMessages(Socket socket, String address) throws IOException {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
-        try (Socket socket = new Socket()) {
+        try (socket) {
+            socket.setTcpNoDelay(true);
             socket.connect(EnsembleMember.parseAddress(address).getProbeAddress(), TIMEOUT_MILLIS);
             socket.setSoTimeout(TIMEOUT_MILLIS);
             DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
@@ -78,6 +106,7 @@ final class HistoryProbe implements AutoCloseable {
     @Override
     public void close() throws IOException {
         listener.close();
+        tlsFactory.close();
         try {
             acceptor.join();
         } catch (InterruptedException e) {
@@ -87,12 +116,10 @@ final class HistoryProbe implements AutoCloseable {
 
     private void acceptConnections() {
         while (!listener.isClosed()) {
-            connectionPermits.acquireUninterruptibly();
             try {
                 Socket socket = listener.accept();
-                Thread.startVirtualThread(() -> answerRequest(socket));
+                sockets.startAuthentication(socket, () -> answerRequest(socket));
             } catch (IOException e) {
-                connectionPermits.release();
                 LOGGER.debug("accept failed", e);
             }
         }
@@ -101,9 +128,14 @@ final class HistoryProbe implements AutoCloseable {
     private void answerRequest(Socket socket) {
         try (socket) {
             socket.setSoTimeout(TIMEOUT_MILLIS);
+            socket.setTcpNoDelay(true);
             if (socket.getInputStream().read() == FORMAT_VERSION) {
                 byte[] nonce = socket.getInputStream().readNBytes(NONCE_BYTES);
-                callerListener.accept(new String(readSigned(socket, "request", nonce), UTF_8));
+                String callerAddress = new String(readSigned(socket, "request", nonce), UTF_8);
+                if (socket instanceof UnifiedSocket unified && unified.isPlaintextSocket()) {
+                    plainTextCallers.add(callerAddress);
+                }
+                callerListener.accept(callerAddress);
                 writeSigned(
                         new DataOutputStream(new BufferedOutputStream(socket.getOutputStream())),
                         "reply",
@@ -112,8 +144,6 @@ final class HistoryProbe implements AutoCloseable {
             }
         } catch (IOException e) {
             LOGGER.debug("probe from {} failed", socket.getRemoteSocketAddress(), e);
-        } finally {
-            connectionPermits.release();
         }
     }
 

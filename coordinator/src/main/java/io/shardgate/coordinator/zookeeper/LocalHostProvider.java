@@ -14,11 +14,9 @@ record LocalHostProvider(InetSocketAddress address) implements HostProvider {
     /** The address carries the advertised host as its name, so that TLS verifies that name and not a reverse lookup. */
     static LocalHostProvider createProvider(ZooKeeperSettings settings) throws UnknownHostException {
         EnsembleMember self = EnsembleMember.getListeningMember(settings);
-        InetAddress listenAddress =
-                self.isWildcard() ? InetAddress.getLoopbackAddress() : InetAddress.getAllByName(self.host())[0];
         String name = EnsembleMember.getAdvertisedMember(settings).host();
         return new LocalHostProvider(new InetSocketAddress(
-                InetAddress.getByAddress(name, listenAddress.getAddress()), self.getClientPort()));
+                InetAddress.getByAddress(name, self.resolveClientHost().getAddress()), self.getClientPort()));
     }
 
     @Override

@@ -16,6 +16,7 @@ import javax.crypto.spec.SecretKeySpec;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.Configuration;
 import org.apache.zookeeper.server.auth.DigestLoginModule;
+import org.apache.zookeeper.server.auth.ProviderRegistry;
 import org.apache.zookeeper.server.auth.SASLAuthenticationProvider;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,9 @@ final class ZooKeeperSecurity {
         System.setProperty(FIPS_MODE_PROPERTY, "false");
         System.setProperty("zookeeper.sessionRequireClientSASLAuth", String.valueOf(isEnabled));
         System.setProperty("zookeeper.authProvider.sasl", SASLAuthenticationProvider.class.getName());
+        // That provider accepts any credential, also before SASL, and the connection retains each one.
+        System.setProperty("zookeeper.DigestAuthenticationProvider.enabled", String.valueOf(!isEnabled));
+        ProviderRegistry.reset();
         String password = deriveKey(settings, "sasl");
         Configuration.setConfiguration(new Configuration() {
             @Override

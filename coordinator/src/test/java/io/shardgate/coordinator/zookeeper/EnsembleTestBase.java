@@ -6,9 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings.TlsKeys;
 import io.shardgate.transport.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -117,5 +121,30 @@ abstract class EnsembleTestBase {
 
     static ConditionFactory createAwait() {
         return await().atMost(Duration.ofSeconds(60)).dontCatchUncaughtExceptions();
+    }
+
+    TlsKeys createTlsKeys() throws Exception {
+        Path keyStoreFile = directory.resolve("keys.p12");
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                "-keystore",
+                keyStoreFile.toString()));
+        command.addAll(
+                List.of(("-genkeypair -alias key -keyalg EC -dname CN=test -storepass password -ext san=ip:" + HOST)
+                        .split(" ", -1)));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        char[] password = "password".toCharArray();
+        KeyStore keyStore = KeyStore.getInstance(keyStoreFile.toFile(), password);
+        Path certificate =
+                writePem("CERTIFICATE", keyStore.getCertificate("key").getEncoded());
+        Path key = writePem("PRIVATE KEY", keyStore.getKey("key", password).getEncoded());
+        return new TlsKeys(Files.readString(certificate), Files.readString(key), Files.readString(certificate));
+    }
+
+    private Path writePem(String label, byte[] encoded) throws IOException {
+        String body = Base64.getMimeEncoder().encodeToString(encoded);
+        return Files.writeString(
+                directory.resolve(label + ".pem"),
+                "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
     }
 }

@@ -4,14 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings.TlsKeys;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.apache.curator.framework.CuratorFramework;
@@ -147,30 +143,5 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
             createAwait().until(() -> candidate.failure != null);
             assertThat(candidate.failure).hasMessageContaining(String.valueOf(occupied.getLocalPort()));
         }
-    }
-
-    private TlsKeys createTlsKeys() throws Exception {
-        Path keyStoreFile = directory.resolve("keys.p12");
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
-                "-keystore",
-                keyStoreFile.toString()));
-        command.addAll(
-                List.of(("-genkeypair -alias key -keyalg EC -dname CN=test -storepass password -ext san=ip:" + HOST)
-                        .split(" ", -1)));
-        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
-        char[] password = "password".toCharArray();
-        KeyStore keyStore = KeyStore.getInstance(keyStoreFile.toFile(), password);
-        Path certificate =
-                writePem("CERTIFICATE", keyStore.getCertificate("key").getEncoded());
-        Path key = writePem("PRIVATE KEY", keyStore.getKey("key", password).getEncoded());
-        return new TlsKeys(Files.readString(certificate), Files.readString(key), Files.readString(certificate));
-    }
-
-    private Path writePem(String label, byte[] encoded) throws IOException {
-        String body = Base64.getMimeEncoder().encodeToString(encoded);
-        return Files.writeString(
-                directory.resolve(label + ".pem"),
-                "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
     }
 }

@@ -1,0 +1,42 @@
+package io.shardgate.coordinator.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class UnauthenticatedSocketsTest {
+    private final UnauthenticatedSockets sockets = new UnauthenticatedSockets();
+
+    @Test
+    void evictsTheOldestSocketOfTheBusiestHostAndExpiresTheRest() {
+        Socket member = addSocket("127.0.0.2");
+        List<Socket> others = Stream.generate(() -> addSocket("127.0.0.3"))
+                .limit(UnauthenticatedSockets.MAX_SOCKET_COUNT)
+                .toList();
+        sockets.removeSocket(member);
+        others.subList(0, others.size() - 1).forEach(sockets::removeSocket);
+
+        await().atMost(Duration.ofSeconds(60))
+                .untilAsserted(() -> assertThat(others)
+                        .filteredOn(Socket::isClosed)
+                        .containsExactly(others.getFirst(), others.getLast()));
+        assertThat(member.isClosed()).isFalse();
+    }
+
+    private Socket addSocket(String host) {
+        Socket socket = new Socket() {
+            @Override
+            public InetAddress getInetAddress() {
+                return InetAddress.ofLiteral(host);
+            }
+        };
+        sockets.addSocket(socket);
+        return socket;
+    }
+}

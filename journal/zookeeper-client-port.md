@@ -1,0 +1,15 @@
+# A client without a secret ended a coordinator
+
+**Found by** an independent model tester of the deployment.
+
+**Symptom.** `digest` credentials of 1 MB on ZooKeeper's client port filled the heap in about 7 s.
+
+**Cause.** ZooKeeper's requirement of SASL does not cover `auth` packets. Its `digest` provider accepts any credential, and the connection retains each.
+
+**Fix.** With a cluster secret, that provider is off. An unauthenticated client could still hold sessions and buffers of 1 MB, and only the coordinator's own
+process uses the port, so the port is now bound to a loopback address.
+
+**What remains.** A process on the coordinator's own host can open 60 sessions from each loopback address. ZooKeeper's connection factories have no
+hook between the accept and the first packet that works with TLS.
+
+**Tests.** `UnauthenticatedPeerTest.refusesDigestCredentials` and `clientPortIsNotBoundToTheWildcardAddress`.
