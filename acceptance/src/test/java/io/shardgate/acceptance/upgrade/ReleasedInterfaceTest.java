@@ -10,20 +10,28 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Checks that programs which were written for release 0.1.0 work with this build. */
+/** Checks that programs which were written for an earlier release work with this build. */
+@ParameterizedClass
+@EnumSource(ReleasedFormat.class)
 class ReleasedInterfaceTest {
-    @TempDir
-    static Path releaseDirectory;
+    @Parameter
+    ReleasedFormat format;
 
-    @BeforeAll
-    static void extractRelease() throws IOException {
-        Format1Fixtures.extractArchive("interface", releaseDirectory);
+    @TempDir
+    Path releaseDirectory;
+
+    @BeforeEach
+    void extractRelease() throws IOException {
+        format.extractArchive("interface", releaseDirectory);
     }
 
     @Test

@@ -7,15 +7,23 @@ import java.nio.file.Path;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
-/** The archives that release 0.1.0 wrote; fixtures/README.md describes them. */
-final class Format1Fixtures {
+/** The archives that the release of each format wrote; fixtures/README.md describes them. */
+enum ReleasedFormat {
+    FORMAT_1("format-1", 10_400),
+    FORMAT_2("format-2", 10_500);
+
     /** The data directories hold their peers' addresses, so they run on the ports at which they were written. */
-    static final int BASE_PORT = 10_400;
+    final int basePort;
 
-    private Format1Fixtures() {}
+    private final String directoryName;
 
-    static void extractArchive(String name, Path outputDirectory) throws IOException {
-        Path archive = RunningCommand.CHECKOUT_DIRECTORY.resolve("fixtures/format-1/" + name + ".zip");
+    ReleasedFormat(String directoryName, int basePort) {
+        this.directoryName = directoryName;
+        this.basePort = basePort;
+    }
+
+    void extractArchive(String name, Path outputDirectory) throws IOException {
+        Path archive = RunningCommand.CHECKOUT_DIRECTORY.resolve("fixtures", directoryName, name + ".zip");
         try (ZipInputStream input = new ZipInputStream(Files.newInputStream(archive))) {
             for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
                 Path path = outputDirectory.resolve(entry.getName());

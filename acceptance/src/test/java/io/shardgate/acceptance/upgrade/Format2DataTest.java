@@ -1,0 +1,26 @@
+package io.shardgate.acceptance.upgrade;
+
+import io.shardgate.acceptance.fixture.ClusterFixture;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Starts this build on data directories of commit 48bf49c7. */
+class Format2DataTest extends ReleasedDataTestBase {
+    Format2DataTest() {
+        super(ReleasedFormat.FORMAT_2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"killed-under-load", "converting", "pools"})
+    void keepsWritesOfKilledCluster(String fixtureName) throws IOException {
+        try (ClusterFixture cluster = openFixture(fixtureName)) {
+            cluster.startAllNodes();
+            checkContent(cluster);
+
+            cluster.killAllNodes();
+            cluster.startAllNodes();
+            checkContent(cluster);
+        }
+    }
+}
