@@ -24,19 +24,22 @@ final class LogRecovery {
 
     private LogRecovery() {}
 
-    /** Fills {@code index} and {@code pool}, and returns the writer. A corrupt log is not modified. */
+    /** Fills {@code index} and {@code pool}, and returns the writer. No record of a corrupt log is erased. */
     static SegmentWriter recoverLog(SegmentIo io, SegmentPool pool, LogIndex index, long scannedBytes)
             throws IOException {
         List<Path> invalidPaths = new ArrayList<>();
-        List<SegmentScan> scans =
-                scanSegments(io, readHeaders(io, pool.listSegmentFiles(), invalidPaths), scannedBytes);
+        List<Segment> segments = readHeaders(io, pool.listSegmentFiles(), invalidPaths);
+        if (!segments.isEmpty()) {
+            new BlockBackups(io, segments.getLast()).restoreBlocks(segments);
+        }
+        List<SegmentScan> scans = scanSegments(io, segments, scannedBytes);
         for (Path path : invalidPaths) {
             if (scans.isEmpty() || !isUnusedSpare(io, pool, path, scans.getLast())) {
                 throw new CorruptionException("segment=" + path + " has no valid header");
             }
         }
         if (scans.isEmpty()) {
-            return new SegmentWriter(io, pool.createFirstSegment(), Segment.FIRST_RECORD_OFFSET, 0);
+            return createWriter(io, pool.createFirstSegment(), Segment.FIRST_RECORD_OFFSET, 0, 0);
         }
         // The last segment is the spare, unless it is the only one or was written to.
         SegmentScan last = scans.getLast();
@@ -56,10 +59,16 @@ final class LogRecovery {
                     tail.endOffset(),
                     index.getLastIndex());
         }
-        try (SegmentWriter writer = new SegmentWriter(io, tail.segment(), tail.endOffset(), nextRecordNumber)) {
-            writer.eraseTail(tail.tornEndOffset());
+        return createWriter(io, tail.segment(), tail.endOffset(), tail.tornEndOffset(), nextRecordNumber);
+    }
+
+    private static SegmentWriter createWriter(
+            SegmentIo io, Segment segment, long endOffset, long tornEndOffset, int nextRecordNumber)
+            throws IOException {
+        try (SegmentWriter writer = new SegmentWriter(io, segment, endOffset, nextRecordNumber)) {
+            writer.eraseTail(tornEndOffset);
         }
-        return new SegmentWriter(io, tail.segment(), tail.endOffset(), nextRecordNumber);
+        return new SegmentWriter(io, segment, endOffset, nextRecordNumber);
     }
 
     /**

@@ -22,6 +22,10 @@ class SegmentIo {
         return new SegmentIo(DirectIo.detectSupport(directory).isSupported());
     }
 
+    boolean isDirect() {
+        return directIo.isSupported();
+    }
+
     FileChannel openFile(Path path, StandardOpenOption mode) throws IOException {
         openListener.run();
         return directIo.openFile(path, mode);

@@ -23,7 +23,7 @@ record SegmentScan(
         List<Consumer<LogIndex>> indexUpdates,
         long endOffset,
         long tornEndOffset) {
-    private static final int BUFFER_BYTES = 1 << 20;
+    static final int BUFFER_BYTES = 1 << 20;
 
     static SegmentScan scanSegment(SegmentIo io, Segment segment) throws IOException {
         try (SegmentReader reader = new SegmentReader(io, segment.path(), BUFFER_BYTES)) {

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends batches of records to a segment. Each batch rewrites the last partial block with its existing bytes and pads
- * its own last block with zeros, so the kernel never has to read a block in order to write it.
+ * its own last block with zeros, so the kernel never has to read a block in order to write it. {@link BlockBackups} protects
+ * the rewritten bytes.
  */
 final class SegmentWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 512 << 10;
     private static final byte[] ZEROS = new byte[DirectIo.BLOCK_BYTES];
 
     private final SegmentIo io;
+    private final BlockBackups backups;
     private final ByteBuffer buffer = DirectIo.allocateBuffer(Arena.ofAuto(), BUFFER_BYTES);
     private final ByteBuffer header = ByteBuffer.allocate(LogRecord.HEADER_BYTES);
     private final CRC32C checksum = new CRC32C();
@@ -32,6 +34,7 @@ final class SegmentWriter implements AutoCloseable {
     /** Continues {@code segment} at {@code endOffset}. */
     SegmentWriter(SegmentIo io, Segment segment, long endOffset, int nextRecordNumber) throws IOException {
         this.io = io;
+        this.backups = new BlockBackups(io, segment);
         this.segment = segment;
         this.nextRecordNumber = nextRecordNumber;
         bufferOffset = DirectIo.alignDown(endOffset);
@@ -86,7 +89,9 @@ final class SegmentWriter implements AutoCloseable {
     void syncBatch() throws IOException {
         int endPosition = buffer.position();
         batchOffset = Math.toIntExact(getEndOffset());
+        BlockBackups.Backup backup = copyPartialBlock();
         writeBuffer();
+        backups.writeBackup(backup);
         io.syncFile(getChannel());
         int partialBlockPosition = (int) DirectIo.alignDown(endPosition);
         buffer.limit(endPosition).position(partialBlockPosition).compact();
@@ -98,6 +103,11 @@ final class SegmentWriter implements AutoCloseable {
      * partial block is always written, in case a failed sync of an earlier process left it only in a cache.
      */
     void eraseTail(long toOffset) throws IOException {
+        if (!io.isDirect()) {
+            rewriteCachedBlocks();
+        }
+        io.syncFile(getChannel());
+        backups.resetBackups(copyPartialBlock());
         try (Arena arena = Arena.ofConfined()) {
             ByteBuffer zeros = DirectIo.allocateBuffer(arena, BUFFER_BYTES);
             for (long offset = DirectIo.alignUp(getEndOffset()); offset < toOffset; offset += BUFFER_BYTES) {
@@ -110,10 +120,29 @@ final class SegmentWriter implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        backups.close();
         if (channel != null) {
             channel.close();
             channel = null;
         }
+    }
+
+    /** After a failed writeback, Linux keeps the pages in its cache but marks them clean, so no later sync writes them. */
+    private void rewriteCachedBlocks() throws IOException {
+        try (SegmentReader reader = new SegmentReader(io, segment.path(), BUFFER_BYTES)) {
+            for (long offset = Segment.FIRST_RECORD_OFFSET; offset < bufferOffset; offset += BUFFER_BYTES) {
+                byte[] blocks = new byte[(int) Math.min(BUFFER_BYTES, bufferOffset - offset)];
+                boolean _ = reader.readBytes(offset, blocks);
+                io.writeBlocks(getChannel(), ByteBuffer.wrap(blocks), offset);
+            }
+        }
+    }
+
+    private BlockBackups.Backup copyPartialBlock() {
+        int blockPosition = (int) DirectIo.alignDown(buffer.position());
+        byte[] bytes = new byte[buffer.position() - blockPosition];
+        buffer.get(blockPosition, bytes);
+        return new BlockBackups.Backup(segment.salt(), bufferOffset + blockPosition, bytes);
     }
 
     private FileChannel getChannel() throws IOException {

@@ -93,6 +93,7 @@ class LogRecoveryTest extends LogTestBase {
         log.appendEntries(createEntries(1, 1, 16));
         log.appendEntries(createEntries(2, 1, 16));
         fixture.closeLog();
+        Files.delete(fixture.getDirectory().resolve(BlockBackups.FILE_NAME));
         Path segment = fixture.listSegments().getFirst();
         for (int i = 0; i < LogRecord.getEncodedBytes(16); i++) {
             invertByte(segment, Segment.FIRST_RECORD_OFFSET + i);

@@ -84,6 +84,7 @@ class SegmentFilesTest extends LogTestBase {
         fixture.openLog().appendEntries(LogFixture.createEntries(2, 1, 10));
         await().until(() -> fixture.listSegments().size() == 3);
         fixture.closeLog();
+        Files.delete(fixture.getDirectory().resolve(BlockBackups.FILE_NAME));
         Path segment = fixture.listSegments().get(1);
         Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), remainingBytes));
         assertThatThrownBy(fixture::openLog).isInstanceOf(CorruptionException.class);

@@ -115,13 +115,13 @@ class SegmentedLogTest extends LogTestBase {
     }
 
     @Test
-    void usesOneWriteAndOneSyncForEachAppend() throws IOException {
+    void usesTwoDirectWritesAndOneSyncForEachAppend() throws IOException {
         FaultInjectingIo io = new FaultInjectingIo();
         SegmentedLog log = fixture.openLog(io);
         for (int term = 1; term <= 100; term++) {
             io.calls.clear();
             log.appendEntries(createEntries(term, 5, 700));
-            assertThat(io.calls).containsExactly("write", "sync");
+            assertThat(io.calls).containsExactly("write", "write", "sync");
         }
     }
 
@@ -152,6 +152,11 @@ class SegmentedLogTest extends LogTestBase {
 
         FaultInjectingIo() {
             super(false);
+        }
+
+        @Override
+        boolean isDirect() {
+            return true;
         }
 
         @Override
