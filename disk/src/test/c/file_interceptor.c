@@ -18,7 +18,9 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 
 enum call_kind { OPEN, STAT, LIST, BUFFERED_READ, DIRECT_READ, WRITE, TRUNCATE, SYNC, MKDIR, RENAME, LINK, UNLINK };
@@ -243,4 +245,24 @@ int rmdir(const char *path) { INTERCEPT(unlinkat(AT_FDCWD, path, AT_REMOVEDIR), 
 int usleep(useconds_t micros) {
     FIND_NEXT(usleep);
     return next(is_active && micros == 1000000 ? 1000 : micros);
+}
+
+// Shifts the readings of the wall clock, but not the kernel's timers. A wait that begins with a positive offset therefore
+// lasts that much longer, as it does when the clock steps back.
+static atomic_long clock_offset_seconds;
+
+void interceptor_set_clock_offset(long offset_seconds) { clock_offset_seconds = offset_seconds; }
+
+int clock_gettime(clockid_t clock_id, struct timespec *value) {
+    FIND_NEXT(clock_gettime);
+    int result = next(clock_id, value);
+    if (result == 0 && clock_id == CLOCK_REALTIME) value->tv_sec += clock_offset_seconds;
+    return result;
+}
+
+int gettimeofday(struct timeval *value, void *zone) {
+    struct timespec now;
+    int result = clock_gettime(CLOCK_REALTIME, &now);
+    TIMESPEC_TO_TIMEVAL(value, &now);
+    return result;
 }

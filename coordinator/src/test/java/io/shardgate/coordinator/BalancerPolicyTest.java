@@ -177,7 +177,7 @@ class BalancerPolicyTest {
 
     private void setFreeSpace(String nodeId, long freeGigabytes) {
         cluster.getNode(nodeId).capacity = new NodeCapacity(
-                freeGigabytes * GIGABYTE, 250 * GIGABYTE, 12 * GIGABYTE, SpaceLevel.NORMAL, 0, 100, 1_000_000, 0);
+                freeGigabytes * GIGABYTE, 250 * GIGABYTE, 12 * GIGABYTE, SpaceLevel.NORMAL, 0, 100, 1_000_000, 0, 0);
     }
 
     private BalancerPlan previewMoves() {

@@ -2,14 +2,13 @@ package io.shardgate.disk;
 
 import static io.shardgate.core.runtime.ByteSizes.formatSize;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.shardgate.core.disk.DescriptorUsage;
 import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.disk.file.BackgroundThread;
 import io.shardgate.disk.file.SpaceReserve;
 import io.shardgate.disk.store.StoreCatalog;
+import io.shardgate.disk.transfer.DescriptorBudget;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
 import java.time.Duration;
 
@@ -26,13 +25,9 @@ final class CapacityMonitor implements AutoCloseable {
     private static final long MIN_RESERVE_BYTES = 8 << 20;
     private static final long MAX_COMPACTION_RESERVE_BYTES = 512 << 20;
 
-    /** The event loops, the log and the first connections. */
-    private static final int START_UP_DESCRIPTOR_COUNT = 64;
-
     private final SpaceReserve reserve;
     private final StoreCatalog stores;
-    private final UnixOperatingSystemMXBean system =
-            (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    private final DescriptorBudget descriptorBudget = new DescriptorBudget();
     private final BackgroundThread thread = new BackgroundThread("capacity-monitor", this::updateMeasurements);
     private volatile VolumeSpace space;
     private volatile DescriptorUsage descriptors;
@@ -43,7 +38,7 @@ final class CapacityMonitor implements AutoCloseable {
         this.reserve = reserve;
         this.stores = stores;
         space = measureSpace(stores.measureUsage());
-        descriptors = countDescriptors();
+        descriptors = descriptorBudget.countDescriptors();
         stores.adaptToSpace(space);
         reserve.setReleaseListener(thread::requestRun);
     }
@@ -54,6 +49,10 @@ final class CapacityMonitor implements AutoCloseable {
         return space;
     }
 
+    DescriptorBudget getDescriptorBudget() {
+        return descriptorBudget;
+    }
+
     DescriptorUsage getDescriptors() {
         return descriptors;
     }
@@ -61,7 +60,9 @@ final class CapacityMonitor implements AutoCloseable {
     /** Throws unless the space and the descriptors suffice to open every store. */
     void checkStartUp() throws IOException {
         int storeCount = stores.listStores().size();
-        long requiredCount = descriptors.openCount() + START_UP_DESCRIPTOR_COUNT + stores.countRequiredDescriptors();
+        long requiredCount = descriptors.openCount()
+                + DescriptorBudget.START_UP_DESCRIPTOR_COUNT
+                + stores.countRequiredDescriptors();
         if (requiredCount > descriptors.limit()) {
             throw new IOException(storeCount + " shards need " + requiredCount + " file descriptors, but the limit is "
                     + descriptors.limit() + "; raise it with 'ulimit -n' or LimitNOFILE");
@@ -88,10 +89,12 @@ final class CapacityMonitor implements AutoCloseable {
                 + Math.min(usage.sizeBytes() / 4, MAX_COMPACTION_RESERVE_BYTES);
         space = measureSpace(usage);
         stores.adaptToSpace(space);
-        if (usage.storeCount() != countedStoreCount || System.nanoTime() - nextDescriptorCountNanos >= 0) {
+        if (usage.storeCount() != countedStoreCount
+                || descriptorBudget.getPendingCount() != descriptors.pendingCount()
+                || System.nanoTime() - nextDescriptorCountNanos >= 0) {
             countedStoreCount = usage.storeCount();
             nextDescriptorCountNanos = System.nanoTime() + DESCRIPTOR_COUNT_INTERVAL.toNanos();
-            descriptors = countDescriptors();
+            descriptors = descriptorBudget.countDescriptors();
         }
         reserve.resizeReserve(Math.min(targetBytes, space.totalBytes() / 16), space.getMinAvailableBytes() * 4);
     }
@@ -106,15 +109,5 @@ final class CapacityMonitor implements AutoCloseable {
                 reserveBytes,
                 usage.sizeBytes(),
                 usage.backlog());
-    }
-
-    private DescriptorUsage countDescriptors() {
-        long limit = system.getMaxFileDescriptorCount();
-        try {
-            return new DescriptorUsage(system.getOpenFileDescriptorCount(), limit);
-        } catch (InternalError e) {
-            // The JDK reports in this way that it got no descriptor for the list of descriptors.
-            return new DescriptorUsage(limit, limit);
-        }
     }
 }

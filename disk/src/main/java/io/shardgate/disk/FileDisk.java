@@ -112,7 +112,12 @@ public final class FileDisk implements Disk, AutoCloseable {
                 environment,
                 executor,
                 new TransferFiles(
-                        temporaryDirectory, stores.getCheckpoints(), deleter, interruptedCopies, capacity::getSpace));
+                        temporaryDirectory,
+                        stores.getCheckpoints(),
+                        deleter,
+                        interruptedCopies,
+                        capacity::getSpace,
+                        capacity.getDescriptorBudget()));
         transferService = service;
         return service;
     }

@@ -6,6 +6,7 @@ import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.disk.DiskSettings;
 import io.shardgate.disk.FileDisk;
+import io.shardgate.disk.store.NativeLibrary;
 import io.shardgate.storage.StorageNode;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.Service;
@@ -88,6 +89,7 @@ public final class StorageProcess extends ServerProcess {
     void startComponents(HttpServer httpServer) {
         Thread.ofPlatform().daemon().name("warm-up-engine").start(EngineWarmUp::executeSamples);
         StorageWatchdog watchdog = addResource(new StorageWatchdog(this::handleFailure));
+        NativeLibrary.loadForNode(settings.dataDirectory());
         FileDisk disk = addResource(FileDisk.openDisk(diskSettings));
         watchdog.watchDisk(disk);
         disk.checkCapacity();

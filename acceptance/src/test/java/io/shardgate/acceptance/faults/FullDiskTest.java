@@ -1,6 +1,5 @@
 package io.shardgate.acceptance.faults;
 
-import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -118,21 +117,11 @@ class FullDiskTest {
     }
 
     private void resizeVolumes(int sizeBytes) {
-        mountPoints.forEach(mountPoint -> runProgram("mount", "-o", "remount,size=" + sizeBytes, mountPoint)
-                .assertSuccess());
+        mountPoints.forEach(mountPoint -> SmallVolumes.resizeVolume(mountPoint, sizeBytes));
     }
 
     private void fillVolumes() {
-        for (Path mountPoint : mountPoints) {
-            runProgram(
-                            "dd",
-                            "if=/dev/zero",
-                            "of=" + mountPoint.resolve("filler"),
-                            "bs=1M",
-                            "oflag=append",
-                            "conv=notrunc")
-                    .assertFailure("No space left");
-        }
+        mountPoints.forEach(SmallVolumes::fillVolume);
     }
 
     private void restartMembers() {
@@ -158,7 +147,7 @@ class FullDiskTest {
     }
 
     /** A loaded machine can cause the errors that a client must retry. */
-    private static void retryWrite(Runnable write) {
+    static void retryWrite(Runnable write) {
         for (int attempt = 1; ; attempt++) {
             try {
                 write.run();

@@ -33,7 +33,7 @@ class HostLimitsTest {
     void startUpAndDrainNameTheDescriptorLimit() {
         cluster.killNode("storage-1-1");
 
-        startNodeAfter("ulimit -n 300", "storage-1-1")
+        startNodeAfter(cluster, "ulimit -n 300", "storage-1-1")
                 .assertFailure("64 shards need", "file descriptors, but the limit is 300");
         await().atMost(ClusterFixture.WAIT_TIMEOUT)
                 .until(() -> !ClusterFixture.isProcessRunning(cluster.getPid("storage-1-1")));
@@ -41,7 +41,7 @@ class HostLimitsTest {
                 .content()
                 .contains("64 shards need", "file descriptors, but the limit is 300");
 
-        startNodeAfter("ulimit -n 700", "storage-1-1").assertSuccess();
+        startNodeAfter(cluster, "ulimit -n 700", "storage-1-1").assertSuccess();
         cluster.waitUntilHealthy();
 
         cluster.runCommand("group", "drain", "--group", 0)
@@ -67,7 +67,7 @@ class HostLimitsTest {
 
     private static String restartAndReadMappings(String nodeId, Path temporaryDirectory) throws IOException {
         cluster.killNode(nodeId);
-        startNodeAfter("export SHARDGATE_JVM_OPTIONS=-Djava.io.tmpdir=" + temporaryDirectory, nodeId)
+        startNodeAfter(cluster, "export SHARDGATE_JVM_OPTIONS=-Djava.io.tmpdir=" + temporaryDirectory, nodeId)
                 .assertSuccess();
         await().atMost(ClusterFixture.WAIT_TIMEOUT)
                 .ignoreExceptions()
@@ -75,7 +75,7 @@ class HostLimitsTest {
         return Files.readString(Path.of("/proc/" + cluster.getPid(nodeId) + "/maps"));
     }
 
-    private static CommandResult startNodeAfter(String shellCommand, String nodeId) {
+    static CommandResult startNodeAfter(ClusterFixture cluster, String shellCommand, String nodeId) {
         return RunningCommand.runProgram(
                 "bash",
                 "-c",

@@ -38,6 +38,16 @@ final class SmallVolumes implements AutoCloseable {
         Files.createSymbolicLink(dataDirectory, mountPoint.resolve("data"));
     }
 
+    static void resizeVolume(Path mountPoint, int sizeBytes) {
+        runProgram("mount", "-o", "remount,size=" + sizeBytes, mountPoint).assertSuccess();
+    }
+
+    /** Appends to the file {@code filler} until no byte is free. */
+    static void fillVolume(Path mountPoint) {
+        runProgram("dd", "if=/dev/zero", "of=" + mountPoint.resolve("filler"), "bs=1M", "oflag=append", "conv=notrunc")
+                .assertFailure("No space left");
+    }
+
     @Override
     public void close() {
         mountPoints.forEach(

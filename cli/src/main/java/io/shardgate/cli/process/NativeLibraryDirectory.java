@@ -1,6 +1,7 @@
 package io.shardgate.cli.process;
 
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.disk.store.NativeLibrary;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,8 +23,9 @@ final class NativeLibraryDirectory {
         if (canHoldLibraries(temporaryDirectory)) {
             return;
         }
-        Path replacement =
-                dataDirectory == null ? null : dataDirectory.resolve("native").toAbsolutePath();
+        Path replacement = dataDirectory == null
+                ? null
+                : dataDirectory.resolve(NativeLibrary.DIRECTORY_NAME).toAbsolutePath();
         if (replacement != null && canHoldLibraries(replacement)) {
             LOGGER.info("{}={} is read-only or noexec; using {}", PROPERTY_NAME, temporaryDirectory, replacement);
             System.setProperty(PROPERTY_NAME, replacement.toString());

@@ -55,7 +55,7 @@ public final class MoveScheduler {
         boolean isAutomatic = move.initiator != Initiator.OPERATOR && move.initiator != Initiator.UNKNOWN;
         String shortage = target == null || move.getProgress().phase().compareTo(Phase.CATCHING_UP) > 0
                 ? ""
-                : CapacityCheck.findLowSpace(target);
+                : CapacityCheck.findRunningMoveShortage(target);
         if (!shortage.isEmpty()) {
             tracker.abortMove(move, shortage);
         }

@@ -119,12 +119,24 @@ public final class CapacityCheck {
         return findShortage(node, new Demand(0, shardCount), 0);
     }
 
-    /** Checks that a running move may continue to write into {@code target}. */
+    /** Checks that no member of {@code target} is below its margin. */
     public static String findLowSpace(Group target) {
         return target.listNodes(node -> getSpaceLevel(node) != SpaceLevel.NORMAL)
                         .isEmpty()
                 ? ""
                 : findShortage(target, Demand.NONE);
+    }
+
+    /** Checks that a running move may continue to write into {@code target}. */
+    public static String findRunningMoveShortage(Group target) {
+        String shortage = findLowSpace(target);
+        return shortage.isEmpty() ? findFirstShortage(target, CapacityCheck::findCopyShortage) : shortage;
+    }
+
+    /** Checks the descriptors for the copies that {@code node} receives, whose file counts are known. */
+    private static String findCopyShortage(Node node) {
+        NodeCapacity capacity = node.getHeartbeat().capacity();
+        return capacity == null || capacity.pendingDescriptorCount() == 0 ? "" : findShortage(node, Demand.NONE, 0);
     }
 
     public static List<String> listProblems(ClusterState state) {
@@ -140,6 +152,10 @@ public final class CapacityCheck {
             if (capacity.blockedCopyBytes() > 0) {
                 problems.add(
                         "the copy of a shard waits: " + describeSpace(node, capacity, capacity.blockedCopyBytes()));
+            }
+            String copyShortage = findCopyShortage(node);
+            if (!copyShortage.isEmpty()) {
+                problems.add("with the shards that it copies, " + copyShortage);
             }
             if (capacity.openDescriptorCount() > capacity.descriptorLimit() / 10 * 9) {
                 problems.add(node.getId() + " uses " + capacity.openDescriptorCount() + " of its "
@@ -178,8 +194,12 @@ public final class CapacityCheck {
 
     private static String findShortage(Group target, Demand demand) {
         // The margin keeps a move from leaving its target about to refuse writes.
+        return findFirstShortage(target, node -> findShortage(node, demand, 1.5));
+    }
+
+    private static String findFirstShortage(Group target, Function<Node, String> shortageFinder) {
         return target.listNodes(Node::isRunning).stream()
-                .map(node -> findShortage(node, demand, 1.5))
+                .map(shortageFinder)
                 .filter(shortage -> !shortage.isEmpty())
                 .findFirst()
                 .orElse("");
@@ -197,8 +217,9 @@ public final class CapacityCheck {
         }
         // The reserved descriptors are for further connections and table files.
         long requiredCount = capacity.openDescriptorCount()
-                + (long) DESCRIPTORS_PER_SHARD * demand.shardCount()
-                + demand.byteCount() / BYTES_PER_TABLE_FILE
+                + Math.max(
+                        capacity.pendingDescriptorCount(),
+                        (long) DESCRIPTORS_PER_SHARD * demand.shardCount() + demand.byteCount() / BYTES_PER_TABLE_FILE)
                 + Math.min(capacity.descriptorLimit() / 4, MAX_RESERVED_DESCRIPTOR_COUNT);
         return requiredCount <= capacity.descriptorLimit()
                 ? ""

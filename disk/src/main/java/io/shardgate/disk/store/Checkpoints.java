@@ -1,5 +1,6 @@
 package io.shardgate.disk.store;
 
+import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.message.TransferMessage.CheckpointFile;
 import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.DirectIo;
@@ -125,6 +126,13 @@ public final class Checkpoints {
         String checkpointId = UUID.randomUUID().toString();
         Path directory = parentDirectory.resolve("checkpoint-" + checkpointId);
         try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            // A checkpoint flushes the memtables and links the table files, but copies the manifest.
+            long manifestBytes = DurableFiles.listDirectory(Path.of(database.getName())).stream()
+                    .filter(path -> path.getFileName().toString().startsWith("MANIFEST-"))
+                    .mapToLong(path -> path.toFile().length())
+                    .sum();
+            deleter.getReserve()
+                    .releaseForData(manifestBytes + database.getLongProperty("rocksdb.cur-size-all-mem-tables"));
             checkpoint.createCheckpoint(directory.toString());
             List<CheckpointFile> metadataFiles = verifyMetadataFiles(directory);
             Content content = readContent(directory);

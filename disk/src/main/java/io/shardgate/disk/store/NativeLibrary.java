@@ -1,8 +1,11 @@
 package io.shardgate.disk.store;
 
+import com.github.luben.zstd.util.Native;
+import com.github.luben.zstd.util.ZstdVersion;
 import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.nio.channels.FileChannel;
@@ -17,53 +20,120 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads RocksDB's native library from one file that all processes of a user share. RocksDB's own loader extracts 17 MB
+ * Loads a native library from one file that all processes of a user share. RocksDB's own loader extracts 17 MB
  * for each process, which share no pages and remain after a SIGKILL.
  */
-final class NativeLibrary {
+public enum NativeLibrary {
+    ROCKSDB(Environment.getJniLibraryFileName("rocksdb"), Environment.getJniLibraryFileName("rocksdbjni")),
+    ZSTD(
+            System.getProperty("os.name").toLowerCase(Locale.ROOT) + "/" + System.getProperty("os.arch") + "/"
+                    + System.mapLibraryName("zstd-jni-" + ZstdVersion.VERSION),
+            System.mapLibraryName("zstd-jni"));
+
+    /** The subdirectory of a data directory that holds native libraries. */
+    public static final String DIRECTORY_NAME = "native";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(NativeLibrary.class);
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+    private static final long MIN_TEMPORARY_FREE_BYTES = 64 << 20;
 
     private static boolean isLoaded;
 
-    private NativeLibrary() {}
+    private final String resourceName;
+    private final String fileName;
 
-    static synchronized void loadLibrary() {
+    NativeLibrary(String resourceName, String fileName) {
+        this.resourceName = resourceName;
+        this.fileName = fileName;
+    }
+
+    /**
+     * Loads the libraries of a node, which must be able to start on a full volume. If java.io.tmpdir is on that volume, {@code
+     * dataDirectory} keeps a copy of them, because the temporary directory may be emptied between two starts.
+     */
+    public static void loadForNode(Path dataDirectory) {
+        Path parent = getTemporaryDirectory();
+        Path keptParent = dataDirectory.resolve(DIRECTORY_NAME);
+        try {
+            boolean isSpaceLow = parent.toFile().getUsableSpace() < MIN_TEMPORARY_FREE_BYTES;
+            boolean needsCopy = isSpaceLow
+                    || Files.getAttribute(parent, "unix:dev")
+                            .equals(Files.getAttribute(DurableFiles.createDirectories(dataDirectory), "unix:dev"));
+            for (NativeLibrary library : values()) {
+                if (needsCopy) {
+                    Path _ = library.extractLibrary(DurableFiles.createDirectories(keptParent));
+                } else {
+                    library.deleteCopies(keptParent);
+                }
+            }
+            parent = isSpaceLow ? keptParent : parent;
+        } catch (IOException e) {
+            LOGGER.warn("cannot keep native libraries in directory={}: {}", keptParent, e.toString());
+        }
+        loadLibraries(parent);
+    }
+
+    static void loadLibrary() {
+        loadLibraries(getTemporaryDirectory());
+    }
+
+    @SuppressWarnings("restricted")
+    private static synchronized void loadLibraries(Path parent) {
         if (isLoaded) {
             return;
         }
         try {
-            Path directory = extractLibrary(Path.of(System.getProperty("java.io.tmpdir")));
-            RocksDB.loadLibrary(List.of(directory.toString()));
+            RocksDB.loadLibrary(List.of(ROCKSDB.extractLibrary(parent).toString()));
+            if (!Native.isLoaded()) {
+                System.load(ZSTD.extractLibrary(parent).resolve(ZSTD.fileName).toString());
+                Native.assumeLoaded();
+            }
         } catch (IOException | UnsatisfiedLinkError | UnsupportedOperationException e) {
-            LOGGER.warn(
-                    "cannot share the RocksDB library between processes, extracting a private copy: {}", e.toString());
+            LOGGER.warn("cannot share a native library between processes, extracting a private copy: {}", e.toString());
             RocksDB.loadLibrary();
         }
         isLoaded = true;
     }
 
+    private static Path getTemporaryDirectory() {
+        return Path.of(System.getProperty("java.io.tmpdir"));
+    }
+
+    private String getDirectoryPrefix() {
+        return "shardgate-" + name().toLowerCase(Locale.ROOT) + "-";
+    }
+
+    private void deleteCopies(Path parent) throws IOException {
+        for (Path directory : Files.isDirectory(parent) ? DurableFiles.listDirectory(parent) : List.<Path>of()) {
+            if (directory.getFileName().toString().startsWith(getDirectoryPrefix())) {
+                Files.deleteIfExists(directory.resolve(fileName));
+            }
+        }
+    }
+
     /** Returns the subdirectory of {@code parent} that holds the library. */
-    static Path extractLibrary(Path parent) throws IOException {
-        String resourceName = Environment.getJniLibraryFileName("rocksdb");
+    Path extractLibrary(Path parent) throws IOException {
         URL resource = RocksDB.class.getResource("/" + resourceName);
         if (resource == null || !(resource.openConnection() instanceof JarURLConnection connection)) {
             throw new IOException("resource=" + resourceName + " is not in a jar file");
         }
-        String version = Long.toHexString(connection.getJarEntry().getCrc());
-        Path directory = createPrivateDirectory(parent, "shardgate-rocksdb-" + version);
-        Path library = directory.resolve(Environment.getJniLibraryFileName("rocksdbjni"));
+        long checksum = connection.getJarEntry().getCrc();
+        Path directory = createPrivateDirectory(parent, getDirectoryPrefix() + Long.toHexString(checksum));
+        Path library = directory.resolve(fileName);
         try (FileChannel lockChannel = FileChannel.open(
                         directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock _ = lockChannel.lock()) {
-            if (Files.notExists(library)) {
+            if (Files.notExists(library) || computeChecksum(library) != checksum) {
                 Path temporaryPath = directory.resolve("library.tmp");
                 try (InputStream input = connection.getInputStream()) {
                     Files.copy(input, temporaryPath, StandardCopyOption.REPLACE_EXISTING);
@@ -75,6 +145,13 @@ final class NativeLibrary {
             }
         }
         return directory;
+    }
+
+    private static long computeChecksum(Path path) throws IOException {
+        try (CheckedInputStream input = new CheckedInputStream(Files.newInputStream(path), new CRC32())) {
+            input.transferTo(OutputStream.nullOutputStream());
+            return input.getChecksum().getValue();
+        }
     }
 
     /** Code must not be loaded from a directory that another user can modify. */

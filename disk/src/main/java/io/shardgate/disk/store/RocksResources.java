@@ -3,6 +3,7 @@ package io.shardgate.disk.store;
 import io.shardgate.core.row.RowReader;
 import io.shardgate.disk.file.FileDeleter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -44,6 +45,7 @@ final class RocksResources implements AutoCloseable {
     private final long memtableBudgetBytes;
     private final RateLimiter rateLimiter;
     private final SstFileManager fileManager;
+    private final BackgroundRates rates;
     private final Options openOptions;
     private final Options createOptions;
     private final Options inspectOptions;
@@ -78,6 +80,7 @@ final class RocksResources implements AutoCloseable {
         } catch (RocksDBException e) {
             throw new IOException("cannot create RocksDB's file manager: " + e.getMessage(), e);
         }
+        rates = new BackgroundRates(rateLimiter, fileManager);
         createOptions = registerReference(new Options(openOptions)).setCreateIfMissing(true);
         writeOptions = registerReference(new WriteOptions()).setDisableWAL(true);
         flushOptions =
@@ -89,10 +92,16 @@ final class RocksResources implements AutoCloseable {
         return memtableBudgetBytes;
     }
 
-    /** Sets the limit on the writes of all flushes and compactions. Deletion must outpace them, or the disk fills. */
-    void setWriteRate(long bytesPerSecond) {
-        rateLimiter.setBytesPerSecond(bytesPerSecond);
-        fileManager.setDeleteRateBytesPerSecond(Math.max(FileDeleter.BYTES_PER_SECOND, 2 * bytesPerSecond));
+    BackgroundRates getRates() {
+        return rates;
+    }
+
+    /**
+     * Names a permanent directory on the volume, before any store is opened. After ENOSPC in a compaction, RocksDB resumes that
+     * store's compactions once it finds free space there.
+     */
+    void setVolumeDirectory(Path directory) throws IOException {
+        InMemoryInstance.registerDirectory(fileManager, directory);
     }
 
     /**

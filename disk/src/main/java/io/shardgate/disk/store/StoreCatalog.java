@@ -30,7 +30,7 @@ public final class StoreCatalog implements AutoCloseable {
     private static final int LOCK_COUNT = 64;
 
     /** The lock, the manifest, the empty WAL and the directory, twice. */
-    private static final int EMPTY_STORE_DESCRIPTOR_COUNT = 5;
+    public static final int EMPTY_STORE_DESCRIPTOR_COUNT = 5;
 
     private final Path directory;
     private final FileDeleter deleter;
@@ -68,6 +68,7 @@ public final class StoreCatalog implements AutoCloseable {
         }
         RocksResources resources =
                 new RocksResources(settings.memoryBytes(), deleter.getReserve().getVolumeBytes());
+        resources.setVolumeDirectory(directory);
         context = new StoreContext(
                 resources,
                 new ValueCompressor(),

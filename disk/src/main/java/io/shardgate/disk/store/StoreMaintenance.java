@@ -28,6 +28,8 @@ final class StoreMaintenance implements AutoCloseable {
     private final BackgroundThread diagnosisThread = new BackgroundThread("store-diagnosis", this::diagnoseStores);
     private final BackgroundThread reclaimThread = new BackgroundThread("store-reclaim", this::reclaimSpace);
     private final BackgroundThread backlogThread = new BackgroundThread("store-backlog", this::shrinkBacklogs);
+    /** The other threads may be waiting for the flush that a clock step has stopped. */
+    private final BackgroundThread clockThread = new BackgroundThread("store-clock", this::updateWriteRate);
 
     /** {@code openStores} is a thread-safe view. A store is idle after {@code idleDelay} without a write. */
     StoreMaintenance(
@@ -69,6 +71,9 @@ final class StoreMaintenance implements AutoCloseable {
 
     void adaptToSpace(VolumeSpace space) {
         limitCompactions(space.freeBytes());
+        if (resources.getRates().hasClockSteppedBack()) {
+            clockThread.requestRun();
+        }
         if (space.backlog() > 0) {
             backlogThread.requestDelayedRun(BACKLOG_CHECK_DELAY);
         }
@@ -81,6 +86,7 @@ final class StoreMaintenance implements AutoCloseable {
 
     @Override
     public void close() {
+        clockThread.close();
         backlogThread.close();
         reclaimThread.close();
         memoryThread.close();
@@ -126,15 +132,19 @@ final class StoreMaintenance implements AutoCloseable {
         openStores.forEach(RocksShardStore::diagnoseBackgroundError);
     }
 
-    private void enforceLimits() {
+    private void enforceLimits() throws IOException {
         uncheckedBytes.set(0);
         openStores.forEach(RocksShardStore::updateSizesIfStale);
         enforceMemtableBudget();
+        updateWriteRate();
+    }
+
+    private void updateWriteRate() throws IOException {
         int backlog = openStores.stream()
                 .mapToInt(store -> store.getSizes().getBacklog())
                 .max()
                 .orElse(0);
-        resources.setWriteRate(CompactionRate.computeBytesPerSecond(backlog));
+        resources.getRates().setWriteRate(CompactionRate.computeBytesPerSecond(backlog));
         if (backlog > 0) {
             memoryThread.requestDelayedRun(SIZE_UPDATE_DELAY);
         }

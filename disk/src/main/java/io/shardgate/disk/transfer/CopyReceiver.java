@@ -39,6 +39,7 @@ final class CopyReceiver {
 
     private final Environment environment;
     private final Checkpoints checkpoints;
+    private final DescriptorBudget descriptorBudget;
     private final IncomingCopy copy;
     private final CheckpointLocation location;
     private final CopyWriter writer;
@@ -52,9 +53,10 @@ final class CopyReceiver {
     private @Nullable ServedFiles servedFiles;
 
     /** {@code progressListener} runs when this node can relay more of the checkpoint. */
-    CopyReceiver(Environment environment, Checkpoints checkpoints, IncomingCopy copy, Runnable progressListener) {
+    CopyReceiver(Environment environment, TransferFiles storage, IncomingCopy copy, Runnable progressListener) {
         this.environment = environment;
-        this.checkpoints = checkpoints;
+        this.checkpoints = storage.checkpoints();
+        this.descriptorBudget = storage.descriptorBudget();
         this.copy = copy;
         this.progressListener = progressListener;
         location = copy.getLocation();
@@ -113,7 +115,10 @@ final class CopyReceiver {
         List<ReceivedFile> preparedFiles = new ArrayList<>();
         runStep(
                 WorkerLane.LOG,
-                () -> preparedFiles.addAll(writer.prepareFiles(location.checkpointId(), listedFiles)),
+                () -> {
+                    descriptorBudget.admitCopy(copy, listedFiles.size());
+                    preparedFiles.addAll(writer.prepareFiles(location.checkpointId(), listedFiles));
+                },
                 this::failCopy,
                 () -> {
                     files = preparedFiles;

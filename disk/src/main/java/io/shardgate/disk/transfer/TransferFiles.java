@@ -12,4 +12,5 @@ public record TransferFiles(
         Checkpoints checkpoints,
         FileDeleter deleter,
         InterruptedCopies interruptedCopies,
-        Supplier<VolumeSpace> volumeSpace) {}
+        Supplier<VolumeSpace> volumeSpace,
+        DescriptorBudget descriptorBudget) {}

@@ -47,7 +47,7 @@ public final class TransferService implements StateMachine {
         copy.setBytesPerSecond(bytesPerSecond);
         copy.setCopiedBytes(previous == null ? 0 : previous.getCopiedBytes());
         executor.execute(() -> {
-            CopyReceiver receiver = new CopyReceiver(environment, storage.checkpoints(), copy, server::serveRequests);
+            CopyReceiver receiver = new CopyReceiver(environment, storage, copy, server::serveRequests);
             receiversById.put(copyId, receiver);
             receiver.startCopy();
             checkCopy(copy, receiver.getFetcher());

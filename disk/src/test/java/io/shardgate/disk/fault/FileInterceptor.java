@@ -79,13 +79,18 @@ public final class FileInterceptor implements AutoCloseable {
     }
 
     /** Lets {@code skipCount} calls of {@code kinds} succeed, and then fails {@code failureCount}. */
-    void failLaterCalls(long skipCount, long failureCount, int errorNumber, CallKind... kinds) {
+    public void failLaterCalls(long skipCount, long failureCount, int errorNumber, CallKind... kinds) {
         long _ = setFault(kinds, "", skipCount, failureCount, errorNumber);
     }
 
     /** Returns the number of calls that failed. */
     public long clearFault() {
         return setFault(new CallKind[0], "", 0, 0, 0);
+    }
+
+    /** A wait for a wall-clock time that begins with a positive {@code offsetSeconds} lasts that much longer. */
+    public void setClockOffset(long offsetSeconds) {
+        callFunction("set_clock_offset", FunctionDescriptor.ofVoid(JAVA_LONG), offsetSeconds);
     }
 
     void startTrace(Path tracePath) {
@@ -119,6 +124,7 @@ public final class FileInterceptor implements AutoCloseable {
     @Override
     public void close() {
         clearFault();
+        setClockOffset(0);
         configureLibrary("", "");
     }
 

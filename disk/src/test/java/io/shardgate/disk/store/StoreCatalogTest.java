@@ -140,12 +140,12 @@ class StoreCatalogTest {
 
     @Test
     void extractsNativeLibraryOnceIntoPrivateDirectory(@TempDir Path parent) throws IOException {
-        Path libraryDirectory = NativeLibrary.extractLibrary(parent);
+        Path libraryDirectory = NativeLibrary.ROCKSDB.extractLibrary(parent);
         Path library = listFiles(libraryDirectory, "").getFirst();
         Object inode = Files.getAttribute(library, "unix:ino");
-        assertThat(NativeLibrary.extractLibrary(parent)).isEqualTo(libraryDirectory);
+        assertThat(NativeLibrary.ROCKSDB.extractLibrary(parent)).isEqualTo(libraryDirectory);
         assertThat(Files.getAttribute(library, "unix:ino")).isEqualTo(inode);
         Files.setPosixFilePermissions(libraryDirectory, PosixFilePermissions.fromString("rwxrwxrwx"));
-        assertThatThrownBy(() -> NativeLibrary.extractLibrary(parent)).hasMessageContaining("mode 0700");
+        assertThatThrownBy(() -> NativeLibrary.ROCKSDB.extractLibrary(parent)).hasMessageContaining("mode 0700");
     }
 }

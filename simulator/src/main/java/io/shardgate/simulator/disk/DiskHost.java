@@ -122,7 +122,7 @@ public abstract class DiskHost extends Host {
 
     /** Counts what a real process with small stores holds. */
     public final DescriptorUsage getDescriptorUsage() {
-        return new DescriptorUsage(64 + (disk == null ? 0 : 6L * disk.openStores.size()), descriptorLimit);
+        return new DescriptorUsage(64 + (disk == null ? 0 : 6L * disk.openStores.size()), descriptorLimit, 0);
     }
 
     /** Sets the probability that a write throws, as after a failed fsync; 1 is a full disk. */

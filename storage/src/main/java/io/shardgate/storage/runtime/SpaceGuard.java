@@ -219,7 +219,8 @@ public final class SpaceGuard {
                 getBlockedCopyBytes(),
                 descriptors.openCount(),
                 descriptors.limit(),
-                TimeUnit.NANOSECONDS.toMillis(environment.getNanoTime() - levelChangeNanos));
+                TimeUnit.NANOSECONDS.toMillis(environment.getNanoTime() - levelChangeNanos),
+                descriptors.pendingCount());
     }
 
     private long getBlockedCopyBytes() {

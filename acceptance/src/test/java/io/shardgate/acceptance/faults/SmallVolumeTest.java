@@ -1,0 +1,171 @@
+package io.shardgate.acceptance.faults;
+
+import static io.shardgate.acceptance.faults.FullDiskTest.retryWrite;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.shardgate.acceptance.fixture.ClusterFixture;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.exceptions.JedisDataException;
+
+/** The members of group 0 start on volumes of 64 MiB, which also makes their table files small. Every key is in shard 0. */
+class SmallVolumeTest {
+    private static final List<String> MEMBER_IDS = List.of("storage-0-0", "storage-0-1", "storage-0-2");
+
+    private final List<Path> mountPoints = new ArrayList<>();
+    private final Random random = new Random(1);
+    private SmallVolumes volumes;
+    private ClusterFixture cluster;
+    private Jedis jedis;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        volumes = new SmallVolumes(directory);
+        for (String _ : MEMBER_IDS) {
+            mountPoints.add(volumes.mountVolume("size=64m"));
+        }
+        cluster = ClusterFixture.startCluster(2, 1, 2);
+        cluster.waitUntilHealthy();
+        for (int index = 0; index < MEMBER_IDS.size(); index++) {
+            cluster.killNode(MEMBER_IDS.get(index));
+            SmallVolumes.moveDataDirectory(cluster, MEMBER_IDS.get(index), mountPoints.get(index));
+        }
+        cluster.startAllNodes();
+        jedis = cluster.connectJedis(0);
+        retryWrite(() -> jedis.set("{b}:item", "sword"));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        try (SmallVolumes _ = volumes;
+                ClusterFixture _ = cluster;
+                Jedis _ = jedis) {
+            mountPoints.clear();
+        }
+    }
+
+    @Test
+    void membersStartOnFullVolumesThatHoldTheirEmptyTemporaryDirectories() throws IOException {
+        mountPoints.forEach(mountPoint -> SmallVolumes.resizeVolume(mountPoint, 256 << 20));
+        MEMBER_IDS.forEach(cluster::killNode);
+        startMembersWithTemporaryDirectory("first");
+        MEMBER_IDS.forEach(cluster::killNode);
+        mountPoints.forEach(SmallVolumes::fillVolume);
+
+        startMembersWithTemporaryDirectory("second");
+
+        assertThat(jedis.get("{b}:item")).isEqualTo("sword");
+    }
+
+    @Test
+    void moveOfManySmallFilesAbortsBeforeItsTargetLacksDescriptors() {
+        mountPoints.forEach(mountPoint -> SmallVolumes.resizeVolume(mountPoint, 512 << 20));
+        cluster.killNode("storage-1-1");
+        HostLimitsTest.startNodeAfter(cluster, "ulimit -n 300", "storage-1-1").assertSuccess();
+        cluster.waitUntilHealthy();
+        writeUntil(index -> "{b}:" + index, 50_000, "*.sst", files -> files.size() > 300);
+
+        cluster.runCommand("move", "--shard", 0, "--to-group", 1)
+                .assertFailure("storage-1-1 needs", "file descriptors, but its limit is 300");
+
+        assertThat(ClusterFixture.isProcessRunning(cluster.getPid("storage-1-1")))
+                .isTrue();
+        cluster.waitUntilHealthy();
+    }
+
+    @Test
+    void shardWithALargeManifestMovesOffFullVolumes() {
+        writeUntil(
+                index -> "{b}:" + index % 400 + "k".repeat(4_000),
+                20_000,
+                "MANIFEST-*",
+                files -> files.getLast().toFile().length() > 1 << 20);
+        // The other program also takes the space that the members free.
+        await().during(Duration.ofSeconds(10))
+                .atMost(ClusterFixture.WAIT_TIMEOUT)
+                .pollInterval(Duration.ofSeconds(1))
+                .untilAsserted(() -> mountPoints.forEach(SmallVolumes::fillVolume));
+
+        cluster.moveShard(0, 1);
+
+        assertThat(jedis.get("{b}:item")).isEqualTo("sword");
+    }
+
+    @Test
+    void onlyTwoFullVolumesRefuseWritesAndTheseResumeWithoutARestart() throws IOException {
+        SmallVolumes.fillVolume(mountPoints.getFirst());
+        cluster.waitForStatus(status -> status.get("problems").toString().contains("storage-0-0 needs"));
+        await().during(Duration.ofSeconds(5))
+                .atMost(ClusterFixture.WAIT_TIMEOUT)
+                .untilAsserted(() -> writeValue("{b}:gold", 10));
+
+        await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                .pollInterval(Duration.ofSeconds(1))
+                .untilAsserted(() -> {
+                    mountPoints.subList(0, 2).forEach(SmallVolumes::fillVolume);
+                    assertThatThrownBy(() -> writeValue("{b}:gold", 10)).hasMessageStartingWith("NOSPACE");
+                });
+        retryWrite(() -> jedis.del("{b}:item"));
+
+        for (Path mountPoint : mountPoints.subList(0, 2)) {
+            Files.delete(mountPoint.resolve("filler"));
+        }
+        await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                .ignoreException(JedisDataException.class)
+                .untilAsserted(() -> writeValue("{b}:gold", 10));
+        cluster.waitUntilHealthy();
+    }
+
+    private void startMembersWithTemporaryDirectory(String name) throws IOException {
+        for (int index = 0; index < MEMBER_IDS.size(); index++) {
+            Path directory = Files.createDirectory(mountPoints.get(index).resolve(name));
+            HostLimitsTest.startNodeAfter(
+                            cluster,
+                            "export SHARDGATE_JVM_OPTIONS=-Djava.io.tmpdir=" + directory,
+                            MEMBER_IDS.get(index))
+                    .assertSuccess();
+        }
+        cluster.waitUntilHealthy();
+    }
+
+    /** Writes until {@code condition} holds for each member's store files that match {@code glob}. */
+    private void writeUntil(
+            IntFunction<String> keyByIndex, int valueBytes, String glob, Predicate<List<Path>> condition) {
+        AtomicInteger nextIndex = new AtomicInteger();
+        for (Path mountPoint : mountPoints) {
+            // A compaction may delete a file while it is listed.
+            await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                    .ignoreException(UncheckedIOException.class)
+                    .until(() -> {
+                        for (int count = 0; count < 100; count++) {
+                            writeValue(keyByIndex.apply(nextIndex.getAndIncrement()), valueBytes);
+                        }
+                        return condition.test(new DataDirectory(mountPoint.resolve("data"))
+                                .listFiles("live/stores/*/{FORMAT," + glob + "}"));
+                    });
+        }
+    }
+
+    private void writeValue(String key, int valueBytes) {
+        byte[] value = new byte[valueBytes];
+        random.nextBytes(value);
+        retryWrite(() -> jedis.set(key.getBytes(UTF_8), value));
+    }
+}

@@ -1,0 +1,51 @@
+package io.shardgate.disk.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.rocksdb.Env;
+import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksMemEnv;
+import org.rocksdb.SstFileManager;
+
+/** Reaches shared RocksDB objects through a temporary instance without files, where the Java API has no usable call. */
+final class InMemoryInstance {
+    private InMemoryInstance() {}
+
+    /** Makes {@code fileManager} measure free space at {@code directory}. It keeps the path of the first instance that it sees. */
+    static void registerDirectory(SstFileManager fileManager, Path directory) throws IOException {
+        runWithOptions(options -> RocksDB.open(options.setSstFileManager(fileManager), directory.toString())
+                .closeE());
+    }
+
+    /**
+     * Makes requests of {@code rateLimiter} on the calling thread, by the flush that recovers a WAL. {@link RateLimiter#request}
+     * is not usable: it passes a priority that is out of the bounds of the limiter's arrays.
+     */
+    static void requestBytes(RateLimiter rateLimiter) throws IOException {
+        runWithOptions(options -> {
+            try (RocksDB database = RocksDB.open(options, "/instance")) {
+                database.put(new byte[1], new byte[1]);
+            }
+            RocksDB.open(options.setRateLimiter(rateLimiter), "/instance").closeE();
+        });
+    }
+
+    private interface Action {
+        void runAction(Options options) throws RocksDBException;
+    }
+
+    private static void runWithOptions(Action action) throws IOException {
+        try (Env environment = new RocksMemEnv(Env.getDefault());
+                Options options = new Options()
+                        .setEnv(environment)
+                        .setCreateIfMissing(true)
+                        .setWriteBufferSize(64 << 10)) {
+            action.runAction(options);
+        } catch (RocksDBException e) {
+            throw new IOException("cannot use a RocksDB instance in memory: " + e.getMessage(), e);
+        }
+    }
+}

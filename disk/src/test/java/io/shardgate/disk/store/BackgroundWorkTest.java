@@ -1,0 +1,114 @@
+package io.shardgate.disk.store;
+
+import static io.shardgate.disk.DiskFixtures.listFiles;
+import static io.shardgate.disk.DiskFixtures.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.shardgate.core.disk.ShardStore;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.disk.VolumeSpace;
+import io.shardgate.disk.fault.FileInterceptor;
+import io.shardgate.disk.fault.FileInterceptor.CallKind;
+import io.shardgate.disk.fault.InterceptorTestBase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Flushes, compactions and deletions continue after a fault has ended. */
+class BackgroundWorkTest extends InterceptorTestBase {
+    private static final StoreId STORE_ID = new StoreId(1, 0);
+    private static final VolumeSpace AMPLE_SPACE = new VolumeSpace(1L << 40, 1L << 40);
+    private static final int STEP_SECONDS = 60;
+    private static final Duration TIMEOUT = Duration.ofSeconds(STEP_SECONDS / 2);
+
+    @Test
+    void flushContinuesAfterTheClockStepsBack() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            writeRows(store, 4_000);
+            advanceClock(fixture);
+            CompletableFuture<Void> flush = CompletableFuture.runAsync(store::flushStore);
+            await().during(Duration.ofSeconds(1)).until(() -> !flush.isDone());
+
+            stepClockBack(fixture);
+
+            assertThat(flush).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void compactedFilesAreDeletedAfterTheClockStepsBack() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            // The deletion thread reads the clock after the first input file is renamed.
+            interceptor.blockCalls(".sst", CallKind.RENAME);
+            try {
+                causeCompaction(store);
+                await().during(Duration.ofSeconds(1))
+                        .until(() -> listFiles(directory, ".sst").size() == 6);
+                advanceClock(fixture);
+            } finally {
+                interceptor.clearFault();
+            }
+            await().until(() -> listFiles(directory, ".trash").size() == 3);
+            waitForCompaction();
+            stepClockBack(fixture);
+            List<Path> queuedFiles = listFiles(directory, ".trash");
+
+            causeCompaction(store);
+            waitForCompaction();
+
+            await().atMost(TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(listFiles(directory, ".trash")).isSubsetOf(queuedFiles));
+        }
+    }
+
+    @Test
+    void compactionResumesAfterAFullVolumeAlthoughTheFirstStoreIsDeleted() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            StoreId firstStoreId = new StoreId(0, 0);
+            fixture.catalog().openStore(firstStoreId).closeStore();
+            fixture.catalog().deleteStore(firstStoreId);
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            // A small volume postpones the compaction, without being short of space.
+            fixture.catalog().adaptToSpace(new VolumeSpace(1_000, 1_000));
+            causeCompaction(store);
+
+            interceptor.failLaterCalls(0, 1, FileInterceptor.ENOSPC, CallKind.WRITE);
+            fixture.catalog().adaptToSpace(AMPLE_SPACE);
+
+            waitForCompaction();
+            assertThat(interceptor.clearFault()).isOne();
+        }
+    }
+
+    private static void causeCompaction(ShardStore store) {
+        for (int index = 0; index < 4; index++) {
+            writeRows(store, 100);
+            store.flushStore();
+        }
+    }
+
+    /** The sequence row gets a file of its own. */
+    private void waitForCompaction() {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(listFiles(directory, ".sst")).hasSize(2));
+    }
+
+    private void advanceClock(CatalogFixture fixture) {
+        interceptor.setClockOffset(STEP_SECONDS);
+        fixture.catalog().adaptToSpace(AMPLE_SPACE);
+    }
+
+    private void stepClockBack(CatalogFixture fixture) {
+        long writtenBytes = fixture.catalog().getBackgroundWriteBytes();
+        interceptor.setClockOffset(0);
+        fixture.catalog().adaptToSpace(AMPLE_SPACE);
+        await().atMost(TIMEOUT).until(() -> fixture.catalog().getBackgroundWriteBytes() > writtenBytes);
+    }
+}
