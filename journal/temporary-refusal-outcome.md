@@ -14,4 +14,5 @@ Storing the refusal instead would let one wrong clock fill a shard with records 
 
 **Cost.** A first call with the caller's ID and a misspelled pool also reports an unknown outcome; the client cannot know that it is the first.
 
-**Test.** `CallOutcomeTest.temporaryRefusalDoesNotExcludeADelayedEarlierAttempt`.
+**Tests.** `CallOutcomeTest.temporaryRefusalDoesNotExcludeADelayedEarlierAttempt`, and on real processes
+`ExamplesTest.repetitionWithAnIdFromAFastClockNeverDeniesADelayedPurchase`.

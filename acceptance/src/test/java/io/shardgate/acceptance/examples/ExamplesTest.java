@@ -3,10 +3,12 @@ package io.shardgate.acceptance.examples;
 import static io.shardgate.examples.SessionLock.LEASE_DURATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.client.ClientSettings;
 import io.shardgate.client.Commands;
+import io.shardgate.client.OutcomeUnknownException;
 import io.shardgate.client.Session;
 import io.shardgate.client.ShardgateClient;
 import io.shardgate.examples.Player;
@@ -14,14 +16,17 @@ import io.shardgate.examples.Purchases;
 import io.shardgate.examples.Receipts;
 import io.shardgate.examples.SessionLock;
 import io.shardgate.examples.Trade;
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.Slots;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
@@ -68,6 +73,23 @@ class ExamplesTest {
 
         assertThat(results.stream().flatMapToLong(OptionalLong::stream)).containsExactlyInAnyOrder(250L, 150L, 50L);
         assertPlayer(player, 50, 3);
+    }
+
+    @Test
+    void repetitionWithAnIdFromAFastClockNeverDeniesADelayedPurchase() throws IOException {
+        Player player = createPlayer(0, 500, 0);
+        long idMillis =
+                System.currentTimeMillis() + Duration.ofHours(1).plusSeconds(5).toMillis();
+        String orderId = new String(RequestIds.generateUuidV7(idMillis, new Random()), UTF_8);
+        try (RequestDelayProxy proxy =
+                new RequestDelayProxy(session -> Purchases.buyItem(session, player, ITEM, 100, orderId))) {
+            await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                    .ignoreException(OutcomeUnknownException.class)
+                    .until(() -> Purchases.buyItem(client.createSession(), player, ITEM, 100, orderId)
+                            .isPresent());
+            proxy.deliverRequest();
+        }
+        assertPlayer(player, 400, 1);
     }
 
     @Test

@@ -64,12 +64,15 @@ class ReleasedInterfaceTest {
                                 .filter(entry -> entry.contains("/netty-") || entry.contains("/jspecify-")))
                 .collect(Collectors.joining(File.pathSeparator));
 
-        CommandResult result = RunningCommand.runProgram(
-                Path.of(System.getProperty("java.home"), "bin", "java"),
-                "-cp",
-                classPath,
-                "src/test/resources/ReleasedClientProgram.java",
-                ClusterFixture.HOST + ":" + ClusterFixture.getSharedCluster().getRouterPort(0));
+        CommandResult result;
+        try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 4)) {
+            result = RunningCommand.runProgram(
+                    Path.of(System.getProperty("java.home"), "bin", "java"),
+                    "-cp",
+                    classPath,
+                    "src/test/resources/ReleasedClientProgram.java",
+                    ClusterFixture.HOST + ":" + cluster.getRouterPort(0));
+        }
 
         assertThat(result.assertSuccess().stdout()).isEqualTo("""
                 added fields: 2
