@@ -37,6 +37,10 @@ public final class Secret {
             return readFile(file);
         }
         String text = environment.get(variableName);
+        if (text != null && text.contains("\ufffd")) {
+            throw new IllegalArgumentException("environment variable " + variableName
+                    + " is not valid text in this locale; use a secret file, or set LC_ALL=C.UTF-8");
+        }
         return text == null ? null : new Secret(text, "environment variable " + variableName);
     }
 

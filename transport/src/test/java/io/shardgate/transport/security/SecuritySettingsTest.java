@@ -35,6 +35,12 @@ class SecuritySettingsTest {
     }
 
     @Test
+    void refusesAVariableThatTheLocaleCouldNotDecode() {
+        assertThatThrownBy(() -> Secret.loadSecret(null, Map.of("PASSWORD", "p\ufffd\ufffdev"), "PASSWORD"))
+                .hasMessageContainingAll("PASSWORD", "locale");
+    }
+
+    @Test
     void refusesMissingOversizedAndBinaryFiles() throws IOException {
         assertThatThrownBy(() -> Secret.readFile(directory.resolve("absent"))).hasMessageContaining("absent");
         assertThatThrownBy(() -> Secret.readFile(writeFile("x".repeat(4097)))).hasMessageContaining("4096");
