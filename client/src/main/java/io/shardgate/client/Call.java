@@ -13,6 +13,8 @@ import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.DataCommand;
 import java.lang.System.Logger.Level;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ final class Call<T extends @Nullable Object> {
     private static final byte[] FALSE = {'0'};
     private static final byte[] NO_REQUEST_ID = {};
     private static final int ENVELOPE_ARGUMENT_COUNT = 6;
+    private static final ThreadLocal<Boolean> IS_REFUSING = ThreadLocal.withInitial(() -> false);
+    private static final Executor NESTED_REFUSAL_EXECUTOR =
+            CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
 
     /** {@link ClusterIdentity#UNKNOWN_SHARD_ID} if the client did not know the pool when the call began. */
     final int shardId;
@@ -75,7 +80,7 @@ final class Call<T extends @Nullable Object> {
         this.shardId = identity.findShardId(command.data);
         this.deadlineNanos = deadlineNanos;
         this.inFlightCount = inFlightCount;
-        requestId = selectRequestId(command);
+        requestId = selectRequestId();
         synchronized (entries) {
             invalidationCount = entries.beginCall();
             sequence = entries.getSequence(shardId);
@@ -150,6 +155,7 @@ final class Call<T extends @Nullable Object> {
                 || replacementCount++ >= RequestIds.MAX_REPLACEMENT_COUNT) {
             return false;
         }
+        identity.clockOffsetMillisByShard.put(shardId, suggestedMillis.getAsLong() - System.currentTimeMillis());
         synchronized (entries) {
             // The exception of a finished call has named its ID, which the application may already be repeating.
             if (isFinished) {
@@ -169,28 +175,58 @@ final class Call<T extends @Nullable Object> {
         return isOverdue;
     }
 
+    /**
+     * Fails a call on the thread that submits it. If that is inside the callback of another refusal, the new callback runs
+     * later, because a callback that repeats its call would otherwise recurse until the stack overflows.
+     */
+    void refuseCall(String errorText) {
+        if (IS_REFUSING.get()) {
+            failCall(errorText, NO_SEQUENCE, NESTED_REFUSAL_EXECUTOR);
+            return;
+        }
+        IS_REFUSING.set(true);
+        try {
+            failCall(errorText);
+        } finally {
+            IS_REFUSING.remove();
+        }
+    }
+
     void failCall(String errorText) {
         failCall(errorText, NO_SEQUENCE);
     }
 
-    /** An error such as {@code WRONGTYPE} reveals the state of a key, so later reads must not see an older one. */
     void failCall(String errorText, long newSequence) {
+        failCall(errorText, newSequence, Runnable::run);
+    }
+
+    /** An error such as {@code WRONGTYPE} reveals the state of a key, so later reads must not see an older one. */
+    private void failCall(String errorText, long newSequence, Executor callbackExecutor) {
         String errorCode = ShardgateException.parseErrorCode(errorText);
         boolean hasRevealedState =
                 RetryPolicy.isCommandError(errorCode) || errorCode.equals(ShardgateException.BADREPLY);
-        if (!finishCall(
-                newSequence, errorCode.equals("BADTOKEN") || (hasRevealedState && newSequence == NO_SEQUENCE))) {
+        boolean isBadToken = errorCode.equals("BADTOKEN");
+        if (isBadToken) {
+            synchronized (entries) {
+                entries.invalidateAllEntries();
+            }
+        }
+        if (!finishCall(newSequence, isBadToken || (hasRevealedState && newSequence == NO_SEQUENCE))) {
             return;
         }
         // An earlier call, perhaps of another process, may have used the caller's ID.
         boolean mayHaveOtherAttempt = hasUnknownAttempt || command.requestId != null;
         boolean isOutcomeUnknown = RetryPolicy.isOutcomeUnknown(errorCode, mayHaveOtherAttempt)
                 || (mayHaveOtherAttempt && RetryPolicy.isTemporaryRefusal(errorText));
+        ShardgateException failure = isWrite() && isOutcomeUnknown
+                ? new OutcomeUnknownException(errorText, new String(requestId, UTF_8))
+                : new NotAppliedException(errorText);
+        callbackExecutor.execute(() -> deliverFailure(failure));
+    }
+
+    private void deliverFailure(ShardgateException failure) {
         try {
-            callback.handleFailure(
-                    isWrite() && isOutcomeUnknown
-                            ? new OutcomeUnknownException(errorText, new String(requestId, UTF_8))
-                            : new NotAppliedException(errorText));
+            callback.handleFailure(failure);
         } catch (RuntimeException | Error e) {
             LOGGER.log(Level.ERROR, "Callback.handleFailure threw an exception", e);
         }
@@ -223,13 +259,15 @@ final class Call<T extends @Nullable Object> {
         }
     }
 
-    private static byte[] selectRequestId(Command<?> command) {
+    private byte[] selectRequestId() {
         if (!command.data.isWrite()) {
             return NO_REQUEST_ID;
         }
         return command.requestId != null
                 ? command.requestId
-                : RequestIds.generateUuidV7(System.currentTimeMillis(), RequestIdRandom.getGenerator());
+                : RequestIds.generateUuidV7(
+                        System.currentTimeMillis() + identity.clockOffsetMillisByShard.getOrDefault(shardId, 0L),
+                        RequestIdRandom.getGenerator());
     }
 
     private static void writeDecimal(long value, RespWriter output, byte[] digits) {

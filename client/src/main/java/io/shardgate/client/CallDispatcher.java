@@ -267,7 +267,7 @@ final class CallDispatcher {
 
     private void failSubmittedCalls() {
         for (Call<?> call = submittedCalls.poll(); call != null; call = submittedCalls.poll()) {
-            call.failCall(CLOSED_ERROR);
+            call.refuseCall(CLOSED_ERROR);
         }
     }
 
@@ -402,6 +402,7 @@ final class CallDispatcher {
         for (RouterConnection connection : connections) {
             connection.checkTimeouts(nowNanos, settings.getRouterTimeout().toNanos());
         }
+        drainRefusingConnection();
         if (nowNanos - nextConnectionNanos >= 0) {
             openConnections();
         }
@@ -409,8 +410,26 @@ final class CallDispatcher {
         failUnsentCalls(nowNanos);
     }
 
+    /** Only one drains at a time, because during an outage of the cluster every router refuses. */
+    private void drainRefusingConnection() {
+        for (RouterConnection connection : connections) {
+            if (connection.getRefusalNanos() > settings.getRouterTimeout().toNanos()
+                    && !unusedRouters.isEmpty()
+                    && !hasDrainingConnection()) {
+                connection.startDrain();
+                if (affinity != null) {
+                    affinity.removeConnection(connection);
+                }
+            }
+        }
+    }
+
+    private boolean hasDrainingConnection() {
+        return connections.stream().anyMatch(RouterConnection::isDraining);
+    }
+
     private void openConnections() {
-        int missingCount = settings.getConnectionsPerThread() - connections.size();
+        int missingCount = settings.getConnectionsPerThread() - connections.size() + (hasDrainingConnection() ? 1 : 0);
         for (int candidateCount = unusedRouters.size(); candidateCount > 0 && missingCount > 0; candidateCount--) {
             InetSocketAddress router = unusedRouters.remove();
             if (affinity != null && affinity.hasConnectionInPartitionOf(router)) {
@@ -427,18 +446,20 @@ final class CallDispatcher {
         }
     }
 
+    /** A call stays queued until it has failed, so that the watchdog finds it if an earlier callback blocks. */
     private void failUnsentCalls(long nowNanos) {
-        List<Retry> expiredCalls = new ArrayList<>();
-        delayedRetries.removeIf(retry -> nowNanos - retry.call.deadlineNanos >= 0 && expiredCalls.add(retry));
+        for (Retry retry : delayedRetries) {
+            if (nowNanos - retry.call.deadlineNanos >= 0) {
+                retry.call.failCall(retry.refusalText != null ? retry.refusalText : formatUnavailableError());
+            }
+        }
+        delayedRetries.removeIf(retry -> retry.call.isFinished);
         // Submitted calls are in deadline order.
         for (Call<?> call = submittedCalls.peek();
                 call != null && nowNanos - call.deadlineNanos >= 0;
                 call = submittedCalls.peek()) {
             submittedCalls.remove(call);
-            expiredCalls.add(new Retry(nowNanos, call, null));
-        }
-        for (Retry expired : expiredCalls) {
-            expired.call.failCall(expired.refusalText != null ? expired.refusalText : formatUnavailableError());
+            call.failCall(formatUnavailableError());
         }
     }
 

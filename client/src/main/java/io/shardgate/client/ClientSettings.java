@@ -1,5 +1,8 @@
 package io.shardgate.client;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientSettings {
     /** Tests replace it. */
     UnaryOperator<InetSocketAddress> hostResolver = HostLookups::resolveAddress;
+
+    /** Tests replace it. */
+    ChannelFactory<Channel> channelFactory = NioSocketChannel::new;
 
     private final List<InetSocketAddress> routers;
     private @Nullable String password;

@@ -14,7 +14,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.protocol.RespWriter;
@@ -72,7 +71,7 @@ public abstract class RespConnection {
         }
         ChannelFuture future = new Bootstrap()
                 .group(eventLoop)
-                .channel(NioSocketChannel.class)
+                .channelFactory(settings.channelFactory)
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(4 << 10, 16 << 10, 256 << 10))
@@ -87,6 +86,11 @@ public abstract class RespConnection {
                     }
                 })
                 .connect(resolvedAddress);
+        if (future.cause() != null) {
+            // A channel whose socket could not be created has no event loop, and cannot be closed.
+            disconnectRouter(future.cause().toString());
+            return;
+        }
         channel = future.channel();
         future.addListener(result -> {
             if (!result.isSuccess()) {

@@ -30,6 +30,10 @@ final class RouterConnection extends RespConnection {
     private long fragmentBytes;
     private int pendingCount;
     private boolean isReady;
+    private boolean isDraining;
+    private boolean wasLastCallRefused;
+    private long firstRefusalNanos;
+    private long lastRefusalNanos;
 
     /** Whether a reply arrived, or none was owed, at some time since the last {@link #checkTimeouts}. */
     private boolean hasProgressed;
@@ -42,7 +46,21 @@ final class RouterConnection extends RespConnection {
     }
 
     boolean canSendCall() {
-        return isReady && isWritable();
+        return isReady && !isDraining && isWritable();
+    }
+
+    /** Returns for how long every reply has been {@code TRYAGAIN} or {@code TIMEOUT}, as from a router that reaches no node. */
+    long getRefusalNanos() {
+        return wasLastCallRefused ? lastRefusalNanos - firstRefusalNanos : 0;
+    }
+
+    /** Takes no further call, and disconnects after the last reply, so that no outcome becomes unknown. */
+    void startDrain() {
+        isDraining = true;
+    }
+
+    boolean isDraining() {
+        return isDraining;
     }
 
     int getPendingCount() {
@@ -69,7 +87,9 @@ final class RouterConnection extends RespConnection {
 
     /** Fails the calls that are past their deadline, and disconnects a router that has been silent for too long. */
     void checkTimeouts(long nowNanos, long routerTimeoutNanos) {
-        if (hasProgressed || (isReady && pendingCount == 0)) {
+        if (isDraining && pendingCount == 0) {
+            disconnectRouter("the router refused every call");
+        } else if (hasProgressed || (isReady && pendingCount == 0)) {
             hasProgressed = false;
             lastProgressNanos = nowNanos;
         } else if (nowNanos - lastProgressNanos > routerTimeoutNanos) {
@@ -119,10 +139,12 @@ final class RouterConnection extends RespConnection {
             throw new MalformedReplyException("reply has unknown callId=" + callId);
         }
         if (isPush) {
+            wasLastCallRefused = false;
             handleFragment(call, (int) callId, newSequence, reply);
             return;
         }
         String errorText = reply.isError() ? reply.readError() : null;
+        recordReply(errorText);
         freeCallId((int) callId);
         dispatcher.recordAttemptEnd(call, errorText == null ? reply.getRemainingBytes() : 0);
         if (call.isFinished) {
@@ -133,6 +155,16 @@ final class RouterConnection extends RespConnection {
         } else {
             dispatcher.handleCallError(call, errorText, newSequence);
         }
+    }
+
+    private void recordReply(@Nullable String errorText) {
+        boolean isRefused =
+                errorText != null && RetryPolicy.isRetryable(ShardgateException.parseErrorCode(errorText), false, true);
+        if (isRefused) {
+            lastRefusalNanos = System.nanoTime();
+            firstRefusalNanos = wasLastCallRefused ? firstRefusalNanos : lastRefusalNanos;
+        }
+        wasLastCallRefused = isRefused;
     }
 
     /** After the last fragment, the call belongs to the thread that decodes large replies. */
@@ -170,20 +202,20 @@ final class RouterConnection extends RespConnection {
 
     @Override
     protected void handleClose(String errorText) {
-        dispatcher.handleDisconnect(this, isReady, errorText);
-        @Nullable Call<?>[] calls = callsById;
-        callsById = new Call<?>[0];
-        pendingCount = 0;
         fragments.clear();
-        for (Call<?> call : calls) {
+        // The connection stays listed meanwhile, so that the watchdog finds its other calls if a callback blocks.
+        for (int callId = 0; callId < callsById.length; callId++) {
+            Call<?> call = callsById[callId];
             if (call == null) {
                 continue;
             }
+            freeCallId(callId);
             dispatcher.recordAttemptEnd(call, 0);
             if (!call.isFinished) {
                 dispatcher.handleCallError(
                         call, RetryPolicy.DISCONNECTED + " before the reply: " + errorText, NO_SEQUENCE);
             }
         }
+        dispatcher.handleDisconnect(this, isReady, errorText);
     }
 }

@@ -62,6 +62,14 @@ final class SessionEntries {
         invalidationCount++;
     }
 
+    /** A forced recovery affects all shards of a group, and a restore all of the cluster. */
+    void invalidateAllEntries() {
+        for (int index = 0; index < elementCount; index += 2) {
+            // Each invalidated entry moves to the end.
+            invalidateEntry((int) elements[0]);
+        }
+    }
+
     void importToken(SessionToken token) {
         token.visitEntries((shardId, sequence) -> raiseEntry(shardId, sequence, invalidationCount));
     }

@@ -43,7 +43,10 @@ final class ShardAffinity {
     }
 
     void removeConnection(RouterConnection connection) {
-        connectionsByPartition[getPartition(connection.getAddress())] = null;
+        int partition = getPartition(connection.getAddress());
+        if (connection.equals(connectionsByPartition[partition])) {
+            connectionsByPartition[partition] = null;
+        }
     }
 
     private int getPartition(InetSocketAddress router) {

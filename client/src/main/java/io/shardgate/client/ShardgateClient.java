@@ -141,7 +141,7 @@ public final class ShardgateClient implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + callTimeoutNanos;
         Call<T> call = new Call<>(entries, command, callback, identity, deadlineNanos, dispatcher.inFlightCount);
         if (isOverloaded) {
-            call.failCall(
+            call.refuseCall(
                     ShardgateException.OVERLOADED + " the client has reached maxInFlightCount=" + maxInFlightCount);
         } else {
             dispatcher.submitCall(call);
