@@ -23,6 +23,7 @@ import io.shardgate.disk.log.SegmentSizes;
 import io.shardgate.disk.log.SegmentedLog;
 import io.shardgate.disk.store.ReadHangs;
 import io.shardgate.disk.store.StoreCatalog;
+import io.shardgate.disk.store.StoreMerger;
 import io.shardgate.disk.transfer.IncomingCopy;
 import io.shardgate.disk.transfer.InterruptedCopies;
 import io.shardgate.disk.transfer.TransferFiles;
@@ -240,8 +241,19 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public ShardStore installCopy(CheckpointCopy copy, StoreId storeId) {
+        return installStore(((IncomingCopy) copy).takeDirectory(), storeId);
+    }
+
+    /** Like {@link #installCopy}, for a complete store in {@code directory}, which is on this disk's volume. */
+    public ShardStore installStore(Path directory, StoreId storeId) {
+        return callOperation("install " + storeId, () -> stores.installStore(directory, storeId));
+    }
+
+    /** The caller closes the result before this disk. */
+    public StoreMerger createMerger(List<Path> quarantinePaths) {
         return callOperation(
-                "install " + storeId, () -> stores.installStore(((IncomingCopy) copy).takeDirectory(), storeId));
+                "open " + quarantinePaths,
+                () -> new StoreMerger(temporaryDirectory.resolve("merge"), deleter, quarantinePaths));
     }
 
     @Override

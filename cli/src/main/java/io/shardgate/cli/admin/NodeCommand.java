@@ -1,12 +1,17 @@
 package io.shardgate.cli.admin;
 
+import io.shardgate.cli.text.Output;
 import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.server.ShardSalvage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "node", description = "Replace a node, or check that it can stop.")
+@Command(name = "node", description = "Replace a node, check that it can stop, or salvage a shard.")
 public final class NodeCommand {
     @Command(
             name = "replace",
@@ -24,6 +29,29 @@ public final class NodeCommand {
             @Mixin AdminOptions admin) {
         admin.executeAndPrint(new AdminCommand.ReplaceNode(
                 oldNodeId, newNodeId, placement.allowsSharedHost, placement.allowsSharedZone));
+    }
+
+    @Command(
+            name = "salvage",
+            description =
+                    "Rebuild a shard that is damaged on every member, from the data directories of stopped members.")
+    void salvageShard(
+            @Option(
+                            names = "--shard",
+                            required = true,
+                            paramLabel = "SHARD",
+                            description = "The shard without an intact copy.")
+                    int shardId,
+            @Parameters(
+                            paramLabel = "DATA_DIR",
+                            arity = "1..*",
+                            description = "The first one receives the store. The others may be copies.")
+                    List<Path> dataDirectories,
+            @Mixin Output output)
+            throws IOException {
+        long sequence = ShardSalvage.salvageShard(shardId, dataDirectories);
+        output.printSummary("Salvaged shard " + shardId + " at sequence " + sequence + " into "
+                + dataDirectories.getFirst() + "; start its node");
     }
 
     @Command(name = "check-stop", description = "Exit with 0 if stopping the node is safe now.")

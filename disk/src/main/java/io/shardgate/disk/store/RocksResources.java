@@ -92,6 +92,14 @@ final class RocksResources implements AutoCloseable {
         return memtableBudgetBytes;
     }
 
+    /** Makes the stores that are opened from now on read only the blocks that a caller asks for. */
+    void disableBackgroundReads() {
+        openOptions
+                .setDisableAutoCompactions(true)
+                .setMaxOpenFiles(inspectOptions.maxOpenFiles())
+                .setSkipStatsUpdateOnDbOpen(true);
+    }
+
     BackgroundRates getRates() {
         return rates;
     }

@@ -83,6 +83,10 @@ public final class StoreCatalog implements AutoCloseable {
         return context.checkpoints();
     }
 
+    RocksResources getResources() {
+        return context.resources();
+    }
+
     public ReadHangs getReadHangs() {
         return context.readHangs();
     }
@@ -252,6 +256,10 @@ public final class StoreCatalog implements AutoCloseable {
     }
 
     private Path getPath(StoreId storeId, long revision) {
+        return getPath(directory, storeId, revision);
+    }
+
+    static Path getPath(Path directory, StoreId storeId, long revision) {
 
         return directory.resolve("shard-" + storeId.shardId() + "-move-" + storeId.moveId() + "-revision-" + revision);
     }
