@@ -4,6 +4,7 @@ import static io.shardgate.simulator.DamageScenario.findStoreId;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
@@ -66,13 +67,35 @@ class ScrubTest {
         primary.alterStore(findStoreId(primary, 0), 0);
         follower.alterStore(findStoreId(follower, 0), 1);
 
-        damage.waitForProblem("shard 0 has different content on each member");
+        damage.waitForProblem("shard 0 has different content on its members");
         scenario.runForMillis(10_000);
 
         assertThat(scenario.cluster.getGroupHosts(0)).allSatisfy(member -> {
             assertThat(member.getImage().listQuarantines()).isEmpty();
             assertThat(readGauge(member, "shardgate_mismatched_shards")).isEqualTo(1);
         });
+    }
+
+    @Test
+    void copyOfAnAlteredStoreOutvotesNobody() {
+        StorageHost correctHost = copyAlteredStore();
+
+        assertThat(correctHost.getImage().listAlteredStores()).isEmpty();
+        assertThat(correctHost.getImage().listQuarantines()).isEmpty();
+        damage.waitForProblem("shard 0 has different content");
+    }
+
+    @Test
+    void snapshotQuarantinesADisputedStore() {
+        StorageHost correctHost = copyAlteredStore();
+
+        correctHost.killProcess();
+        damage.submitDeposits(60);
+        scenario.checkRecovery();
+
+        assertThat(correctHost.getImage().listQuarantines())
+                .singleElement()
+                .matches(quarantine -> quarantine.reason().contains("could not decide"));
     }
 
     @Test
@@ -106,6 +129,25 @@ class ScrubTest {
 
         assertThat(readGauge(follower, "shardgate_scrub_age_seconds")).isGreaterThan(20);
         scenario.runUntil(() -> readGauge(follower, "shardgate_scrub_age_seconds") < 1);
+    }
+
+    /** Repairs one follower from the altered store of the other, and restarts it before the next scrub. Returns the third member. */
+    private StorageHost copyAlteredStore() {
+        StorageHost source = scenario.cluster.getGroupHosts(0).stream()
+                .filter(host -> !host.equals(primary) && !host.equals(follower))
+                .findFirst()
+                .orElseThrow();
+        Fault requestLoss =
+                scenario.network.dropMessages(hasType(StoreRequest.class).and(Scenario.hasReceiver(primary)));
+        scenario.runUntilSent(hasType(ControlEntry.ScrubEnd.class));
+        source.alterStore(findStoreId(source, 0), 0);
+        damage.damageShard(follower, 0);
+        scenario.runUntil(() -> !follower.getImage().listAlteredStores().isEmpty());
+        requestLoss.endFault();
+        follower.killProcess();
+        follower.startProcess();
+        scenario.runForMillis(30_000);
+        return primary;
     }
 
     private long countEvents(String name) {

@@ -29,8 +29,8 @@ record StoreProblems(ClusterState state) {
                 }
             }
             health.mismatchedShardIds()
-                    .forEach(shardId ->
-                            problems.add("shard " + shardId + " has different content on each member of its group"));
+                    .forEach(shardId -> problems.add(
+                            "shard " + shardId + " has different content on its members, and no majority decides"));
             for (QuarantinedFiles files : health.quarantines()) {
                 problems.add(files.name() + " on " + node.getId() + " " + judgeQuarantine(node, files) + "; cause: "
                         + files.reason());

@@ -20,6 +20,7 @@ public sealed interface RepairMessage extends Message {
      * @param slowIntervalCount increases with each interval in which the primary's commits were slower than without a copy
      * @param storeSizes empty unless a peer has reported {@code needsStoreSizes}
      * @param storeBytes the total size of the intact stores that the group state uses
+     * @param copiedShardIds the shards whose store is a copy that no scrub has confirmed
      */
     @Tag(200)
     record StoreReport(
@@ -36,7 +37,7 @@ public sealed interface RepairMessage extends Message {
             @Tag(11) List<StoreSize> storeSizes,
             @Tag(20) SpaceLevel spaceLevel,
             @Tag(21) long slowIntervalCount,
-            @Tag(40) long storeBytes)
+            @Tag(40) long storeBytes, @Tag(41) List<Integer> copiedShardIds)
             implements RepairMessage {}
 
     record StoreSize(@Tag(1) int shardId, @Tag(2) long byteCount) {}

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What needs attention among the files of one storage node.
  *
- * @param mismatchedShardIds the shards whose last scrub found three different digests
+ * @param mismatchedShardIds the shards whose last scrub found different digests, and outvoted none
  * @param rebuild absent unless the node lacks a store
  * @param firstLogIndex the first entry that the node can send to another; 0 unless it has a damaged store
  */

@@ -102,13 +102,19 @@ public sealed interface ControlEntry {
     @Tag(20)
     record ScrubBegin(@Tag(1) int shardId) implements ScrubEntry {}
 
-    /** The three members' digests for the ScrubBegin at {@code beginIndex}. */
+    /**
+     * The three members' digests for the ScrubBegin at {@code beginIndex}.
+     *
+     * @param hasCopiedMajority exactly two digests are equal, and one of those stores may be a copy of the other
+     */
     @Tag(21)
     record ScrubEnd(
             @Tag(1) int shardId,
             @Tag(2) long beginIndex,
             @Tag(3) long timeMillis,
-            @Tag(4) List<Long> digests) implements ScrubEntry {}
+            @Tag(4) List<Long> digests,
+            @Tag(5) boolean hasCopiedMajority)
+            implements ScrubEntry {}
 
     /** A step of one shard's move. */
     sealed interface MoveEntry extends ControlEntry {

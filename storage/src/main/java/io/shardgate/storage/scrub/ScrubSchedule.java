@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Decides which shard is due for a scrub. */
 final class ScrubSchedule {
@@ -43,9 +44,14 @@ final class ScrubSchedule {
         timesByShardId.put(shard.getShardId(), new ShardTimes(getTimes(shard).ownedNanos(), context.getNanoTime()));
     }
 
-    /** The shard with the oldest attempt goes first, so that one whose scrubs fail does not delay the others. */
-    Optional<ShardState> findDueShard() {
-        return state.listShards().stream().filter(this::isDue).max(Comparator.comparingLong(this::getAttemptAgeMillis));
+    /**
+     * The shard with the oldest attempt goes first, so that one whose scrubs fail does not delay the others. A shard that matches
+     * {@code hasUnconfirmedCopy} does not wait for the interval.
+     */
+    Optional<ShardState> findDueShard(Predicate<ShardState> hasUnconfirmedCopy) {
+        return state.listShards().stream()
+                .filter(shard -> isDue(shard, hasUnconfirmedCopy))
+                .max(Comparator.comparingLong(this::getAttemptAgeMillis));
     }
 
     /** Returns the longest time for which an owned shard has had no successful scrub. */
@@ -57,12 +63,14 @@ final class ScrubSchedule {
                 .orElse(0);
     }
 
-    private boolean isDue(ShardState shard) {
+    private boolean isDue(ShardState shard, Predicate<ShardState> hasUnconfirmedCopy) {
         long intervalMillis = context.settings().scrub().intervalMillis();
         return shard.getPhase() == ShardPhase.OWNED
                 && !shard.hasDamagedMember()
                 && getAttemptAgeMillis(shard) >= Math.min(intervalMillis, MAX_START_DELAY_MILLIS)
-                && (shard.getScrubResult().timeMillis() == 0 || getAgeMillis(shard) >= intervalMillis);
+                && (shard.getScrubResult().timeMillis() == 0
+                        || getAgeMillis(shard) >= intervalMillis
+                        || hasUnconfirmedCopy.test(shard));
     }
 
     /** A time in the future comes from a wrong clock, and must not postpone the next scrub. */

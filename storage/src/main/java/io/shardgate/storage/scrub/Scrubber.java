@@ -12,6 +12,7 @@ import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -57,7 +58,7 @@ public final class Scrubber {
                 () -> context.settings().scrub().intervalMillis() / 1000.0);
         metrics.registerGauge(
                 "shardgate_mismatched_shards",
-                "Shards whose last scrub found three different digests",
+                "Shards whose last scrub found different content and could not repair it",
                 () -> data.state().listShards().stream()
                         .filter(shard -> shard.getScrubResult().isMismatched())
                         .count());
@@ -71,7 +72,7 @@ public final class Scrubber {
                     shard.getShardId(),
                     end.digests().stream().map(Long::toHexString).toList());
             scrubCounter.accept(1);
-            running.scrub().compareDigests(end.digests());
+            running.scrub().applyResult(end, shard.getScrubResult().isMismatched());
         }
         stopScrub();
         if (entry instanceof ScrubBegin && shard.getPhase().isOwner()) {
@@ -125,17 +126,27 @@ public final class Scrubber {
     private Optional<ScrubEntry> createNextEntry(List<StoreReport> reports) {
         RunningScrub current = running;
         if (current == null) {
-            return schedule.findDueShard().map(shard -> new ScrubBegin(shard.getShardId()));
+            return schedule.findDueShard(shard -> data.replicas().getLineage().isCopy(shard.getStoreId())
+                            || reports.stream()
+                                    .anyMatch(report -> report.copiedShardIds().contains(shard.getShardId())))
+                    .map(shard -> new ScrubBegin(shard.getShardId()));
         }
         List<Long> digests = new ArrayList<>(List.of(current.scrub().getDigest()));
         reports.forEach(report -> digests.add(report.scrubIndex() == current.beginIndex() ? report.digest() : 0));
+        List<Long> copiedDigests = new ArrayList<>(current.scrub().isOfCopy() ? digests.subList(0, 1) : List.of());
+        reports.stream()
+                .filter(report -> report.copiedShardIds().contains(current.shardId()))
+                .forEach(report -> copiedDigests.add(report.digest()));
+        boolean hasCopiedMajority =
+                copiedDigests.stream().anyMatch(digest -> Collections.frequency(digests, digest) == 2);
         return digests.contains(0L)
                 ? Optional.empty()
                 : Optional.of(new ScrubEnd(
                         current.shardId(),
                         current.beginIndex(),
                         context.environment().getWallClockMillis(),
-                        digests));
+                        digests,
+                        hasCopiedMajority));
     }
 
     private void stopScrub() {

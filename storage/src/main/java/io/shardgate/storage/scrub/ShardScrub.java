@@ -6,6 +6,7 @@ import io.shardgate.commands.ShardDigest;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.storage.log.ControlEntry.ScrubEnd;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
@@ -62,8 +63,26 @@ final class ShardScrub {
         phase = Phase.ABANDONED;
     }
 
+    boolean isOfCopy() {
+        return replicas.getLineage().isCopy(replica.getStoreId());
+    }
+
+    /** {@code isMismatched} means that the digests of {@code end} differ, and that none is outvoted. */
+    void applyResult(ScrubEnd end, boolean isMismatched) {
+        if (isAbandoned()) {
+            return;
+        }
+        if (isMismatched) {
+            replicas.getLineage().recordDispute(replica.getStoreId());
+        } else if (end.digests().stream().allMatch(other -> other == digest)) {
+            replicas.getLineage().forgetStore(replica.getStoreId());
+        } else {
+            compareDigests(end.digests());
+        }
+    }
+
     /** Takes the store out of use if both peers have the same digest, and this member has another. */
-    void compareDigests(List<Long> digests) {
+    private void compareDigests(List<Long> digests) {
         List<Long> otherDigests =
                 digests.stream().filter(other -> other != digest).toList();
         if (getDigest() != 0

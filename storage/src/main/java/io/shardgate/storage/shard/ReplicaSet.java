@@ -36,6 +36,7 @@ public final class ReplicaSet {
     private final NodeContext context;
     private final ReplicaContext replicaContext;
     private final CachePreloader preloader;
+    private final StoreLineage lineage;
     private final ShardReplica.Listener replicaListener = new ShardReplica.Listener() {
         @Override
         public void handleDamage(ShardReplica replica) {
@@ -62,6 +63,7 @@ public final class ReplicaSet {
     /** Opens every store on the calling thread. */
     public ReplicaSet(NodeContext context) {
         this.context = context;
+        this.lineage = new StoreLineage(context);
         this.replicaContext = new ReplicaContext(context);
         this.preloader = new CachePreloader(replicaContext);
         for (StoreId storeId : context.disk().listStores()) {
@@ -78,6 +80,10 @@ public final class ReplicaSet {
         context.getMetrics()
                 .registerGauge(
                         "shardgate_unconverted_shards", "Shards with rows of format 1", () -> unconvertedShardCount);
+    }
+
+    public StoreLineage getLineage() {
+        return lineage;
     }
 
     public @Nullable ShardReplica findReplica(StoreId storeId) {
@@ -211,7 +217,11 @@ public final class ReplicaSet {
     /** Makes {@code copy} the store {@code storeId}. A replica of that ID is closed first, and is not found meanwhile.
      * {@code callback} finds none either if the copy cannot be opened. */
     public void installCopy(StoreId storeId, CheckpointCopy copy, Runnable callback) {
-        closeReplica(storeId, () -> openReplica(storeId, () -> context.disk().installCopy(copy, storeId), callback));
+        closeReplica(storeId, () -> {
+            quarantineIfDisputed(storeId);
+            lineage.recordCopy(storeId);
+            openReplica(storeId, () -> context.disk().installCopy(copy, storeId), callback);
+        });
     }
 
     public void deleteReplica(StoreId storeId) {
@@ -220,14 +230,27 @@ public final class ReplicaSet {
 
     public void deleteReplica(StoreId storeId, Runnable callback) {
         runningDeletionCount++;
-        closeReplica(
-                storeId,
-                () -> context.runBlocking(
-                        WorkerLane.MAINTENANCE, () -> context.disk().deleteStore(storeId), () -> {
-                            runningDeletionCount--;
-                            busyStoreIds.remove(storeId);
-                            callback.run();
-                        }));
+        closeReplica(storeId, () -> {
+            quarantineIfDisputed(storeId);
+            context.runBlocking(WorkerLane.MAINTENANCE, () -> context.disk().deleteStore(storeId), () -> {
+                runningDeletionCount--;
+                busyStoreIds.remove(storeId);
+                lineage.forgetStore(storeId);
+                callback.run();
+            });
+        });
+    }
+
+    /** Precedes the deletion or replacement of a closed store, on the same lane. */
+    private void quarantineIfDisputed(StoreId storeId) {
+        if (lineage.isDisputed(storeId)) {
+            String reason =
+                    Quarantine.DIFFERENT_CONTENT + ": the last scrub could not decide which member's store is correct";
+            context.runBlocking(
+                    WorkerLane.MAINTENANCE,
+                    () -> context.disk().quarantineStore(storeId, reason),
+                    damageListener::handleQuarantine);
+        }
     }
 
     public void deleteCheckpoint(CheckpointLocation checkpoint) {

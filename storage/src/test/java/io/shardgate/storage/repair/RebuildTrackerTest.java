@@ -80,8 +80,7 @@ class RebuildTrackerTest {
                     false,
                     List.of(),
                     SpaceLevel.NORMAL,
-                    slowIntervalCount,
-                    0);
+                    slowIntervalCount, 0, List.of());
             tracker.updateRates(elapsedSeconds * SECOND, report, elapsedSeconds - lagSeconds);
         }
     }

@@ -1,0 +1,83 @@
+package io.shardgate.storage.shard;
+
+import io.shardgate.core.codec.RecordCodec;
+import io.shardgate.core.codec.Tag;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.storage.runtime.NodeContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Records the stores whose content no scrub has confirmed. A copy shares any wrong row of its source, so the two are no majority.
+ * A disputed store differs from a peer's, and may be the correct one.
+ */
+public final class StoreLineage {
+    private static final String FILE_NAME = "lineage";
+    private static final RecordCodec<SavedLineage> CODEC = new RecordCodec<>(SavedLineage.class);
+
+    private record UnconfirmedStore(
+            @Tag(1) int shardId,
+            @Tag(2) long moveId,
+            @Tag(3) boolean isCopy,
+            @Tag(4) boolean isDisputed) {}
+
+    private record SavedLineage(@Tag(1) List<UnconfirmedStore> stores) {}
+
+    private final NodeContext context;
+    private final Map<StoreId, UnconfirmedStore> storesById = new TreeMap<>();
+
+    /** Reads the state file on the calling thread. */
+    StoreLineage(NodeContext context) {
+        this.context = context;
+        byte[] content = context.disk().readStateFile(FILE_NAME);
+        if (content != null) {
+            CODEC.decodeRecord(content)
+                    .stores()
+                    .forEach(store -> storesById.put(new StoreId(store.shardId(), store.moveId()), store));
+            storesById.keySet().retainAll(context.disk().listStores());
+        }
+    }
+
+    /** Lists the stores that were copied from another node, and whose digest has not equalled both peers' since. */
+    public List<StoreId> listCopies() {
+        return storesById.keySet().stream().filter(this::isCopy).toList();
+    }
+
+    public boolean isCopy(StoreId storeId) {
+        UnconfirmedStore store = storesById.get(storeId);
+        return store != null && store.isCopy();
+    }
+
+    public void recordDispute(StoreId storeId) {
+        updateStore(storeId, isCopy(storeId), true);
+    }
+
+    /** Runs when a scrub has found three equal digests, or the store is gone. */
+    public void forgetStore(StoreId storeId) {
+        updateStore(storeId, false, false);
+    }
+
+    boolean isDisputed(StoreId storeId) {
+        UnconfirmedStore store = storesById.get(storeId);
+        return store != null && store.isDisputed();
+    }
+
+    /** The record is durable before any later task of the maintenance lane runs. */
+    void recordCopy(StoreId storeId) {
+        updateStore(storeId, true, false);
+    }
+
+    private void updateStore(StoreId storeId, boolean isCopy, boolean isDisputed) {
+        UnconfirmedStore store = isCopy || isDisputed
+                ? new UnconfirmedStore(storeId.shardId(), storeId.moveId(), isCopy, isDisputed)
+                : null;
+        if (!Objects.equals(store, store == null ? storesById.remove(storeId) : storesById.put(storeId, store))) {
+            byte[] content = CODEC.encodeRecord(new SavedLineage(List.copyOf(storesById.values())));
+            context.runBlocking(
+                    WorkerLane.MAINTENANCE, () -> context.disk().writeStateFile(FILE_NAME, content), () -> {});
+        }
+    }
+}
