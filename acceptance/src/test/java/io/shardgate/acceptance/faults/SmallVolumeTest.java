@@ -13,11 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +135,44 @@ class SmallVolumeTest {
         cluster.waitUntilHealthy();
     }
 
+    @Test
+    void deletedFieldsOfAFullShardMakeSpaceForNewPlayers() {
+        AtomicInteger playerCount = new AtomicInteger();
+        await().during(Duration.ofSeconds(8))
+                .atMost(ClusterFixture.WAIT_TIMEOUT)
+                .until(() -> {
+                    int formerCount = playerCount.get();
+                    assertThatThrownBy(() -> writePlayersUpTo(playerCount, Integer.MAX_VALUE))
+                            .hasMessageStartingWith("NOSPACE");
+                    return playerCount.get() == formerCount;
+                });
+        int fullCount = playerCount.get();
+
+        IntStream.range(0, fullCount)
+                .forEach(index -> retryWrite(() -> jedis.hdel("{b}:" + index, "0", "1", "2", "3", "4", "5", "6", "7")));
+
+        await().atMost(ClusterFixture.WAIT_TIMEOUT)
+                .ignoreException(JedisDataException.class)
+                .untilAsserted(() -> writePlayersUpTo(playerCount, fullCount + fullCount / 16));
+        assertThat(IntStream.range(0, fullCount))
+                .allMatch(index -> jedis.hgetAll("{b}:" + index).size() == 24);
+    }
+
+    private void writePlayersUpTo(AtomicInteger playerCount, int expectedCount) {
+        for (; playerCount.get() < expectedCount; playerCount.incrementAndGet()) {
+            IdentityHashMap<byte[], byte[]> fields = new IdentityHashMap<>();
+            IntStream.range(0, 32)
+                    .forEach(field -> fields.put(Integer.toString(field).getBytes(UTF_8), createValue(400)));
+            retryWrite(() -> jedis.hset(("{b}:" + playerCount).getBytes(UTF_8), fields));
+        }
+    }
+
+    private byte[] createValue(int valueBytes) {
+        byte[] bytes = new byte[valueBytes];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
     private void startMembersWithTemporaryDirectory(String name) throws IOException {
         for (int index = 0; index < MEMBER_IDS.size(); index++) {
             Path directory = Files.createDirectory(mountPoints.get(index).resolve(name));
@@ -164,8 +204,7 @@ class SmallVolumeTest {
     }
 
     private void writeValue(String key, int valueBytes) {
-        byte[] value = new byte[valueBytes];
-        random.nextBytes(value);
+        byte[] value = createValue(valueBytes);
         retryWrite(() -> jedis.set(key.getBytes(UTF_8), value));
     }
 }

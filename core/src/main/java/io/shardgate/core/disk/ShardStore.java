@@ -44,6 +44,11 @@ public interface ShardStore {
     /** Returns the rows after the last applied batch. Later batches neither change them nor wait for them. */
     StoreSnapshot openSnapshot();
 
+    /** Returns whether the store has rewritten rows since the last {@link #openSnapshot}, which keeps their former space. Does not block. */
+    default boolean needsNewSnapshot() {
+        return false;
+    }
+
     /** Returns an estimate of the size on disk and in memory. Does not block. */
     long getSizeBytes();
 

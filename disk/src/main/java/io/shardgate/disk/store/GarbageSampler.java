@@ -44,12 +44,27 @@ final class GarbageSampler {
     /** {@code garbageRatio} is the share of the bytes of a few rows, from {@code key} on, that the store no longer needs. */
     private record Sample(byte[] key, double garbageRatio) {}
 
+    /** Returns the stored size that the row of {@code key} needs now, or {@link RocksDB#NOT_FOUND}. */
+    interface RowSizer {
+        int measureRow(ReadOptions options, byte[] key) throws RocksDBException;
+    }
+
     private final RocksDB database;
+    private final RowSizer sizer;
     private final Options fileOptions;
 
     GarbageSampler(RocksDB database, Options fileOptions) {
+        this(database, fileOptions, (options, key) -> database.get(options, key, new byte[0]));
+    }
+
+    GarbageSampler(RocksDB database, Options fileOptions, RowSizer sizer) {
+        this.sizer = sizer;
         this.database = database;
         this.fileOptions = fileOptions;
+    }
+
+    double estimateGarbageRatio() {
+        return computeGarbageRatio(takeSamples(SAMPLE_COUNT));
     }
 
     /** Returns at most one range for each table, and none unless a third of the store's files is garbage. */
@@ -123,7 +138,7 @@ final class GarbageSampler {
                 for (int i = 0; i < ROWS_PER_SAMPLE && iterator.isValid(); i++, iterator.next()) {
                     byte[] key = iterator.key();
                     int valueBytes = iterator.value().length;
-                    int currentBytes = database.get(options, key, new byte[0]);
+                    int currentBytes = sizer.measureRow(options, key);
                     storedBytes += key.length + valueBytes;
                     liveBytes +=
                             currentBytes == RocksDB.NOT_FOUND ? 0 : key.length + Math.min(valueBytes, currentBytes);

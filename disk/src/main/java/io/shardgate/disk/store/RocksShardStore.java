@@ -28,6 +28,7 @@ final class RocksShardStore implements ShardStore {
     private final StoreSizes sizes;
     private final RowLoader loader;
     private final StoreWriter writer;
+    private final RowFolder folder;
     private final StoreCompactor compactor;
     private final Set<RocksStoreSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
@@ -44,7 +45,8 @@ final class RocksShardStore implements ShardStore {
             sizes = new StoreSizes(database, context.maintenance());
             loader = new RowLoader(database, context.compressor());
             writer = new StoreWriter(context, database, sizes, loader);
-            compactor = new StoreCompactor(resources, calls, writer, sizes);
+            folder = new RowFolder(database, context.compressor(), loader, writer);
+            compactor = new StoreCompactor(resources, calls, writer, sizes, folder);
             sizes.updateSizes();
         } catch (RocksDBException | RuntimeException e) {
             RocksDatabaseCloser.closeDatabase(database);
@@ -100,11 +102,17 @@ final class RocksShardStore implements ShardStore {
     @Override
     public StoreSnapshot openSnapshot() {
         return calls.callOperation("open a snapshot of", () -> {
+            folder.recordSnapshot();
             RocksStoreSnapshot snapshot = writer.callBetweenBatches(sequence ->
                     new RocksStoreSnapshot(calls, context.compressor(), loader, sequence, openSnapshots::remove));
             openSnapshots.add(snapshot);
             return snapshot;
         });
+    }
+
+    @Override
+    public boolean needsNewSnapshot() {
+        return folder.needsNewSnapshot();
     }
 
     @Override

@@ -1,33 +1,50 @@
 package io.shardgate.disk.store;
 
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.core.row.RowTables;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** Runs the compactions of one store that RocksDB does not start by itself. Thread-safe. */
 final class StoreCompactor {
     static final long MIN_GARBAGE_BYTES = 64 << 10;
+    /** While space is low, this share of garbage is worth a compaction. */
+    static final double LOW_SPACE_GARBAGE_RATIO = 1.0 / 32;
+
     static final long MAX_READ_SNAPSHOT_SECONDS = 2;
+    private static final long MAX_FOLDED_RANGE_BYTES = 64 << 20;
+    private static final long SNAPSHOT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** The kinds of garbage that exceed {@link #LOW_SPACE_GARBAGE_RATIO}. */
+    record Garbage(boolean hasDeletedRows, boolean hasDeletedFields) {}
 
     private final RocksResources resources;
     private final StoreCalls calls;
     private final RocksDB database;
     private final StoreWriter writer;
     private final StoreSizes sizes;
+    private final RowFolder folder;
     private final AtomicInteger manualCompactionCount = new AtomicInteger();
     private final AtomicLong cleanedSequence = new AtomicLong(-1);
     private volatile long estimatedSequence = -1;
 
-    StoreCompactor(RocksResources resources, StoreCalls calls, StoreWriter writer, StoreSizes sizes) {
+    StoreCompactor(RocksResources resources, StoreCalls calls, StoreWriter writer, StoreSizes sizes, RowFolder folder) {
         this.resources = resources;
         this.calls = calls;
         this.writer = writer;
         this.sizes = sizes;
+        this.folder = folder;
         database = calls.getDatabase();
     }
 
@@ -65,17 +82,44 @@ final class StoreCompactor {
         return cleanedSequence.get() >= 0;
     }
 
-    /** Returns 0, without a flush, if the store has not changed since the last call. */
-    long flushAndEstimateGarbage() {
-        AtomicLong garbageBytes = new AtomicLong();
-        if (estimatedSequence != writer.getAppliedSequence()) {
-            estimatedSequence = writer.getAppliedSequence();
-            calls.runBackgroundOperation(() -> {
+    /** Finds none if the store has not changed since the last estimate, or a snapshot keeps its garbage. */
+    Garbage flushAndEstimateGarbage() {
+        AtomicReference<Garbage> garbage = new AtomicReference<>(new Garbage(false, false));
+        calls.runBackgroundOperation(() -> {
+            if (estimatedSequence != writer.getAppliedSequence()) {
+                estimatedSequence = writer.getAppliedSequence();
                 writer.flushRows();
-                garbageBytes.set(GarbageEstimator.estimateGarbageBytes(database, writer.getDiscardedRanges()));
-            });
-        }
-        return garbageBytes.get();
+                if (hasOldSnapshot()) {
+                    folder.requestSnapshot();
+                    estimatedSequence = -1;
+                } else {
+                    garbage.set(estimateGarbage());
+                }
+            }
+        });
+        return requireNonNull(garbage.get());
+    }
+
+    /** Frees the deleted fields of hashes, in key ranges whose rewrite fits the free space. */
+    void foldAndCompactRows() {
+        calls.runBackgroundOperation(() -> {
+            for (byte table : new byte[] {RowTables.PAGES, RowTables.HEADS}) {
+                byte[] fromKey = RowTables.createStartKey(table);
+                while (fromKey != null
+                        && estimatedSequence >= 0
+                        && !calls.getGuard().isClosed()) {
+                    long formerSequenceNumber = database.getLatestSequenceNumber();
+                    byte[] toKey = folder.foldRows(
+                            fromKey, Math.min(MAX_FOLDED_RANGE_BYTES, resources.getCompactionLimitBytes() / 4));
+                    if (database.getLatestSequenceNumber() != formerSequenceNumber) {
+                        writer.flushRows();
+                        waitForEarlierSnapshots();
+                        compactRange(fromKey, toKey == null ? RowTables.createEndKey(table) : toKey);
+                    }
+                    fromKey = toKey;
+                }
+            }
+        });
     }
 
     /** Compacts single files until the rest of level 0 fits into one compaction. */
@@ -94,8 +138,39 @@ final class StoreCompactor {
 
     /** Returns false if a step of the compaction lacked space. */
     boolean compactStore() {
-        calls.runBackgroundOperation(this::compactAllFiles);
+        calls.runBackgroundOperation(() -> {
+            waitForEarlierSnapshots();
+            compactAllFiles();
+        });
         return estimatedSequence >= 0;
+    }
+
+    private Garbage estimateGarbage() throws RocksDBException {
+        double minRatio = Math.max(LOW_SPACE_GARBAGE_RATIO, (double) MIN_GARBAGE_BYTES / sizes.getSizeBytes());
+        Options options = resources.getInspectOptions();
+        return new Garbage(
+                GarbageEstimator.estimateGarbageBytes(database, writer.getDiscardedRanges())
+                                > minRatio * sizes.getSizeBytes()
+                        || new GarbageSampler(database, options).estimateGarbageRatio() > minRatio,
+                new GarbageSampler(database, options, folder::measureFoldedBytes).estimateGarbageRatio() > minRatio);
+    }
+
+    /** A snapshot that outlasts this wait keeps the garbage, so the estimate is repeated later. */
+    private void waitForEarlierSnapshots() throws RocksDBException {
+        long sequenceNumber = database.getLatestSequenceNumber();
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(MAX_READ_SNAPSHOT_SECONDS);
+        while (hasSnapshotBefore(sequenceNumber)) {
+            if (System.nanoTime() - deadlineNanos > 0 || calls.getGuard().isClosed()) {
+                estimatedSequence = -1;
+                return;
+            }
+            LockSupport.parkNanos(SNAPSHOT_POLL_NANOS);
+        }
+    }
+
+    private boolean hasSnapshotBefore(long sequenceNumber) throws RocksDBException {
+        return database.getLongProperty("rocksdb.num-snapshots") > 0
+                && database.getLongProperty("rocksdb.oldest-snapshot-sequence") < sequenceNumber;
     }
 
     private void compactGarbageRanges() throws RocksDBException {
@@ -114,7 +189,7 @@ final class StoreCompactor {
         long creationSeconds = database.getLongProperty("rocksdb.oldest-snapshot-time");
         return creationSeconds != 0
                 && Instant.now().getEpochSecond() - creationSeconds > MAX_READ_SNAPSHOT_SECONDS
-                && database.getLongProperty("rocksdb.oldest-snapshot-sequence") < database.getLatestSequenceNumber();
+                && hasSnapshotBefore(database.getLatestSequenceNumber());
     }
 
     private void compactAllFiles() throws RocksDBException {

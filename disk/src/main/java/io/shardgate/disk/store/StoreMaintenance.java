@@ -102,8 +102,8 @@ final class StoreMaintenance implements AutoCloseable {
     /** Compacts the stores with garbage, one at a time, without waiting until they are idle. */
     private void reclaimSpace() throws IOException {
         for (RocksShardStore store : openStores) {
-            long garbageBytes = store.getCompactor().flushAndEstimateGarbage();
-            if (garbageBytes > Math.max(StoreCompactor.MIN_GARBAGE_BYTES, store.getSizeBytes() / 32)) {
+            StoreCompactor.Garbage garbage = store.getCompactor().flushAndEstimateGarbage();
+            if (garbage.hasDeletedRows()) {
                 reserve.releaseForData(Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2));
                 limitCompactions(reserve.getFileStore().getUsableSpace());
                 store.getCompactor().shrinkLevelZero();
@@ -114,6 +114,9 @@ final class StoreMaintenance implements AutoCloseable {
             } else if (store.getSizes().getBacklog() > 0) {
                 // A compaction of level 0 may be waiting for space, and would finally stall the deletions.
                 releaseHalfOfReserve();
+            }
+            if (garbage.hasDeletedFields()) {
+                store.getCompactor().foldAndCompactRows();
             }
         }
     }

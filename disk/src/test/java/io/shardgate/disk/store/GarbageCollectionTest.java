@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.core.row.RowChange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The garbage of a store that is never idle. */
 class GarbageCollectionTest {
@@ -94,6 +96,25 @@ class GarbageCollectionTest {
 
         waitForFreedSpace();
         assertThat(store.openSnapshot().getRow(createKey(900))).isEqualTo(createRandomBytes(900, PAGE_BYTES));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void freesDeletedLargeRowsWhileSpaceIsLow(boolean hasLastingSnapshot) {
+        writePages();
+        store.getCompactor().compactStore();
+        StoreSnapshot snapshot = store.openSnapshot();
+        removePages(RowChange.Kind.DELETE, ROW_COUNT / (hasLastingSnapshot ? 1 : 8));
+        Runnable reportLowSpace = () -> fixture.catalog().adaptToSpace(new VolumeSpace(50 << 20, 1 << 30));
+        if (hasLastingSnapshot) {
+            await().during(Duration.ofSeconds(5)).untilAsserted(reportLowSpace::run);
+        }
+        snapshot.closeSnapshot();
+
+        await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> {
+            reportLowSpace.run();
+            assertThat(getTotalBytes(directory)).isLessThan(ROW_COUNT * PAGE_BYTES);
+        });
     }
 
     @Test

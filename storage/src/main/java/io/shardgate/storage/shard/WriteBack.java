@@ -76,6 +76,9 @@ final class WriteBack {
             startBatch();
         }
         continueWriting();
+        if (!isWriting && handle.getDamage() == null && handle.getStore().needsNewSnapshot()) {
+            renewSnapshot();
+        }
     }
 
     /** Runs the waiters that are due, and starts a batch if one is full or needed. */
@@ -132,6 +135,15 @@ final class WriteBack {
         handle.runTask(WorkerLane.APPLY, store -> Optional.of(writeBatch(store, batch)), snapshot -> {
             isWriting = false;
             snapshot.ifPresent(rows -> finishBatch(batch, rows));
+            continueWriting();
+        });
+    }
+
+    private void renewSnapshot() {
+        isWriting = true;
+        handle.runTask(WorkerLane.APPLY, store -> Optional.of(store.openSnapshot()), snapshot -> {
+            isWriting = false;
+            snapshot.ifPresent(snapshots::replaceNewest);
             continueWriting();
         });
     }
