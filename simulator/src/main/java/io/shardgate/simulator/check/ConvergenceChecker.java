@@ -1,11 +1,13 @@
 package io.shardgate.simulator.check;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.SimulatedDisk;
@@ -59,7 +61,13 @@ public final class ConvergenceChecker {
             if (host.getImage().hasUndetectedDamage()) {
                 return Optional.of(host + " has a damaged store that no scrub has found");
             }
-            List<StoreId> alteredStores = host.getImage().listAlteredStores();
+            // No scrub can decide between one store, and another with its copy. The members must then report the shard.
+            List<Integer> mismatchedShardIds = requireNonNullElse(
+                            host.getStatus().storeHealth(), StoreHealth.INTACT)
+                    .mismatchedShardIds();
+            List<StoreId> alteredStores = host.getImage().listAlteredStores().stream()
+                    .filter(storeId -> !mismatchedShardIds.contains(storeId.shardId()))
+                    .toList();
             if (firstAlteredStores != null && !firstAlteredStores.equals(alteredStores)) {
                 return Optional.of(
                         host + " has alteredStores=" + alteredStores + ", another member has " + firstAlteredStores);
