@@ -22,3 +22,8 @@ the shared file would let a restore in place overwrite code that other processes
 ## Test
 
 `SmallVolumeTest.membersStartOnFullVolumesThatHoldTheirEmptyTemporaryDirectories`
+
+## A new coordinator address
+
+Another model tester found that a start also failed when `--coordinator` had a new address, because `coordinators` was rewritten before anything
+released the reserve. That write now releases it, and the same test covers it.

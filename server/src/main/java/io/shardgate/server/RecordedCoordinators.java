@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.disk.file.DataDirectory;
+import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -85,6 +86,7 @@ public final class RecordedCoordinators {
             lines.addAll(zooKeeperLines);
             String text = String.join("\n", lines) + "\n";
             if (!text.equals(storedText)) {
+                new SpaceReserve(directory.getRoot()).releaseForMetadata(text.length());
                 DurableFiles.replaceFile(file, text.getBytes(UTF_8));
             }
         } catch (IOException e) {

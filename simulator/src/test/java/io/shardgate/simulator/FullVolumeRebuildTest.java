@@ -50,6 +50,16 @@ class FullVolumeRebuildTest {
         scenario.checkRecovery();
     }
 
+    @Test
+    void quarantineThatTakesTheSpaceOfItsRepairMayBeDeleted() {
+        startFollower();
+        fillVolume(follower);
+        DamageScenario damage = new DamageScenario(scenario);
+        damage.damageShard(follower, 0);
+
+        damage.waitForProblem(follower.getNodeId() + " may be deleted");
+    }
+
     private void startFollower() {
         follower.startProcess();
         scenario.runUntilSent(envelope -> envelope.message() instanceof FollowReply reply && reply.snapshot() != null);

@@ -69,7 +69,11 @@ class SmallVolumeTest {
         MEMBER_IDS.forEach(cluster::killNode);
         startMembersWithTemporaryDirectory("first");
         MEMBER_IDS.forEach(cluster::killNode);
-        mountPoints.forEach(SmallVolumes::fillVolume);
+        for (Path mountPoint : mountPoints) {
+            // The start must write this file, as it does for a new coordinator address.
+            Files.delete(mountPoint.resolve("data/coordinators"));
+            SmallVolumes.fillVolume(mountPoint);
+        }
 
         startMembersWithTemporaryDirectory("second");
 

@@ -5,6 +5,7 @@ import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.core.topology.StoreHealth.DamagedStore;
 import io.shardgate.core.topology.StoreHealth.QuarantinedFiles;
@@ -47,7 +48,10 @@ record StoreProblems(ClusterState state) {
                 : state.getShards().stream().map(shard -> shard.id).toList();
         boolean isCovered = state.isInitialized()
                 && shardIds.stream().allMatch(shardId -> DirectoryAdvice.hasLiveOwner(state, shardId));
-        if (!isCovered || group == null || !group.isHealthy()) {
+        // The group cannot become healthy while the quarantine takes the space of this member's copies.
+        NodeCapacity capacity = node.getHeartbeat().capacity();
+        boolean isCopyBlocked = capacity != null && capacity.blockedCopyBytes() > 0;
+        if (!isCovered || group == null || !(group.isHealthy() || isCopyBlocked)) {
             return "must be kept until its group is healthy and an intact copy is known";
         }
         return files.hasDifferentContent()

@@ -37,7 +37,8 @@ public sealed interface RepairMessage extends Message {
             @Tag(11) List<StoreSize> storeSizes,
             @Tag(20) SpaceLevel spaceLevel,
             @Tag(21) long slowIntervalCount,
-            @Tag(40) long storeBytes, @Tag(41) List<Integer> copiedShardIds)
+            @Tag(40) long storeBytes,
+            @Tag(41) List<Integer> copiedShardIds)
             implements RepairMessage {}
 
     record StoreSize(@Tag(1) int shardId, @Tag(2) long byteCount) {}

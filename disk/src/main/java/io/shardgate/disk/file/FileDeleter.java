@@ -1,5 +1,7 @@
 package io.shardgate.disk.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -42,7 +44,8 @@ public final class FileDeleter implements AutoCloseable {
     /** Resumes the deletion of the content of {@code trashDirectory}. */
     public FileDeleter(Path trashDirectory) throws IOException {
         this.trashDirectory = DurableFiles.createDirectories(trashDirectory);
-        reserve = new SpaceReserve(trashDirectory.resolveSibling("reserve"), Files.getFileStore(trashDirectory));
+        reserve =
+                new SpaceReserve(requireNonNull(trashDirectory.toAbsolutePath().getParent()));
         if (!DurableFiles.listDirectory(trashDirectory).isEmpty()) {
             thread.requestRun();
         }
@@ -93,21 +96,32 @@ public final class FileDeleter implements AutoCloseable {
         deleteChildren(trashDirectory);
     }
 
+    /** Throws the last failure, after it has deleted all that it can. */
     private void deleteChildren(Path directory) throws IOException {
+        IOException failure = null;
         for (Path path : DurableFiles.listDirectory(directory)) {
-            if (unsyncedPaths.contains(path)) {
-                continue;
+            try {
+                if (!unsyncedPaths.contains(path) && !thread.isClosed()) {
+                    deletePath(path);
+                }
+            } catch (IOException e) {
+                failure = e;
             }
-            BasicFileAttributes attributes =
-                    Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-            if (attributes.isDirectory()) {
-                deleteChildren(path);
-            } else if (attributes.isRegularFile() && isLastLink(path)) {
-                truncateInSteps(path);
-            }
-            if (thread.isClosed()) {
-                return;
-            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    private void deletePath(Path path) throws IOException {
+        BasicFileAttributes attributes =
+                Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        if (attributes.isDirectory()) {
+            deleteChildren(path);
+        } else if (attributes.isRegularFile() && isLastLink(path)) {
+            truncateInSteps(path);
+        }
+        if (!thread.isClosed()) {
             Files.deleteIfExists(path);
         }
     }

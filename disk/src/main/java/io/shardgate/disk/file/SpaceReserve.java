@@ -37,10 +37,10 @@ public final class SpaceReserve {
     private boolean mayBeSparse = true;
     private long nextGrowthNanos = System.nanoTime();
 
-    /** Adopts the file {@code path} if it exists. {@link #resizeReserve} creates it. */
-    SpaceReserve(Path path, FileStore fileStore) throws IOException {
-        this.path = path;
-        this.fileStore = fileStore;
+    /** Adopts the reserve in {@code dataDirectory} if it exists. {@link #resizeReserve} creates it. */
+    public SpaceReserve(Path dataDirectory) throws IOException {
+        path = dataDirectory.resolve("reserve");
+        fileStore = Files.getFileStore(dataDirectory);
         volumeBytes = fileStore.getTotalSpace();
         sizeBytes = path.toFile().length();
     }

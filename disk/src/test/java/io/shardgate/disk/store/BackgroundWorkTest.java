@@ -12,6 +12,7 @@ import io.shardgate.disk.fault.FileInterceptor;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.fault.InterceptorTestBase;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -84,6 +85,18 @@ class BackgroundWorkTest extends InterceptorTestBase {
 
             waitForCompaction();
             assertThat(interceptor.clearFault()).isOne();
+        }
+    }
+
+    @Test
+    void undeletableFileKeepsNoOtherInTheTrash() throws IOException {
+        Path trash = Files.createDirectory(directory.resolve("trash"));
+        Path damagedFile = Files.createFile(trash.resolve("a-damaged"));
+        Files.createFile(trash.resolve("b-intact"));
+        interceptor.failCalls("a-damaged", FileInterceptor.EIO, CallKind.UNLINK);
+
+        try (CatalogFixture _ = CatalogFixture.openCatalog(directory)) {
+            await().untilAsserted(() -> assertThat(listFiles(trash, "")).containsExactly(damagedFile));
         }
     }
 

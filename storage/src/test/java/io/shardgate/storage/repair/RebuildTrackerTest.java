@@ -80,7 +80,9 @@ class RebuildTrackerTest {
                     false,
                     List.of(),
                     SpaceLevel.NORMAL,
-                    slowIntervalCount, 0, List.of());
+                    slowIntervalCount,
+                    0,
+                    List.of());
             tracker.updateRates(elapsedSeconds * SECOND, report, elapsedSeconds - lagSeconds);
         }
     }
