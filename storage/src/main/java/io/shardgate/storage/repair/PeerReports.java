@@ -2,6 +2,7 @@ package io.shardgate.storage.repair;
 
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
+import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreSize;
 import io.shardgate.core.runtime.Peer;
@@ -162,7 +163,11 @@ public final class PeerReports {
                 data.replicas().listReplicas().stream()
                         .filter(replica -> data.state().findShardOf(replica.getStoreId()) != null)
                         .mapToLong(ShardReplica::getSizeBytes)
-                        .sum());
+                        .sum(),
+                data.replicas().getLineage().listCopies().stream()
+                        .filter(storeId -> data.state().findShardOf(storeId) != null)
+                        .map(StoreId::shardId)
+                        .toList());
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());
             if (peer.isWritable()) {
