@@ -69,7 +69,7 @@ class AppointmentTest {
     void mostAdvancedOfThreeUnverifiedMembersIsAppointed() {
         cluster.restartNode("a0").lastIndex = 9;
         cluster.restartNode("b0");
-        cluster.wipeNode("c0");
+        cluster.restartNode("c0");
         cluster.advanceTime(1_000);
 
         long term = cluster.getGroup(0).term();

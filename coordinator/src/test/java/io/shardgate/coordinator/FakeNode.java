@@ -128,7 +128,7 @@ final class FakeNode extends RecordingPeer {
                 route,
                 isServing,
                 lastIndex,
-                lastIndex,
+                commitStallMillis == 0 ? lastIndex : 0,
                 0,
                 silenceMillis,
                 isPrimaryDisconnected,
@@ -150,7 +150,8 @@ final class FakeNode extends RecordingPeer {
                 lastIndex,
                 lastIndex,
                 false,
-                PoolCatalog.EMPTY));
+                PoolCatalog.EMPTY,
+                isVerified));
     }
 
     @Override

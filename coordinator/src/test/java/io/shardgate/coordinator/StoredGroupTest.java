@@ -49,20 +49,9 @@ class StoredGroupTest {
     }
 
     @Test
-    void migratedGroupWithOneBlankMemberBecomesHealthy() {
-        migrateCluster();
-        cluster.wipeNode("a0");
-        cluster.advanceTime(1_000);
-
-        assertThat(cluster.getGroup(0).isHealthy()).isTrue();
-        assertThat(cluster.getGroup(0).primary()).isNotEqualTo("a0");
-    }
-
-    @Test
-    void migratedGroupWithTwoBlankMembersWaitsForAnOriginalDisk() {
+    void migratedGroupWithABlankMemberWaitsForTheOriginalDisk() {
         migrateCluster();
         FakeNode original = cluster.getNode("b0");
-        cluster.wipeNode("a0");
         cluster.wipeNode("b0");
         cluster.advanceTime(5_000);
         assertThat(cluster.getGroup(0).isServing()).isFalse();

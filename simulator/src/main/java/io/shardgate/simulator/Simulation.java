@@ -117,6 +117,7 @@ public final class Simulation {
 
         context.writeTrace(() -> "* recovery phase");
         faults.stopInjection();
+        faults.recoverBlockedGroups();
         moves.stopMoves();
         workload.stopLoad();
         staleRouter.killProcess();

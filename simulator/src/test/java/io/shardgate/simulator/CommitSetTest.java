@@ -83,11 +83,14 @@ class CommitSetTest {
     }
 
     @Test
-    void remainingFollowerIsAppointedWithTheReplyOfABlankMember() {
+    void remainingFollowerIsAppointedWithTheReplyOfTheExcludedMemberButNotOfABlankOne() {
         excludeAsyncFollower();
         scenario.submitDeposit();
         primary.replaceImage(new DiskImage());
         primary.startProcess();
+        scenario.runForMillis(5_000);
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+        asyncFollower.startProcess();
 
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
         assertThat(scenario.getPrimary(0)).isEqualTo(syncFollower);

@@ -3,20 +3,27 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
+import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -111,8 +118,24 @@ class Format1RecoveryTest extends RecoveryFixture {
             members.get(index).replaceImage(images.get(index));
         }
         scenario.checkers.replication().acceptDataLoss(groupId, entry.term() + 1);
+        restartCoordinatorsWithoutCommitFloors();
         members.forEach(StorageHost::startProcess);
         scenario.runForMillis(5_000);
+    }
+
+    /** Release 0.1.0 stored none. */
+    private void restartCoordinatorsWithoutCommitFloors() {
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        Map<String, byte[]> contents =
+                new TreeMap<>(scenario.cluster.getMetadata().copyContents());
+        for (GroupRecord group : StoredMetadata.decodeEntries(contents).groups()) {
+            contents.put(
+                    group.getKey(),
+                    StoredMetadata.encodeEntry(
+                            group.withCommitFloor(new LogPosition(0, 0)), FormatLevels.MIN_SUPPORTED));
+        }
+        scenario.cluster.getMetadata().restoreContents(contents);
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
     }
 
     /** Format 1 encodes an integer, a list's size and an absent record's 0 alike, as zigzag varints. */

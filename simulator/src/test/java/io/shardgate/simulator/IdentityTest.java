@@ -5,6 +5,7 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -248,6 +249,8 @@ class IdentityTest {
         assertThat(scenario.cluster.findPrimary(0)).isNull();
 
         startOnImage(asyncFollower, volume);
+        scenario.runForMillis(1_000);
+        scenario.cluster.runCommand(new RecoverGroup(0), AdminResult.Done.class);
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
         scenario.checkRecovery();
     }
@@ -302,7 +305,6 @@ class IdentityTest {
                         _ -> {});
         scenario.runForMillis(3_000);
         startOnImage(primary, new DiskImage());
-        restartHost(syncFollower);
         asyncFollower.startProcess();
         scenario.runForMillis(3_000);
         assertThat(scenario.cluster.findPrimary(0)).isNull();

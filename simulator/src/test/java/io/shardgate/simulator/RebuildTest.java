@@ -231,14 +231,13 @@ class RebuildTest {
 
     @Test
     void writesThatOnlyTheRebuiltMemberAcknowledgedSurviveThePrimary() {
-        Fault copyStall = member.stallCopies();
         startRebuild(false);
         scenario.runUntil(() -> member.isVerified() && primary.getStatus().excludedPosition() < 0);
+        scenario.runForMillis(100);
         Fault lag = scenario.network.holdMessages(hasSender(primary).and(hasReceiver(follower)));
         submitDeposits(100);
 
         primary.replaceImage(new DiskImage());
-        copyStall.endFault();
 
         assertThat(scenario.readGold(scenario.player)).isEqualTo(20_100);
         lag.endFault();
@@ -246,12 +245,12 @@ class RebuildTest {
     }
 
     @Test
-    void laggingMemberWithTheOnlyIntactStoreCatchesUpFromTheRebuiltMember() {
+    void laggingMemberWithTheOnlyIntactStoreSuppliesTheRebuiltMember() {
         Fault copyStall = member.stallCopies();
         startRebuild(false);
-        scenario.runUntil(() -> member.isVerified() && primary.getStatus().excludedPosition() < 0);
-        follower.killProcess();
+        scenario.runUntil(() -> member.getStatus().isLogVerified());
         submitDeposits(100);
+        follower.killProcess();
         damage.damageShard(primary, 2);
 
         follower.startProcess();

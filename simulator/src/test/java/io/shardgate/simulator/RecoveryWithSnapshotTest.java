@@ -68,7 +68,8 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         List<Envelope> entries = scenario.recordMessages(Scenario.hasType(MoveInBegin.class));
         scenario.startMove(0, 1);
         Host targetPrimary = scenario.awaitFirst(entries).sender();
-        wipedHost.replaceImage(new DiskImage());
+        wipedHost.killProcess();
+        wipedHost.getImage().deleteStore(DamageScenario.findStoreId(wipedHost, 0));
         damage.damageShard(damagedHost, 0);
         targetPrimary.killProcess();
         loss.endFault();
@@ -166,7 +167,7 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         scenario.cluster.getGroupHosts(0).forEach(Host::killProcess);
         asyncFollower.getImage().deleteStore(new StoreId(1, 1));
         primary.getImage().deleteStore(new StoreId(0, 0));
-        syncFollower.replaceImage(new DiskImage());
+        syncFollower.getImage().listStores().forEach(syncFollower.getImage()::deleteStore);
         lag.endFault();
 
         scenario.checkRecovery();

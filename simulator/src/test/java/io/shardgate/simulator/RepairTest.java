@@ -112,7 +112,7 @@ class RepairTest {
         image.deleteStore(findStoreId(syncFollower, 0));
         Fault repairHold = damage.holdCopies(syncFollower, 0);
         syncFollower.startProcess();
-        scenario.runUntil(syncFollower::isVerified);
+        scenario.runUntil(() -> syncFollower.getStatus().isLogVerified());
         scenario.runForMillis(1_000);
 
         assertRefusedAsDamaged(
@@ -128,7 +128,7 @@ class RepairTest {
 
         asyncFollower.killProcess();
         asyncFollower.startProcess();
-        scenario.runUntil(asyncFollower::isVerified);
+        scenario.runUntil(() -> asyncFollower.getStatus().isLogVerified());
 
         assertRefusedAsDamaged(scenario.probeRead(asyncFollower, 1));
         repairHold.endFault();
@@ -346,7 +346,7 @@ class RepairTest {
         asyncFollower.killProcess();
         asyncFollower.getImage().restoreStore(oldImage, findStoreId(asyncFollower, 0));
         asyncFollower.startProcess();
-        scenario.runUntil(asyncFollower::isVerified);
+        scenario.runUntil(() -> asyncFollower.getStatus().isLogVerified());
 
         assertRefusedAsDamaged(scenario.probeRead(asyncFollower, 1));
         assertThat(isDamaged(asyncFollower, 1)).isFalse();

@@ -155,10 +155,22 @@ class SpareTest extends PlacementScenario {
     }
 
     @Test
-    void finishesTheRebuildIfThePrimaryFailsAndTheFormerMemberRestarts() {
+    void formerMemberConfirmsAFailoverDuringTheRebuild() {
         StorageHost spare = startBlockedRebuild();
         scenario.submitDeposit();
         scenario.getPrimary(0).cutPower();
+        getHost(0, 2).startProcess();
+
+        cluster.getAdmin().sendCommand(new ReplaceNode(spare.getNodeId(), "storage-0-2", false), 2 * SECOND, _ -> {});
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
+    }
+
+    @Test
+    void finishesTheRebuildIfTheFollowerFailsAndTheFormerMemberRestarts() {
+        StorageHost spare = startBlockedRebuild();
+        scenario.submitDeposit();
+        scenario.getSyncFollower(0).cutPower();
         getHost(0, 2).startProcess();
         scenario.runForMillis(2 * DELAY_MILLIS);
         assertThat(scenario.<AdminResult>awaitResult(callback -> cluster.getAdmin()
@@ -177,11 +189,30 @@ class SpareTest extends PlacementScenario {
     }
 
     @Test
+    void formerMemberRejoinsWithoutARestart() {
+        createCluster(1, NO_ZONES);
+        StorageHost spare = startSpare(0, "");
+        blockReplication(spare);
+        StorageHost formerMember = getHost(0, 2);
+        formerMember.setPaused(true);
+        scenario.runUntil(() -> spare.getStatus().hasJoined());
+        scenario.submitDeposit();
+        formerMember.setPaused(false);
+
+        spare.killProcess();
+
+        cluster.waitUntilHealthy();
+        scenario.getPrimary(0).killProcess();
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
+    }
+
+    @Test
     void returnsTheFormerMemberIfTheGroupRestartsWithoutTheSpare() {
         startBlockedRebuild();
         scenario.submitDeposit();
         cluster.getGroupHosts(0).forEach(Host::cutPower);
         cluster.getGroupHosts(0).subList(0, 3).forEach(Host::startProcess);
+        scenario.runUntil(getHost(0, 2)::isVerified);
 
         scenario.submitDeposit();
         assertThat(scenario.readGold(scenario.player)).isEqualTo(300);

@@ -43,7 +43,7 @@ class UnverifiedPairTest extends RecoveryFixture {
 
     @Test
     void statusNamesTheRemedies() {
-        assertThat(scenario.fetchGroup(0).problem()).contains("start " + deadHost.getNodeId(), "empty data directory");
+        assertThat(scenario.fetchGroup(0).problem()).contains("start " + deadHost.getNodeId(), "group recover");
         deadHost.startProcess();
     }
 
@@ -59,22 +59,31 @@ class UnverifiedPairTest extends RecoveryFixture {
 
         assertThat(scenario.fetchGroup(0).problem()).contains("is blank").doesNotContain("empty data directory");
         deadHost.startProcess();
+        recoverStoppedGroup();
     }
 
     @Test
     void deadMemberStartsWithAnEmptyDataDirectory() {
         deadHost.replaceImage(new DiskImage());
         deadHost.startProcess();
+        recoverStoppedGroup();
     }
 
     @Test
     void deadMemberStartsOnAnotherHost() {
         scenario.startDuplicate(deadHost, new DiskImage(), false);
+        recoverStoppedGroup();
     }
 
     @Test
     void deadMemberIsAbandoned() {
         runRecovery(new RecoverGroup(0, List.of(deadHost.getNodeId()), List.of()));
         deadHost.startProcess();
+    }
+
+    private void recoverStoppedGroup() {
+        scenario.runForMillis(5_000);
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+        runRecovery(new RecoverGroup(0));
     }
 }

@@ -305,6 +305,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
 
     void handleDisconnect(Peer peer) {
         coordinator.handleDisconnect(peer);
+        requests.handleDisconnect(peer);
         Role role = roles.getRole();
         if (role != null) {
             role.handleDisconnect(peer);
@@ -327,6 +328,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             repairs.getPeerReports().setSlowIntervalCount(servingPrimary.pollSlowIntervalCount());
         }
         repairs.handleTick();
+        roles.verifyStores();
         recovery.handleTick();
         scrubber.handleTick(servingPrimary);
         exports.updateExports();
@@ -378,6 +380,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             formerMoves.stopMoves();
         }
         requests.handleRoleChange();
+        roles.verifyStores();
         coordinator.requestHeartbeat(false);
     }
 
@@ -424,6 +427,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             coordinator.requestHeartbeat(true);
         }
         requests.handleCommit();
+        roles.verifyStores();
         timings.recordActivity();
     }
 }

@@ -113,7 +113,8 @@ final class StatusReporter {
                 data.log().getDurableIndex(),
                 Math.min(data.state().getCommitIndex(), data.replicas().getFirstUnappliedIndex() - 1),
                 isLagging,
-                includesShards ? data.state().getPools() : null);
+                includesShards ? data.state().getPools() : null,
+                member.isLogVerified());
     }
 
     void reportReadLoad() {

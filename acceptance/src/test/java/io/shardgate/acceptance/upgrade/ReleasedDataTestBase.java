@@ -86,6 +86,9 @@ abstract class ReleasedDataTestBase {
                 cluster.startNode("storage-0-" + index);
             }
             List.of("storage-1-1", "storage-1-2").forEach(cluster::startNode);
+            cluster.waitForStatus(status -> status.get("problems").toString().contains("start each member"));
+            cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
+                    .assertSuccess();
             cluster.waitForStatus(status -> status.at("/groups/0/healthy").asBoolean()
                     && status.get("problems").toString().contains("start storage-1-0"));
             cluster.startAllNodes();

@@ -20,6 +20,7 @@ import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.SpaceLevel;
@@ -110,6 +111,10 @@ public final class GroupSupervisor {
         memberList.handleHeartbeat(node);
         if (node.equals(group.findServingPrimary())) {
             commits.recordCommit(node.getHeartbeat().commitIndex(), context.getMillis());
+            group.raiseCommitFloor(
+                    new LogPosition(
+                            node.getHeartbeat().term(), node.getHeartbeat().commitIndex()),
+                    context.getMillis());
         }
         node.lag.recordHeartbeat(node.getHeartbeat(), commits, context.getMillis());
         if (group.isServing()) {

@@ -167,10 +167,15 @@ public final class NodeAdmission {
         boolean wasListed = requireNonNull(heartbeat.membership()).hasDisk(heartbeat.nodeId(), heartbeat.diskId());
         long listedDiskId =
                 diskGroup.getMembership().getMember(heartbeat.nodeId()).diskId();
-        return wasListed && listedDiskId != heartbeat.diskId() && !diskGroup.isRecovering()
-                ? "but its diskId=" + heartbeat.diskId() + " was replaced by diskId=" + listedDiskId
-                        + ", so start the node on that disk or on a new --data-dir"
-                : "";
+        if (!wasListed || listedDiskId == heartbeat.diskId() || diskGroup.isRecovering()) {
+            return "";
+        }
+        // The metadata may be the older one, which only another member's list can show.
+        return diskGroup.countActivePeers(heartbeat.nodeId()) == 0
+                ? "but its diskId=" + heartbeat.diskId()
+                        + " is not listed, and no other member has reported its list yet"
+                : "but its diskId=" + heartbeat.diskId() + " was replaced by diskId=" + listedDiskId
+                        + ", so start the node on that disk or on a new --data-dir";
     }
 
     /** The former process may still run at its own address, and its group may lack another member or still reach that process. */

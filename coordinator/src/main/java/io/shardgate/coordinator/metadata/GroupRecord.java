@@ -2,6 +2,7 @@ package io.shardgate.coordinator.metadata;
 
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param appointedTerm the last term for which an appointment may have been sent, or 0 if that is unknown. It is never
  *     taken from a member, because the members that answer may all have missed a later appointment
  * @param isRebuilding the metadata had lost the group, and its members have not confirmed {@code membership} yet
+ * @param commitFloor a recent entry that has committed. Only a forced recovery appoints a log that ends before it
  */
 @Tag(2)
 public record GroupRecord(
@@ -28,10 +30,11 @@ public record GroupRecord(
         @Tag(7) boolean isRecovering,
         @Tag(8) long lastRequestId,
         @Tag(9) long appointedTerm,
-        @Tag(10) boolean isRebuilding)
+        @Tag(10) boolean isRebuilding,
+        @Tag(20) @Nullable LogPosition commitFloor)
         implements StoredMetadata.Entry {
     public static GroupRecord createInitial(int groupId, Membership membership) {
-        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false);
+        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null);
     }
 
     @Override
@@ -50,7 +53,8 @@ public record GroupRecord(
                 isRecovering,
                 lastRequestId,
                 appointedTerm,
-                isRebuilding);
+                isRebuilding,
+                commitFloor);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -64,7 +68,8 @@ public record GroupRecord(
                 isRecovering,
                 lastRequestId,
                 appointedTerm,
-                isRebuilding);
+                isRebuilding,
+                commitFloor);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -78,7 +83,8 @@ public record GroupRecord(
                 isRecovering,
                 lastRequestId,
                 appointedTerm,
-                isRebuilding);
+                isRebuilding,
+                commitFloor);
     }
 
     public GroupRecord withCreated(boolean isNowCreated) {
@@ -92,7 +98,8 @@ public record GroupRecord(
                 isRecovering,
                 lastRequestId,
                 appointedTerm,
-                isRebuilding);
+                isRebuilding,
+                commitFloor);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -106,7 +113,8 @@ public record GroupRecord(
                 isRecovering,
                 lastRequestId,
                 appointedTerm,
-                isRebuilding);
+                isRebuilding,
+                commitFloor);
     }
 
     public GroupRecord withRecovering(boolean isNowRecovering) {
@@ -120,7 +128,8 @@ public record GroupRecord(
                 isNowRecovering,
                 lastRequestId,
                 appointedTerm,
-                isRebuilding);
+                isRebuilding,
+                commitFloor);
     }
 
     public GroupRecord withAppointedTerm(long newAppointedTerm) {
@@ -134,7 +143,23 @@ public record GroupRecord(
                 isRecovering,
                 lastRequestId,
                 newAppointedTerm,
-                isRebuilding);
+                isRebuilding,
+                commitFloor);
+    }
+
+    public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding,
+                newCommitFloor);
     }
 
     public GroupRecord withRebuilding(boolean isNowRebuilding) {
@@ -148,6 +173,7 @@ public record GroupRecord(
                 isRecovering,
                 lastRequestId,
                 appointedTerm,
-                isNowRebuilding);
+                isNowRebuilding,
+                commitFloor);
     }
 }

@@ -137,7 +137,7 @@ final class SpareReplacer {
 
     /**
      * Gives a position back to its former member, whose disk is listed until the spare is verified, if the spare has
-     * failed. The other two members must be running: the return needs a new term, in which the former member is not verified.
+     * failed or no primary can be appointed. The other two members must be running: the return needs a new term, in which the former member is not verified.
      */
     private void returnFormerMembers() {
         Map<String, Long> neededSinceMillis = new HashMap<>();
@@ -154,7 +154,10 @@ final class SpareReplacer {
                                     group,
                                     successorId,
                                     former,
-                                    "it failed during its rebuild, and the former member is running")
+                                    (outages.isDown(successorId)
+                                                    ? "it failed during its rebuild"
+                                                    : "its rebuild has no primary")
+                                            + ", and the former member is running")
                             .ifPresent(reason -> waitReasons.add(
                                     "group " + group.id + ": the return of " + former.getId() + " waits: " + reason));
                 }
@@ -167,7 +170,8 @@ final class SpareReplacer {
         return group.getMembership().members().stream()
                 .filter(member -> member.diskId() == former.getHeartbeat().diskId())
                 .map(Member::nodeId)
-                .filter(nodeId -> outages.isDown(nodeId) && group.countActivePeers(nodeId) == 2)
+                .filter(nodeId ->
+                        (outages.isDown(nodeId) || group.isAppointmentBlocked()) && group.countActivePeers(nodeId) == 2)
                 .filter(nodeId -> group.isExcluded(nodeId) || !group.isServing())
                 .findFirst();
     }

@@ -3,6 +3,8 @@ package io.shardgate.coordinator.state;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import java.util.Comparator;
 import java.util.List;
@@ -34,8 +36,13 @@ public final class AppointmentRule {
         List<FenceReply> verified =
                 voters.stream().filter(FenceReply::isVerified).toList();
         boolean leadsTwoVerified = candidate.isVerified() && countNotAhead(verified, candidate) >= 2;
-        boolean leadsAllThree = replies.size() == 3 && voters.size() >= 2 && isMostAdvanced(candidate, voters);
-        return !candidate.isBlank() && (leadsTwoVerified || leadsAllThree || holdsCommitSet(candidate, replies, group));
+        boolean leadsAllThree = voters.size() == 3 && isMostAdvanced(candidate, voters);
+        boolean holdsLastTerm = isLastTermConfirmed(candidate, voters, group)
+                && (holdsCommitSet(candidate, voters, group)
+                        || (replies.size() == 3 && isLastPrimary(candidate, group)));
+        return !candidate.isBlank()
+                && reachesCommitFloor(candidate, group)
+                && (leadsTwoVerified || leadsAllThree || holdsLastTerm);
     }
 
     /** Returns whether the running members would suffice if they were fenced now. */
@@ -46,18 +53,38 @@ public final class AppointmentRule {
         return !group.isRebuilding() && !listEligible(replies, group).isEmpty();
     }
 
-    /**
-     * Returns whether every commit of the last appointed term since an exclusion needed {@code candidate}. The second reply
-     * protects against old metadata, whose {@code appointedTerm} may not be the last.
-     */
-    private static boolean holdsCommitSet(FenceReply candidate, List<FenceReply> replies, GroupRecord group) {
-        int excludedPosition = candidate.excludedPosition();
-        return candidate.isVerified()
-                && excludedPosition != Membership.NO_POSITION
-                && excludedPosition != group.membership().findPosition(candidate.nodeId())
+    /** The second voter protects against old metadata, whose {@code appointedTerm} may not be the last. */
+    private static boolean isLastTermConfirmed(FenceReply candidate, List<FenceReply> voters, GroupRecord group) {
+        return voters.size() >= 2
                 && candidate.lastTerm() == group.appointedTerm()
-                && replies.size() >= 2
-                && replies.stream().allMatch(other -> other.lastTerm() <= candidate.lastTerm());
+                && voters.stream().allMatch(other -> other.lastTerm() <= candidate.lastTerm());
+    }
+
+    /**
+     * Every commit since an exclusion needed both remaining members. One of them suffices if it is verified. Otherwise either disk
+     * may be old, so the more advanced one does.
+     */
+    private static boolean holdsCommitSet(FenceReply candidate, List<FenceReply> voters, GroupRecord group) {
+        List<FenceReply> commitSet = voters.stream()
+                .filter(voter -> group.membership().findPosition(voter.nodeId()) != candidate.excludedPosition())
+                .toList();
+        return candidate.excludedPosition() != Membership.NO_POSITION
+                && commitSet.contains(candidate)
+                && (candidate.isVerified() || countNotAhead(commitSet, candidate) == 2);
+    }
+
+    /** Every commit of a term needed its primary. A process that replaces that one is verified only in a later term. */
+    private static boolean isLastPrimary(FenceReply candidate, GroupRecord group) {
+        GroupRoute route = group.route();
+        return route != null
+                && route.term() == candidate.lastTerm()
+                && route.primary().nodeId().equals(candidate.nodeId())
+                && candidate.isVerified();
+    }
+
+    private static boolean reachesCommitFloor(FenceReply candidate, GroupRecord group) {
+        LogPosition floor = group.commitFloor();
+        return floor == null || new LogPosition(candidate.lastTerm(), candidate.lastIndex()).compareTo(floor) >= 0;
     }
 
     private static FenceReply predictReply(Heartbeat heartbeat) {
@@ -68,7 +95,7 @@ public final class AppointmentRule {
                 0,
                 heartbeat.lastTerm(),
                 heartbeat.lastIndex(),
-                heartbeat.isVerified(),
+                heartbeat.isVerified() || heartbeat.isLogVerified(),
                 heartbeat.isBlank(),
                 0,
                 heartbeat.excludedPosition());

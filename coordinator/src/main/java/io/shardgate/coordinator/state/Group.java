@@ -6,6 +6,7 @@ import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ShardReport;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.GroupRoute;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.PoolCatalog;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The coordinator's view of a storage group. */
 public final class Group {
+    private static final long COMMIT_FLOOR_WRITE_INTERVAL_MILLIS = 5_000;
+
     public final int id;
 
     /** The shards that the map places in this group. */
@@ -35,6 +37,8 @@ public final class Group {
     private final Map<String, Node> nodes;
     private final MetadataWriter writer;
     private GroupRecord stored;
+    private boolean hasUnwrittenCommitFloor;
+    private long nextCommitFloorWriteMillis = COMMIT_FLOOR_WRITE_INTERVAL_MILLIS;
 
     Group(GroupRecord stored, Map<String, Node> nodes, MetadataWriter writer) {
         this.id = stored.groupId();
@@ -82,6 +86,20 @@ public final class Group {
         if (!changed.equals(stored)) {
             stored = changed;
             writer.putEntry(changed);
+        }
+    }
+
+    /** The floor applies at once, and is written at intervals. */
+    public void raiseCommitFloor(LogPosition committed, long nowMillis) {
+        LogPosition floor = stored.commitFloor();
+        if (floor == null || committed.compareTo(floor) > 0) {
+            stored = stored.withCommitFloor(committed);
+            hasUnwrittenCommitFloor = true;
+        }
+        if (hasUnwrittenCommitFloor && nowMillis >= nextCommitFloorWriteMillis) {
+            hasUnwrittenCommitFloor = false;
+            nextCommitFloorWriteMillis = nowMillis + COMMIT_FLOOR_WRITE_INTERVAL_MILLIS;
+            writer.putEntry(stored);
         }
     }
 
@@ -258,32 +276,31 @@ public final class Group {
                 problems.add(nodeId + " has term=" + node.getHeartbeat().term() + ", expected " + getAllocatedTerm());
             }
         }
-        findAwaitedMemberId()
-                .ifPresent(
-                        nodeId -> problems.add(
-                                "start " + nodeId
-                                        + ", because a restarted member cannot prove that its disk is current; if the disk of "
-                                        + nodeId
-                                        + " is lost and neither other disk is a restored copy, start that node ID on any host with an empty data directory"));
+        if (isAppointmentBlocked() && listNodes(Node::isActive).size() >= 2) {
+            problems.add(describeBlockedAppointment());
+        }
         return String.join("; ", problems);
     }
 
-    /** Returns the stopped member whose fence reply, even a blank one, is all that an appointment lacks. */
-    private Optional<String> findAwaitedMemberId() {
-        if (isServing()
-                || isRebuilding()
-                || isRecovering()
-                || listNodes(node -> node.isActive() && !node.getHeartbeat().isBlank())
-                                .size()
-                        != 2
-                || AppointmentRule.canAppoint(this)) {
-            return Optional.empty();
-        }
+    /** Returns whether the group has no primary, and gets none without a further disk or a forced recovery. */
+    public boolean isAppointmentBlocked() {
+        return getRoute() != null
+                && !isRebuilding()
+                && !isRecovering()
+                && listNodes(node -> node.isActive() && node.isPrimaryOf(getAllocatedTerm()))
+                        .isEmpty()
+                && !AppointmentRule.canAppoint(this);
+    }
+
+    private String describeBlockedAppointment() {
         List<String> runningIds =
                 listNodes(Node::isRunning).stream().map(Node::getId).toList();
-        return listMemberIds().stream()
+        String awaitedMember = listMemberIds().stream()
                 .filter(nodeId -> !runningIds.contains(nodeId))
-                .findFirst();
+                .findFirst()
+                .orElse("each member");
+        return "no running member can prove that it has every committed write, so start " + awaitedMember
+                + " on its current disk, or run 'group recover' if that disk is lost";
     }
 
     private boolean isIntactMember(Node node) {

@@ -25,7 +25,7 @@ class AppointmentRuleTest {
         FenceReply blank = new FenceReply("a", 1, TERM + 1, 1, TERM, 10, true, true, 1, POSITION_OF_C);
 
         assertThat(listEligibleIds(blank, createUnverified("b", TERM), createUnverified("c", TERM - 1)))
-                .containsExactly("b");
+                .isEmpty();
     }
 
     @Test
@@ -35,12 +35,12 @@ class AppointmentRuleTest {
     }
 
     @Test
-    void verifiedMemberThatExcludesAnotherIsAppointedWithAnySecondReply() {
+    void verifiedMemberThatExcludesAnotherIsAppointedWithASecondReplyThatIsNotBlank() {
         FenceReply holder = createExcludingC("b", TERM, true);
 
         assertThat(listEligibleIds(holder, createUnverified("a", TERM))).containsExactly("b");
         assertThat(listEligibleIds(holder, createUnverified("c", TERM - 1))).containsExactly("b");
-        assertThat(listEligibleIds(holder, createBlank("a"))).containsExactly("b");
+        assertThat(listEligibleIds(holder, createBlank("a"))).isEmpty();
     }
 
     @Test
@@ -56,19 +56,24 @@ class AppointmentRuleTest {
 
     @Test
     void exclusionBeforeTheLastAppointedTermDoesNotCount() {
-        assertThat(listEligibleIds(createExcludingC("b", TERM - 1, true), createBlank("a")))
+        assertThat(listEligibleIds(createExcludingC("b", TERM - 1, true), createUnverified("a", TERM - 1)))
                 .isEmpty();
     }
 
     @Test
-    void exclusionOfAnUnverifiedMemberDoesNotCount() {
-        assertThat(listEligibleIds(createExcludingC("b", TERM, false), createBlank("a")))
+    void exclusionOfAnUnverifiedMemberNeedsTheOtherMemberOfItsCommitSet() {
+        FenceReply holder = createExcludingC("b", TERM, false);
+        FenceReply longerLog = new FenceReply("a", 1, TERM + 1, 1, TERM, 11, false, false, 1, Membership.NO_POSITION);
+
+        assertThat(listEligibleIds(holder, createUnverified("c", TERM), createBlank("a")))
                 .isEmpty();
+        assertThat(listEligibleIds(holder, longerLog)).isEmpty();
+        assertThat(listEligibleIds(holder, createUnverified("a", TERM))).containsExactly("b");
     }
 
     @Test
     void excludedMemberIsNotAppointedByItsOwnExclusion() {
-        assertThat(listEligibleIds(createExcludingC("c", TERM, true), createBlank("a")))
+        assertThat(listEligibleIds(createExcludingC("c", TERM, true), createUnverified("a", TERM)))
                 .isEmpty();
     }
 

@@ -45,6 +45,7 @@ public sealed interface ControlMessage extends Message {
      * @param isLagging the verdict of the last {@link HeartbeatAck}, which a newly elected coordinator starts from
      * @param location the zone and region of the process
      * @param pools the member's committed catalog; present once a second
+     * @param isLogVerified as {@link FenceReply#isVerified}. {@code isVerified} implies it, and also needs every store
      */
     @Tag(70)
     record Heartbeat(
@@ -83,7 +84,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(80) long durableIndex,
             @Tag(81) long appliedIndex,
             @Tag(82) boolean isLagging,
-            @Tag(130) @Nullable PoolCatalog pools)
+            @Tag(130) @Nullable PoolCatalog pools,
+            @Tag(28) boolean isLogVerified)
             implements ControlMessage {}
 
     /**
@@ -159,6 +161,7 @@ public sealed interface ControlMessage extends Message {
     /**
      * The member's durable log end. The member acknowledges no entry of an earlier term afterwards.
      *
+     * @param isVerified the member's log is verified; it may lack stores
      * @param isBlank the fence's member list does not name the member's disk
      * @param listVersion the version of that list, which the member has stored
      * @param excludedPosition the follower that an entry of {@code lastTerm} excludes from the commit set at the end of the

@@ -11,6 +11,7 @@ import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.ReplicationMessage.FollowRequest;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
 import io.shardgate.core.message.ReplicationMessage.ReadIndexReply;
@@ -110,6 +111,8 @@ public final class ReplicationChecker implements NetworkObserver {
             case ReadIndexReply reply -> checkPrimary(host, reply.term(), reply.commitIndex());
             case Heartbeat status when status.isServing() -> checkPrimary(host, status.term(), status.commitIndex());
             case FenceReply reply -> fencedTermsByProcess.merge(host.getProcess(), reply.term(), Math::max);
+            case FollowRequest request ->
+                votersByProcess.put(host.getProcess(), new Voter(request.incarnation(), request.diskId()));
             case Ack ack -> checkAck(host, ack);
             default -> {}
         }
@@ -204,9 +207,7 @@ public final class ReplicationChecker implements NetworkObserver {
                     "NoAckAfterFence", host + " acknowledged term=" + ack.term() + " after fence term=" + fencedTerm);
         }
         GroupHistory history = getHistory(host.getGroupId());
-        Voter voter = votersByProcess.computeIfAbsent(
-                host.getProcess(),
-                _ -> new Voter(host.getStatus().incarnation(), host.getStatus().diskId()));
+        Voter voter = Objects.requireNonNull(votersByProcess.get(host.getProcess()));
         history.acknowledgedIndexesByTerm
                 .computeIfAbsent(ack.term(), _ -> new HashMap<>())
                 .merge(voter, ack.durableIndex(), Math::max);

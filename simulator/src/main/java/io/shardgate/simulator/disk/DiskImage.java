@@ -81,7 +81,11 @@ public final class DiskImage {
 
     /** Returns one store to its state in {@code oldImage}, as the loss of the end of its manifest does. */
     public void restoreStore(DiskImage oldImage, StoreId storeId) {
-        stores.put(storeId, new Rows(requireNonNull(oldImage.stores.get(storeId))));
+        copyStore(oldImage, storeId, storeId);
+    }
+
+    public void copyStore(DiskImage source, StoreId sourceId, StoreId targetId) {
+        stores.put(targetId, new Rows(requireNonNull(source.stores.get(sourceId))));
     }
 
     public List<Quarantine> listQuarantines() {

@@ -8,8 +8,6 @@ public interface DiskObserver {
     /** Called before a call that writes takes effect, and again after. The observer may stop the host's process. */
     default void handleWrite(Host host, DiskOperation operation) {}
 
-    default void handleInstallation(Host host, StoreId storeId) {}
-
     /** A node quarantines a store; {@code isDamaged} tells whether one of its files really is damaged. */
     default void handleQuarantine(Host host, StoreId storeId, String reason, boolean isDamaged) {}
 

@@ -176,7 +176,6 @@ public final class SimulatedDisk implements Disk {
             image.damagedStoreIds.remove(storeId);
             checkUsage(copies.remove(copy), "installCopy got a copy that is cancelled or already installed");
             image.stores.put(storeId, ((SimulatedCopy) copy).getCopiedRows());
-            host.diskObservers.forEach(observer -> observer.handleInstallation(host, storeId));
         });
         return openStore(storeId);
     }

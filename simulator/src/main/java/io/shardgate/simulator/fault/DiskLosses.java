@@ -7,7 +7,6 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.JoinRefusal;
-import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -34,10 +33,9 @@ final class DiskLosses implements NetworkObserver {
     private final SimulatedCluster cluster;
     private final SeededRandom random;
     private final ActiveFaults activeFaults;
+    private final BlockedGroups blockedGroups;
     /** A new member is blank, and therefore counts as one that lost its disk. */
     private final Set<String> recoveringNodeIds = new HashSet<>();
-
-    private final Set<String> nodeIdsWithMissingStore = new HashSet<>();
 
     /** The recovering nodes that lost nothing, because their disk is only unmounted. */
     private final Set<String> unmountedNodeIds = new HashSet<>();
@@ -56,7 +54,8 @@ final class DiskLosses implements NetworkObserver {
     /** The hosts that stay down until their spare has joined. */
     private final Map<String, StorageHost> lostHostsBySpareId = new HashMap<>();
 
-    DiskLosses(SimulatedCluster cluster, ActiveFaults activeFaults) {
+    DiskLosses(SimulatedCluster cluster, ActiveFaults activeFaults, BlockedGroups blockedGroups) {
+        this.blockedGroups = blockedGroups;
         this.cluster = cluster;
         this.random = cluster.getContext().random();
         this.activeFaults = activeFaults;
@@ -65,9 +64,6 @@ final class DiskLosses implements NetworkObserver {
 
     @Override
     public void handleSend(Envelope envelope) {
-        if (envelope.message() instanceof Heartbeat heartbeat) {
-            recordMissingStores(heartbeat);
-        }
         if (envelope.message() instanceof JoinGrant) {
             lastGrantedHostsByNodeId.put(envelope.receiver().getNodeId(), envelope.receiver());
             restartLostHost(envelope.receiver().getNodeId());
@@ -188,7 +184,7 @@ final class DiskLosses implements NetworkObserver {
             lostHostsBySpareId.put(newHost.getNodeId(), oldHost);
             activeFaults.retireHost(oldHost);
             oldHost.cutPower();
-            scheduleLostHostCheck(newHost);
+            scheduleLostHostCheck(oldHost, newHost);
             return true;
         }
         if (random.nextBoolean(0.7)) {
@@ -205,23 +201,12 @@ final class DiskLosses implements NetworkObserver {
         return true;
     }
 
-    /** If another member restarts before the lost one is excluded, only the lost host or a forced recovery restores the group. */
-    private void scheduleLostHostCheck(StorageHost spare) {
+    private void scheduleLostHostCheck(StorageHost lostHost, StorageHost spare) {
         cluster.getContext().scheduler().scheduleAction(20 * SECOND, () -> {
-            if (!hasCurrentPrimary(spare.getGroupId())) {
+            if (blockedGroups.isBlockedWithout(lostHost)) {
                 restartLostHost(spare.getNodeId());
             }
         });
-    }
-
-    /** A deposed primary that has missed its fence still reports that it serves. */
-    private boolean hasCurrentPrimary(int groupId) {
-        StorageHost primary = cluster.findPrimary(groupId);
-        return primary != null
-                && cluster.getGroupHosts(groupId).stream()
-                        .filter(Host::isRunning)
-                        .allMatch(host ->
-                                host.getStatus().term() <= primary.getStatus().term());
     }
 
     private void restartLostHost(String spareId) {
@@ -263,28 +248,8 @@ final class DiskLosses implements NetworkObserver {
         return listOtherRecoveringNodeIds(host).findAny().isEmpty();
     }
 
-    /** A member with an old disk is verified by its log, and can still lack the store of a move that the disk precedes. */
-    private void recordMissingStores(Heartbeat heartbeat) {
-        StoreHealth health = heartbeat.storeHealth();
-        if (health != null && !health.damagedStores().isEmpty()) {
-            nodeIdsWithMissingStore.add(heartbeat.nodeId());
-        } else if (heartbeat.isVerified()) {
-            nodeIdsWithMissingStore.remove(heartbeat.nodeId());
-        }
-    }
-
-    /** Returns whether {@code host} may have the last copy of a shard. */
-    private boolean areBothPeersDamaged(StorageHost host) {
-        return cluster.getGroupHosts(host.getGroupId()).stream()
-                        .map(Host::getNodeId)
-                        .filter(nodeId -> !nodeId.equals(host.getNodeId()) && nodeIdsWithMissingStore.contains(nodeId))
-                        .count()
-                >= 2;
-    }
-
     private boolean canLoseDisk(StorageHost host) {
         return !isMetadataRolledBack
-                && !areBothPeersDamaged(host)
                 && StoreFaults.listDamagedShardIdsOfPeers(cluster, host).isEmpty()
                 && !suspendedNodeIds.contains(host.getNodeId())
                 && !unmountedNodeIds.contains(host.getNodeId())

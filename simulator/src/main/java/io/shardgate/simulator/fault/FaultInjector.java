@@ -30,6 +30,7 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
     private final Runnable faultListener;
     private final ActiveFaults activeFaults;
     private final DiskLosses diskLosses;
+    private final BlockedGroups blockedGroups;
     private final Faults faults;
     private final FaultProfile profile;
     private final List<Class<?>> armedMessageTypes = new ArrayList<>();
@@ -51,7 +52,8 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
         this.random = context.random();
         this.faultListener = faultListener;
         activeFaults = new ActiveFaults(context, random.nextLogUniform(400 * MILLISECOND, 6 * SECOND));
-        diskLosses = new DiskLosses(cluster, activeFaults);
+        blockedGroups = new BlockedGroups(cluster);
+        diskLosses = new DiskLosses(cluster, activeFaults, blockedGroups);
         faults = new Faults(cluster, activeFaults, diskLosses);
         meanIntervalNanos = random.nextLogUniform(60 * MILLISECOND, 600 * MILLISECOND);
         followUpProbability = random.nextDouble(0.6);
@@ -78,6 +80,11 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
         armedMessageTypes.clear();
         armedDiskOperations.clear();
         activeFaults.endAllFaults();
+    }
+
+    /** Call it after {@link #stopInjection}. */
+    public void recoverBlockedGroups() {
+        blockedGroups.scheduleRecoveries();
     }
 
     @Override

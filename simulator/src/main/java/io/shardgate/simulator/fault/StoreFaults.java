@@ -8,10 +8,8 @@ import io.shardgate.simulator.disk.DiskObserver;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,10 +21,6 @@ final class StoreFaults implements DiskObserver {
     private final SeededRandom random;
     private final Set<Integer> alteredShardIds = new HashSet<>();
     private final Set<StoreId> damagedStoreIds = new HashSet<>();
-
-    private final Map<NodeStore, Integer> installationCounts = new HashMap<>();
-
-    private record NodeStore(String nodeId, StoreId storeId) {}
 
     StoreFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -65,22 +59,12 @@ final class StoreFaults implements DiskObserver {
         return !storeIds.isEmpty();
     }
 
-    @Override
-    public void handleInstallation(Host host, StoreId storeId) {
-        installationCounts.merge(new NodeStore(host.getNodeId(), storeId), 1, Integer::sum);
-    }
-
     /** A move's copy that replaced a damaged one may be too old for the log, and is then quarantined as incomplete. */
     @Override
     public void handleQuarantine(Host host, StoreId storeId, String reason, boolean isDamaged) {
-        // An old disk can hold an earlier checkpoint of the same move.
-        boolean isOutdatedCopy = reason.startsWith("the store ends at")
-                && host instanceof StorageHost member
-                && member.getImageVersion() > 0
-                && installationCounts.getOrDefault(new NodeStore(host.getNodeId(), storeId), 0) > 1;
         boolean isExpected = reason.startsWith(Quarantine.DIFFERENT_CONTENT)
                 ? alteredShardIds.contains(storeId.shardId())
-                : isDamaged || (storeId.moveId() > 0 && (damagedStoreIds.contains(storeId) || isOutdatedCopy));
+                : isDamaged || (storeId.moveId() > 0 && damagedStoreIds.contains(storeId));
         // A store that differs from the history of a forced recovery is quarantined too.
         if (!isExpected && !reason.contains("forced recovery")) {
             throw new InvariantViolation(

@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The followers that count for a primary's commits and fresh reads. Excluding an unreachable follower records in the
+ * The followers that count for a primary's commits and fresh reads. Excluding an unreachable or blank follower records in the
  * other one's log that it holds every committed entry, so the coordinator can appoint it after the primary restarts.
  */
 final class CommitSet {
@@ -62,14 +62,15 @@ final class CommitSet {
                 appendChange(link, Membership.NO_POSITION);
             }
         } else if (excludedPosition == Membership.NO_POSITION
-                && link.getSilenceNanos() >= EXCLUSION_SILENCE_NANOS
+                && (link.getSilenceNanos() >= EXCLUSION_SILENCE_NANOS || link.needsRebuild())
                 && other.isStreaming()
                 && other.isVerified()
                 // Without a coordinator, nothing could undo the exclusion if the other follower failed next.
                 && isCoordinatorReachable) {
             LOGGER.info(
-                    "Excluding {} from the commit set: it is unreachable",
-                    link.getMember().nodeId());
+                    "Excluding {} from the commit set: it is {}",
+                    link.getMember().nodeId(),
+                    link.needsRebuild() ? "blank" : "unreachable");
             appendChange(link, link.getPosition());
         }
     }
@@ -78,7 +79,7 @@ final class CommitSet {
     boolean needsNewTerm(FollowerLink link, FollowerLink other, long commitStallNanos) {
         return isExcluded(link)
                 && link.isStreaming()
-                && !link.isBlank()
+                && link.isVerified()
                 && (other.isUnreachable() || other.isBlank() || commitStallNanos >= NEW_TERM_STALL_NANOS);
     }
 

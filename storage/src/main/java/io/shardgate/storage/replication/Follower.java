@@ -49,6 +49,11 @@ public final class Follower implements Role {
         return session.getExcludedPosition();
     }
 
+    @Override
+    public boolean knowsEveryShard() {
+        return session.knowsEveryShard();
+    }
+
     /** Returns whether the primary has committed entries that this member has not received. */
     public boolean isBehind() {
         return session.isBehind();
@@ -136,6 +141,10 @@ public final class Follower implements Role {
 
     void setReceiveDelayNanos(long delayNanos) {
         session.setReceiveDelayNanos(delayNanos);
+    }
+
+    void reportVerification() {
+        session.sendAck(0);
     }
 
     void startSession() {

@@ -104,6 +104,11 @@ final class FollowerLink {
         return session != null && sessionDiskId != member.diskId();
     }
 
+    /** Returns whether the follower is blank, or is a new node that has yet to join. */
+    boolean needsRebuild() {
+        return isBlank() || member.incarnation() == 0;
+    }
+
     boolean isVerified() {
         return isVerified && !isBlank();
     }
@@ -295,7 +300,7 @@ final class FollowerLink {
     }
 
     private void handleAck(Ack ack) {
-        isVerified |= ack.isVerified();
+        isVerified = ack.isVerified();
         isTailNearlyFull = ack.isTailNearlyFull();
         durableIndex = Math.max(durableIndex, ack.durableIndex());
         retainedIndex = Math.max(retainedIndex, durableIndex + 1);

@@ -80,7 +80,7 @@ final class FollowerSession {
 
     /** The member's log equals the primary's up to this index. */
     private long matchIndex;
-    /** The primary's log end when it first accepted this incarnation; reaching it verifies the member. */
+    /** The primary's log end when it first accepted this incarnation; reaching it verifies the member's log. */
     private long verificationIndex = Long.MAX_VALUE;
 
     private int excludedPosition = Membership.NO_POSITION;
@@ -116,6 +116,16 @@ final class FollowerSession {
 
     boolean isBehind() {
         return state != State.STREAMING || knownCommitIndex > matchIndex;
+    }
+
+    /** A blank member cannot commit the start of the term, so it does not wait for that. */
+    boolean knowsEveryShard() {
+        long commitIndex = data.state().getCommitIndex();
+        return state == State.STREAMING
+                && (data.member().isBlank()
+                        || (knownCommitIndex > 0
+                                && commitIndex >= Math.min(knownCommitIndex, verificationIndex)
+                                && log.getTerms().getTerm(commitIndex) == term));
     }
 
     boolean isQuiescent() {
@@ -279,6 +289,7 @@ final class FollowerSession {
 
     private void startSnapshot(GroupSnapshot snapshot) {
         transitionTo(State.INSTALLING_SNAPSHOT);
+        data.member().setStoresVerified(false);
         // The snapshot may skip a readmission. The next session tells the exclusion at its index.
         excludedPosition = Membership.NO_POSITION;
         installer = new SnapshotInstaller(context, data, listener.getRepairs(), snapshot, this::finishSnapshot);
@@ -346,7 +357,7 @@ final class FollowerSession {
     }
 
     /** While the tail index is full the acknowledged index stays, which stops the primary's stream. */
-    private void sendAck(long probeId) {
+    void sendAck(long probeId) {
         if (state == State.STREAMING && !data.replicas().isTailAbove(1)) {
             acknowledgedIndex = getDurableMatchIndex();
         }
@@ -362,14 +373,13 @@ final class FollowerSession {
     }
 
     private void checkVerification() {
-        if (data.member().isVerified() || state != State.STREAMING) {
+        if (data.member().isLogVerified() || state != State.STREAMING) {
             return;
         }
         // Listing a blank member's disk retires the former one, which may hold the only intact copy of a shard.
         boolean lacksStore = data.member().isBlank() && !data.state().hasEveryStore();
         if (getDurableMatchIndex() >= verificationIndex && !lacksStore) {
-            LOGGER.info("Verified at index={}", verificationIndex);
-            data.member().markVerified();
+            data.member().markLogVerified();
             listener.handleRoleChange();
         }
     }

@@ -129,6 +129,11 @@ public final class Primary implements Role {
         return commitSet.getExcludedPosition();
     }
 
+    @Override
+    public boolean knowsEveryShard() {
+        return isServing();
+    }
+
     /** Returns whether this primary can commit only in a new term, which starts without an exclusion. */
     public boolean needsNewTerm() {
         return commitSet.needsNewTerm(firstLink, secondLink, getCommitStallNanos())
@@ -362,8 +367,10 @@ public final class Primary implements Role {
         return isCounted(link) ? link.getConfirmedProbeId() : 0;
     }
 
+    /** An unverified follower may lack a store. It commits only the start of the term, which its verification needs. */
     private long getCountedIndex(FollowerLink link) {
-        return isCounted(link) ? link.getDurableIndex() : 0;
+        long index = isCounted(link) ? link.getDurableIndex() : 0;
+        return link.isVerified() ? index : Math.min(index, termBeginIndex);
     }
 
     private void advanceCommit() {

@@ -27,6 +27,9 @@ public sealed interface Role permits Primary, Follower {
     /** Returns the position that an entry of this term excludes at the end of the member's log, or -1. */
     int getExcludedPosition();
 
+    /** Returns whether the member's state has every shard that the group had when this role verified its log. */
+    boolean knowsEveryShard();
+
     /** Starts the message exchange that confirms a batch of fresh reads. Batch IDs increase; one may be repeated. */
     void requestReadIndex(long batchId);
 

@@ -34,12 +34,13 @@ public final class RoleManager {
     private final LocalMember member;
     private final Role.Listener listener;
     private final PrimaryMetrics primaryMetrics;
+    private final StoreVerifier storeVerifier;
     private @Nullable Role role;
     /** When the last role was last in contact with its group. */
     private long contactNanos;
 
     /** The exclusion with which the last role ended. The log does not change until the next role begins. */
-    private int formerExcludedPosition = Membership.NO_POSITION;
+    private int formerExcludedPosition;
 
     private long receiveDelayNanos;
 
@@ -50,6 +51,8 @@ public final class RoleManager {
         this.listener = listener;
         this.primaryMetrics = new PrimaryMetrics(context.getMetrics());
         this.contactNanos = context.getNanoTime();
+        this.storeVerifier = new StoreVerifier(data, listener);
+        this.formerExcludedPosition = data.recoveredExcludedPosition();
         data.log().setDurabilityListener(() -> {
             if (role != null) {
                 role.handleDurable();
@@ -66,17 +69,14 @@ public final class RoleManager {
         return role instanceof Primary primary && primary.isServing() ? primary : null;
     }
 
-    /**
-     * Returns the position that an entry of the log's last term excludes at the end of the log, or -1. After a restart it
-     * is -1 until the member follows a primary, which suffices because only a verified member's exclusion counts.
-     */
+    /** Returns the position that an entry of the log's last term excludes at the end of the log, or -1. */
     public int getExcludedPosition() {
         return role == null ? formerExcludedPosition : role.getExcludedPosition();
     }
 
     /** Returns whether the member may answer token reads. */
     public boolean isReadable() {
-        return member.isVerified()
+        return member.isLogVerified()
                 && !data.state().isChangingStores()
                 && context.getNanoTime() - getContactNanos() < MAX_READ_SILENCE_NANOS;
     }
@@ -87,6 +87,15 @@ public final class RoleManager {
             case Follower follower -> follower.getContactNanos();
             case null -> contactNanos;
         };
+    }
+
+    public void verifyStores() {
+        if (role != null && storeVerifier.updateVerification(role)) {
+            if (role instanceof Follower follower) {
+                follower.reportVerification();
+            }
+            listener.handleRoleChange();
+        }
     }
 
     public void setReceiveDelayNanos(long delayNanos) {
@@ -130,7 +139,8 @@ public final class RoleManager {
     /** A primary keeps the node IDs of its term, because the coordinator replaces a node together with the term. */
     private void adoptMembership(Membership offered) {
         if ((role instanceof Primary && !offered.hasSameNodeIds(member.getStoredMembership()))
-                || !member.adoptMembership(offered)) {
+                || !member.adoptMembership(offered)
+                || endRoleUnlessJoined()) {
             return;
         }
         member.saveMember(() -> {
@@ -155,7 +165,8 @@ public final class RoleManager {
             return;
         }
         member.adoptMembership(fence.membership());
-        if (!fence.membership().equals(member.getMembership())
+        if (endRoleUnlessJoined()
+                || !fence.membership().equals(member.getMembership())
                 || fence.membership().version() < member.getMinListVersion()) {
             // The fence is outdated, or its coordinator has old metadata, which this member's heartbeats repair.
             return;
@@ -170,7 +181,7 @@ public final class RoleManager {
                 fence.attemptId(),
                 data.log().getLastTerm(),
                 data.log().getLastIndex(),
-                member.isVerified(),
+                member.isLogVerified(),
                 !fence.membership().hasDisk(member.getNodeId(), member.getDiskId()),
                 fence.membership().version(),
                 getExcludedPosition());
@@ -189,7 +200,7 @@ public final class RoleManager {
                 "Appointed primary of term={} at lastIndex={}",
                 appoint.term(),
                 data.log().getLastIndex());
-        member.markVerified();
+        member.markLogVerified();
         Primary primary = new Primary(context, data, listener, primaryMetrics, appoint);
         role = primary;
         primary.handleTick();
@@ -208,7 +219,7 @@ public final class RoleManager {
             }
             raiseTerm(announcement.term());
             adoptMembership(announcement.membership());
-            if (role == null) {
+            if (role == null && member.hasJoined()) {
                 followPrimary(sender, announcement);
                 return;
             }
@@ -245,6 +256,18 @@ public final class RoleManager {
             return;
         }
         member.raiseTerm(term);
+        endRole();
+    }
+
+    /** Returns whether an adopted list makes the process join again. */
+    private boolean endRoleUnlessJoined() {
+        if (!member.hasJoined()) {
+            endRole();
+        }
+        return !member.hasJoined();
+    }
+
+    private void endRole() {
         if (role != null) {
             contactNanos = getContactNanos();
             formerExcludedPosition = getExcludedPosition();

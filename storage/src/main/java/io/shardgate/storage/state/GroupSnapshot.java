@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param recoveries oldest first; format 1 did not record them
  * @param formatLevel 0 if the state was migrated from format 1
  * @param pools absent if the state was migrated from format 1
+ * @param exclusion may be absent, which only prevents an appointment
  */
 public record GroupSnapshot(
         @Tag(1) long index,
@@ -35,7 +36,8 @@ public record GroupSnapshot(
         @Tag(5) List<Shard> shards,
         @Tag(10) List<RecoveryPoint> recoveries,
         @Tag(30) int formatLevel,
-        @Tag(40) @Nullable PoolCatalog pools) {
+        @Tag(40) @Nullable PoolCatalog pools,
+        @Tag(50) @Nullable Exclusion exclusion) {
     private static final RecordCodec<GroupSnapshot> CODEC = new RecordCodec<>(GroupSnapshot.class);
     public static final String FILE_NAME = "group";
 

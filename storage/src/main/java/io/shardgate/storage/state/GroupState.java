@@ -62,6 +62,7 @@ public final class GroupState {
     private List<RecoveryPoint> recoveries = List.of();
     private PoolCatalog pools = PoolCatalog.EMPTY;
     private int formatLevel;
+    private @Nullable Exclusion exclusion;
     private long changeCount;
     private boolean isAdvancing;
     private int pendingStoreCount;
@@ -139,7 +140,8 @@ public final class GroupState {
                 shards.stream().map(ShardState::createSnapshot).toList(),
                 recoveries,
                 formatLevel,
-                pools);
+                pools,
+                exclusion);
     }
 
     /** Replaces the state. A shard whose store the node lacks is damaged. */
@@ -150,6 +152,7 @@ public final class GroupState {
         formatLevel = Math.max(FormatLevels.MIN_SUPPORTED, snapshot.formatLevel());
         pools = Objects.requireNonNullElse(snapshot.pools(), PoolCatalog.EMPTY);
         commitIndex = snapshot.index();
+        exclusion = snapshot.exclusion();
         knownCommitIndex = commitIndex;
         recoveries = snapshot.listAllRecoveries();
         changeCount++;
@@ -227,7 +230,7 @@ public final class GroupState {
                 commitWrite(entry.payload(), ++commitIndex);
             } else {
                 ControlEntry control = ControlEntry.decodePayload(entry.payload());
-                if (!prepareStores(control)) {
+                if (!prepareStores(control) || deleteOutdatedCheckpoint(control)) {
                     break;
                 }
                 commitIndex++;
@@ -262,7 +265,8 @@ public final class GroupState {
         ShardTransitions.applyControlEntry(control, commitIndex, member.getGroupId(), pools, this::changeShard);
         pools = ShardTransitions.mergePools(pools, control);
         switch (control) {
-            case TermBegin _, ControlEntry.PoolChange _, NoOperation _, CommitSetChange _, MoveEntry _ -> {}
+            case TermBegin _, ControlEntry.PoolChange _, NoOperation _, MoveEntry _ -> {}
+            case CommitSetChange entry -> exclusion = new Exclusion(term, entry.excludedPosition());
             case FormatLevelRaise entry -> raiseFormatLevel(entry.formatLevel());
             case RecoveryBegin entry -> commitRecovery(entry, term);
             case ControlEntry.ScrubEntry entry -> commitScrubEntry(entry);
@@ -318,6 +322,26 @@ public final class GroupState {
         return storeIds.isEmpty();
     }
 
+    /**
+     * Starts to delete a move's checkpoint if {@code control} begins the import at a later one, and returns whether it did. An old
+     * disk can hold such a checkpoint. The store is then copied like any missing one.
+     */
+    private boolean deleteOutdatedCheckpoint(ControlEntry control) {
+        if (!(control instanceof ControlEntry.MoveInBegin entry)) {
+            return false;
+        }
+        StoreId storeId = new StoreId(entry.shardId(), entry.moveId());
+        ShardState shard = findShard(entry.shardId());
+        boolean isOutdated = shard != null
+                && shard.isInMove(entry.moveId(), ShardPhase.PREPARING)
+                && replicas.findReplica(storeId) != null
+                && !replicas.hasReplica(storeId, entry.sequence());
+        if (isOutdated) {
+            deleteStore(storeId, () -> {});
+        }
+        return isOutdated;
+    }
+
     /** The change count makes the member save its state, so that an earlier release refuses the directory at its start. */
     private void raiseFormatLevel(int newLevel) {
         FormatLevels.checkSupported("the group's log", newLevel, maxFormatLevel);
@@ -330,15 +354,16 @@ public final class GroupState {
         if (shard == null) {
             shard = addShard(ShardState.createUnknown(shardId));
         }
+        boolean wasDamaged = shard.isDamaged();
         transition.accept(shard);
         if (!shard.phase.hasStore()) {
             changeCount++;
             shard.scrubResult = ScrubResult.NONE;
         }
         attachReplica(shard);
-        if (shard.phase == ShardPhase.IMPORTING) {
-            // A copy that replaced a damaged one may be older than the sequence at which the import begins.
-            new StoreReplay(shard, shard.getReplica()).checkComplete();
+
+        if (shard.isDamaged() && !wasDamaged) {
+            member.setStoresVerified(false);
         }
         listener.handleShardChange(shard);
     }

@@ -34,7 +34,7 @@ public final class LocalMember {
             @Tag(8) long diskId) {}
 
     private final NodeContext context;
-    private final long incarnation;
+    private long incarnation;
     private long diskId;
     private long clusterId;
     private int groupId = -1;
@@ -51,7 +51,8 @@ public final class LocalMember {
     private long joinListVersion;
     private long minListVersion;
     private boolean hasJoined;
-    private boolean isVerified;
+    private boolean isLogVerified;
+    private boolean areStoresVerified;
 
     /** Reads the member file on the calling thread. */
     public LocalMember(NodeContext context) {
@@ -141,8 +142,13 @@ public final class LocalMember {
     }
 
     /** Returns whether this incarnation is known to hold every entry that an earlier one acknowledged. */
+    public boolean isLogVerified() {
+        return isLogVerified;
+    }
+
+    /** Returns whether it has also had every store since it last deleted one or began to need one. Later damage is ignored. */
     public boolean isVerified() {
-        return isVerified;
+        return isLogVerified && areStoresVerified;
     }
 
     public boolean isInGroup(long otherClusterId, int otherGroupId) {
@@ -205,7 +211,8 @@ public final class LocalMember {
     }
 
     /**
-     * Adopts {@code offered} on a joined process if it is a newer list of its group, and returns whether it did.
+     * Adopts {@code offered} on a joined process if it is a newer list of its group, and returns whether it did. If the list
+     * returns a position to this node after a replacement, the process must join again.
      *
      * @throws SupersededException if that list names another process for this node ID
      */
@@ -217,15 +224,21 @@ public final class LocalMember {
                 || offered.version() < minListVersion) {
             return false;
         }
-        if (!offered.hasIncarnation(getNodeId(), incarnation)) {
+        if (offered.hasIncarnation(getNodeId(), 0)) {
+            beginIncarnation();
+        } else if (!offered.hasIncarnation(getNodeId(), incarnation)) {
             throw new SupersededException(incarnation, offered.getMember(getNodeId()));
         }
         setMembership(offered);
         return true;
     }
 
-    public void markVerified() {
-        isVerified = true;
+    public void markLogVerified() {
+        isLogVerified = true;
+    }
+
+    public void setStoresVerified(boolean areStoresVerified) {
+        this.areStoresVerified = areStoresVerified;
     }
 
     /** Saves any change. Log writes submitted later are durable only after it. */
@@ -244,6 +257,14 @@ public final class LocalMember {
                     stored = saved;
                     callback.run();
                 });
+    }
+
+    /** Another node may have acknowledged entries in this position, so the process proves its log again, as after a restart. */
+    private void beginIncarnation() {
+        incarnation = createRandomId();
+        hasJoined = false;
+        isLogVerified = false;
+        areStoresVerified = false;
     }
 
     private long createRandomId() {

@@ -5,7 +5,10 @@ import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.Disk;
 import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.runtime.NodeContext;
@@ -14,9 +17,18 @@ import io.shardgate.storage.shard.ShardReplica;
 import java.util.List;
 import java.util.Set;
 
-/** The log, replicas and committed state of a member. */
+/**
+ * The log, replicas and committed state of a member.
+ *
+ * @param recoveredExcludedPosition the position that the log's last term excluded when the process started, or -1
+ */
 public record MemberData(
-        LocalMember member, ReplicatedLog log, ReplicaSet replicas, GroupState state, LogCompactor compactor) {
+        LocalMember member,
+        ReplicatedLog log,
+        ReplicaSet replicas,
+        GroupState state,
+        LogCompactor compactor,
+        int recoveredExcludedPosition) {
     private static final int READ_BYTES = 1 << 20;
 
     /** Recovers the member from its disk, on the calling thread. */
@@ -25,7 +37,7 @@ public record MemberData(
         byte[] content = context.disk().readStateFile(GroupSnapshot.FILE_NAME);
         GroupSnapshot saved = content == null
                 ? new GroupSnapshot(
-                        0, List.of(), 1, 0, List.of(), List.of(), FormatLevels.MIN_SUPPORTED, PoolCatalog.EMPTY)
+                        0, List.of(), 1, 0, List.of(), List.of(), FormatLevels.MIN_SUPPORTED, PoolCatalog.EMPTY, null)
                 : GroupSnapshot.decodeSnapshot(content, context.environment().getMaxFormatLevel());
         LogStore store = openLog(context.disk(), saved);
         if (member.getClusterId() == 0 && store.getLastIndex() > 0) {
@@ -45,12 +57,16 @@ public record MemberData(
         GroupState state = new GroupState(
                 log, replicas, member, listener, context.environment().getMaxFormatLevel());
         state.restoreSnapshot(saved);
+        Exclusion exclusion = saved.exclusion();
         long index = saved.replayIndex();
         while (index <= store.getLastIndex()) {
             for (LogEntry entry : store.readEntries(index, READ_BYTES)) {
                 log.restoreEntry(index, entry);
                 if (index <= saved.index() && ShardWrite.isWrite(entry.payload())) {
                     replayWrite(state, entry.payload(), index);
+                } else if (!ShardWrite.isWrite(entry.payload())
+                        && ControlEntry.decodePayload(entry.payload()) instanceof CommitSetChange change) {
+                    exclusion = new Exclusion(entry.term(), change.excludedPosition());
                 }
                 index++;
             }
@@ -61,7 +77,11 @@ public record MemberData(
                 new StoreReplay(shard, shard.getReplica()).finishReplay(saved.index() + 1);
             }
         }
-        return new MemberData(member, log, replicas, state, new LogCompactor(context, log, state, replicas, saved));
+        int excludedPosition = exclusion != null && exclusion.term() == log.getLastTerm()
+                ? exclusion.position()
+                : Membership.NO_POSITION;
+        return new MemberData(
+                member, log, replicas, state, new LogCompactor(context, log, state, replicas, saved), excludedPosition);
     }
 
     private static LogStore openLog(Disk disk, GroupSnapshot saved) {

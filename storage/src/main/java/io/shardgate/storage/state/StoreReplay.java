@@ -27,7 +27,7 @@ public record StoreReplay(ShardState shard, ShardReplica replica) {
         checkComplete();
     }
 
-    void checkComplete() {
+    private void checkComplete() {
         if (replica.getCommittedSequence() < shard.getSequence()) {
             reportMissingWrites(shard.getSequence());
             replica.skipWrites(shard.getSequence());

@@ -1,0 +1,73 @@
+package io.shardgate.acceptance.faults;
+
+import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.shardgate.acceptance.fixture.ClusterFixture;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.exceptions.JedisDataException;
+
+/** The coordinators return to copies from before the last term, and one of the two holders of a write loses its disk. */
+class OldMetadataTest {
+    private static final List<String> COORDINATOR_IDS = List.of("coordinator-0", "coordinator-1", "coordinator-2");
+
+    @Test
+    void staleMemberIsNotAppointedWithTheReplyOfABlankOne() {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 1);
+                Jedis jedis = cluster.connectJedis(0)) {
+            cluster.waitUntilHealthy();
+            List<String> memberIds = cluster.listMemberIdsByRole(0);
+            String primaryId = memberIds.get(0);
+            String staleId = memberIds.get(1);
+            String blankId = memberIds.get(2);
+            cluster.killNode(blankId);
+            Path logFile = cluster.getDirectory().resolve("logs").resolve(primaryId + ".log");
+            await().atMost(WAIT_TIMEOUT).until(() -> Files.readString(logFile).contains("Excluding " + blankId));
+            writeItem(jedis, "old");
+            COORDINATOR_IDS.forEach(cluster::pauseNode);
+            COORDINATOR_IDS.forEach(
+                    nodeId -> DataDirectory.findDirectory(cluster, nodeId).createBackup());
+            COORDINATOR_IDS.forEach(cluster::resumeNode);
+            cluster.pauseNode(staleId);
+            cluster.startNode(blankId);
+            writeItem(jedis, "sword");
+
+            List.of(primaryId, blankId).forEach(cluster::killNode);
+            COORDINATOR_IDS.forEach(cluster::killNode);
+            COORDINATOR_IDS.forEach(
+                    nodeId -> DataDirectory.findDirectory(cluster, nodeId).restoreBackup());
+            cluster.deleteNodeData(blankId);
+            COORDINATOR_IDS.forEach(cluster::startNode);
+            cluster.startNode(blankId);
+            cluster.resumeNode(staleId);
+
+            assertGroupWaits(cluster, "start " + primaryId);
+            cluster.startNode(primaryId);
+            assertGroupWaits(cluster, "start each member");
+            cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
+                    .assertSuccess();
+            cluster.waitUntilHealthy();
+            assertThat(jedis.get("item")).isEqualTo("sword");
+        }
+    }
+
+    private static void writeItem(Jedis jedis, String value) {
+        await().atMost(WAIT_TIMEOUT)
+                .ignoreException(JedisDataException.class)
+                .until(() -> jedis.set("item", value).equals("OK"));
+    }
+
+    private static void assertGroupWaits(ClusterFixture cluster, String expectedAdvice) {
+        cluster.waitForStatus(status -> status.at("/groups/0/serving").asBoolean(false)
+                || status.get("problems").toString().contains(expectedAdvice));
+        await().during(Duration.ofSeconds(3))
+                .atMost(WAIT_TIMEOUT)
+                .until(() -> !cluster.getStatus().at("/groups/0/serving").asBoolean());
+    }
+}

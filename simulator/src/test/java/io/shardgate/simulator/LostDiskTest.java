@@ -1,0 +1,202 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.Scenario.hasReceiver;
+import static io.shardgate.simulator.Scenario.hasSender;
+import static io.shardgate.simulator.Scenario.hasType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminCommand.ReplaceNode;
+import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.topology.Membership;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.storage.runtime.ScrubSettings;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group with blank or old disks resumes only if a member provably holds every acknowledged write. */
+class LostDiskTest extends RecoveryFixture {
+    private final StorageHost primary = scenario.getPrimary(0);
+    private final StorageHost syncFollower = scenario.getSyncFollower(0);
+    private final StorageHost asyncFollower = scenario.getAsyncFollower(0);
+    private final List<StorageHost> members = List.of(primary, syncFollower, asyncFollower);
+
+    LostDiskTest() {
+        super(DamageScenario.createScenario(1, 1, ScrubSettings.DEFAULT));
+    }
+
+    /** A damaged last batch is erased as a torn one, which leaves the disk as it was before that write. */
+    @Test
+    void blankMemberDoesNotConfirmALogWithoutItsLastBatch() {
+        excludeAsyncFollower();
+        DiskImage imageWithoutWrite = syncFollower.getImage().createCopy();
+        Fault loss = scenario.cutFromCoordinators(primary);
+        String token = incrementCounter();
+        syncFollower.replaceImage(imageWithoutWrite);
+        primary.replaceImage(new DiskImage());
+        loss.endFault();
+        members.forEach(Host::startProcess);
+
+        assertGroupIsStopped();
+
+        assertThat(scenario.fetchGroup(0).problem()).contains("group recover");
+        runRecovery(new RecoverGroup(0));
+        assertThat(readCounter(token).toString()).contains("BADTOKEN");
+    }
+
+    @Test
+    void blankFollowerDoesNotConfirmThePrimarysOldDisk() {
+        DiskImage oldImage = primary.getImage().createCopy();
+        Fault lag = stopReplicationTo(asyncFollower);
+        Fault loss = scenario.cutFromCoordinators(primary);
+        incrementCounter();
+        primary.replaceImage(oldImage);
+        syncFollower.replaceImage(new DiskImage());
+        List.of(lag, loss).forEach(Fault::endFault);
+        members.forEach(Host::startProcess);
+
+        assertGroupIsStopped();
+    }
+
+    @Test
+    void exclusionOfAnEarlierTermDoesNotSurviveARestart() {
+        excludeAsyncFollower();
+        scenario.cluster.runCommand(new SwitchPrimary(0, syncFollower.getNodeId()), AdminResult.Done.class);
+
+        restartSurvivors();
+
+        assertGroupIsStopped();
+    }
+
+    @Test
+    void blankMemberDoesNotConfirmTheTermOfOldMetadata() {
+        excludeAsyncFollower();
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        Fault partition = scenario.network.dropMessages(hasSender(syncFollower).or(hasReceiver(syncFollower)));
+        asyncFollower.startProcess();
+        scenario.submitDeposit();
+        primary.killProcess();
+        asyncFollower.replaceImage(new DiskImage());
+        restartCoordinators(oldMetadata);
+        asyncFollower.startProcess();
+        partition.endFault();
+
+        assertGroupIsStopped();
+
+        primary.startProcess();
+        assertGroupIsStopped();
+        runRecovery(new RecoverGroup(0));
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void threeOldDisksAreNotAppointed(boolean areCoordinatorsRestarted) {
+        List<DiskImage> oldImages =
+                members.stream().map(host -> host.getImage().createCopy()).toList();
+        String token = incrementCounter();
+        scenario.runForMillis(areCoordinatorsRestarted ? 6_000 : 500);
+        members.forEach(host -> host.replaceImage(oldImages.get(members.indexOf(host))));
+        if (areCoordinatorsRestarted) {
+            restartCoordinators(scenario.cluster.getMetadata().copyContents());
+        }
+        members.forEach(Host::startProcess);
+
+        assertGroupIsStopped();
+
+        runRecovery(new RecoverGroup(0));
+        assertThat(readCounter(token).toString()).contains("BADTOKEN");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false", "false,true", "true,true"})
+    void rebuildContinuesAfterRestartsOfTheOtherMembers(boolean isPrimaryRestarted, boolean isFollowerRestarted) {
+        scenario.submitDeposit();
+        Fault loss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(asyncFollower)));
+        asyncFollower.replaceImage(new DiskImage());
+        asyncFollower.startProcess();
+
+        for (int round = 0; round < 3; round++) {
+            scenario.runForMillis(700);
+            if (isPrimaryRestarted) {
+                primary.cutPower();
+            }
+            if (isFollowerRestarted) {
+                syncFollower.cutPower();
+            }
+            members.forEach(Host::startProcess);
+            scenario.submitDeposit();
+        }
+
+        loss.endFault();
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(400);
+        scenario.checkRecovery();
+    }
+
+    /** With 100 deposits, the log has discarded the exclusion. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void bothSurvivorsRestartBesideAnExcludedMember(int depositCount) {
+        excludeAsyncFollower();
+        new DamageScenario(scenario).submitDeposits(depositCount);
+
+        restartSurvivors();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100L * depositCount);
+    }
+
+    @Test
+    void replacedMemberReturnsIfThePrimaryRestartsBeforeItExcludesTheNewOne() {
+        scenario.submitDeposit();
+        StorageHost newHost = scenario.cluster.addStorageHost(0);
+        newHost.startProcess();
+        scenario.cluster
+                .getAdmin()
+                .sendCommand(
+                        new ReplaceNode(asyncFollower.getNodeId(), newHost.getNodeId(), false),
+                        Durations.SECOND,
+                        _ -> {});
+        scenario.runUntilSent(hasType(Appoint.class));
+
+        primary.killProcess();
+        primary.startProcess();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+        scenario.runUntil(asyncFollower::isVerified);
+    }
+
+    private void excludeAsyncFollower() {
+        asyncFollower.killProcess();
+        scenario.runUntil(() -> syncFollower.getStatus().excludedPosition() != Membership.NO_POSITION);
+        scenario.runForMillis(200);
+    }
+
+    private void restartSurvivors() {
+        for (StorageHost survivor : List.of(primary, syncFollower)) {
+            survivor.cutPower();
+            survivor.startProcess();
+        }
+    }
+
+    private void restartCoordinators(Map<String, byte[]> metadata) {
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        scenario.cluster.getMetadata().restoreContents(metadata);
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+    }
+
+    private void assertGroupIsStopped() {
+        scenario.runForMillis(15_000);
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+    }
+}
