@@ -68,7 +68,7 @@ public final class PoolRefresher {
         }
         int poolIndex = routes.getPools().getPoolOfShard(scan.shardId()).index();
         List<byte[]> elements = RespValues.splitArray(page.reply());
-        long nodeCursor = ScanCursors.parseCursor(RespValues.readBulkString(elements.getFirst()));
+        long nodeCursor = ScanCursors.parseCursor(RespValues.readBulkString(elements.getFirst(), 0));
         int nextPoolIndex = nodeCursor == 0 ? poolIndex + 1 : poolIndex;
         Consumer<Outcome> completion = outcome -> {
             boolean isLastPage = nextPoolIndex == routes.getPools().getPoolCount();

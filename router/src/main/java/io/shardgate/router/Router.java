@@ -253,6 +253,11 @@ public final class Router implements StateMachine {
         }
     }
 
+    /** Reports that a node's reply was discarded, because the process had no memory for it. */
+    public void handleDiscardedReply(long callId, int replyBytes) {
+        responses.handleDiscardedReply(callId, replyBytes, environment.getNanoTime());
+    }
+
     private void scheduleContactCheck() {
         if (isReady() && !isIgnoringMapUpdates) {
             contact.scheduleCheck();

@@ -64,7 +64,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private final NettyEnvironment environment;
     private final BatchingEventLoop eventLoop;
     private final @Nullable OutboundPeer outboundPeer;
-    private final FrameDecoder decoder = new FrameDecoder(this::decodeOnWorker);
+    private final FrameDecoder decoder;
     private final ArrayDeque<LargeMessage> largeMessages = new ArrayDeque<>();
     private long largeMessageBytes;
     /** The {@link #largeMessages} that only requests and replies may overtake. */
@@ -93,6 +93,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         this.environment = environment;
         this.eventLoop = environment.getBatchingEventLoop();
         this.outboundPeer = outboundPeer;
+        this.decoder = new FrameDecoder(this::decodeOnWorker, environment::getReplyMemory);
     }
 
     void attachChannel(Channel newChannel, Handshake handshake) {
@@ -348,6 +349,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         environment.runBlocking(WorkerLane.CODEC, decoding, delivery -> {
             decodingBytes -= payloadBytes;
             decodingCount--;
+            environment.getReplyMemory().releaseBytes(payloadBytes);
             if (!isClosed) {
                 updateReadPause();
                 delivery.run();

@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.MessageCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +24,28 @@ final class FrameDecoder {
 
     private final List<ByteBuf> fragments = new ArrayList<>();
     private final Consumer<ByteBuf> unorderedPayloadHandler;
+    private final Supplier<ReplyMemory> memory;
     private @Nullable ByteBuf input;
 
-    /** {@code unorderedPayloadHandler} takes ownership of each large payload that need not be decoded in order. */
+    /** The part of {@link #fragments} that counts in {@link #memory}. */
+    private int reservedBytes;
+
+    /** The length so far of a reply whose fragments are being discarded, or 0. */
+    private int discardedBytes;
+
+    private long discardedCallId;
+
     FrameDecoder(Consumer<ByteBuf> unorderedPayloadHandler) {
+        this(unorderedPayloadHandler, () -> ReplyMemory.UNLIMITED);
+    }
+
+    /**
+     * {@code unorderedPayloadHandler} takes ownership of each large payload that need not be decoded in order, and of its
+     * reservation in {@code memory}.
+     */
+    FrameDecoder(Consumer<ByteBuf> unorderedPayloadHandler, Supplier<ReplyMemory> memory) {
         this.unorderedPayloadHandler = unorderedPayloadHandler;
+        this.memory = memory;
     }
 
     /** Takes ownership of {@code bytes}. */
@@ -81,20 +100,52 @@ final class FrameDecoder {
         } else if (frames.readableBytes() - MessageFrames.HEADER_BYTES < length) {
             return null;
         }
+        ByteBuf content = frames.skipBytes(MessageFrames.HEADER_BYTES).readSlice(length);
+        boolean isUnordered = (header & MessageFrames.UNORDERED_FLAG) != 0;
+        if (isUnordered) {
+            if (discardedBytes > 0 || !memory.get().reserveFragment(length, reservedBytes)) {
+                discardFragment(content, isLast);
+                return null;
+            }
+            reservedBytes += length;
+        }
         ByteBuf fragment = fragments.size() < MAX_HEAP_FRAGMENT_COUNT
                 ? Unpooled.wrappedBuffer(new byte[length]).clear()
                 : frames.alloc().ioBuffer(length);
-        fragments.add(fragment.writeBytes(frames.skipBytes(MessageFrames.HEADER_BYTES), length));
+        fragments.add(fragment.writeBytes(content));
         if (!isLast) {
             return null;
         }
         ByteBuf payload = Unpooled.wrappedBuffer(fragments.size(), fragments.toArray(ByteBuf[]::new));
         fragments.clear();
-        if ((header & MessageFrames.UNORDERED_FLAG) != 0) {
+        reservedBytes = 0;
+        if (isUnordered) {
             unorderedPayloadHandler.accept(payload);
             return null;
         }
         return decodePayload(payload);
+    }
+
+    /** Pausing the connection instead would delay its small replies. */
+    private void discardFragment(ByteBuf content, boolean isLast) {
+        if (discardedBytes == 0) {
+            discardedCallId =
+                    MessageCodec.readReplyCallId(fragments.isEmpty() ? content.slice() : fragments.getFirst());
+            discardedBytes = reservedBytes;
+            releaseFragments();
+        }
+        discardedBytes += content.readableBytes();
+        if (isLast) {
+            memory.get().handleDiscardedReply(discardedCallId, discardedBytes);
+            discardedBytes = 0;
+        }
+    }
+
+    private void releaseFragments() {
+        fragments.forEach(ByteBuf::release);
+        fragments.clear();
+        memory.get().releaseBytes(reservedBytes);
+        reservedBytes = 0;
     }
 
     /** Releases {@code payload}. Callable from any thread. */
@@ -107,8 +158,7 @@ final class FrameDecoder {
     }
 
     void releaseInput() {
-        fragments.forEach(ByteBuf::release);
-        fragments.clear();
+        releaseFragments();
         if (input != null) {
             input.release();
             input = null;

@@ -68,6 +68,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private volatile @Nullable StateMachine stateMachine;
     private volatile Location location = Location.UNKNOWN;
+    private volatile ReplyMemory replyMemory = ReplyMemory.UNLIMITED;
     private long nextWarningNanos = System.nanoTime();
 
     /**
@@ -213,6 +214,15 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     /** Call it before {@link #startStateMachine}. */
     public void setLocation(Location location) {
         this.location = location;
+    }
+
+    /** Call it before the state machine sends a request with a large reply. */
+    public void setReplyMemory(ReplyMemory replyMemory) {
+        this.replyMemory = replyMemory;
+    }
+
+    ReplyMemory getReplyMemory() {
+        return replyMemory;
     }
 
     @Override

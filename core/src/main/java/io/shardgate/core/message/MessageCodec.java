@@ -24,4 +24,9 @@ public final class MessageCodec {
         Message message = RequestPathCodecs.readMessage(input);
         return message != null ? message : CODEC.readRecord(input.readerIndex(startIndex));
     }
+
+    /** Consumes the start of an encoded {@code DataReply}, and returns its call ID. Returns 0 for another message. */
+    public static long readReplyCallId(ByteBuf input) {
+        return RequestPathCodecs.readReplyCallId(input);
+    }
 }

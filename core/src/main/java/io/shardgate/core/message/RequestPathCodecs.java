@@ -102,6 +102,10 @@ final class RequestPathCodecs {
         writeEnd(output, CHUNK_REPLY);
     }
 
+    static long readReplyCallId(ByteBuf input) {
+        return readStartTag(input) == DATA_REPLY ? readLong(input, 1) : 0;
+    }
+
     private static void writeRequest(ByteBuf output, DataRequest request) {
         writeStart(output, DATA_REQUEST);
         writeLong(output, 1, request.callId());

@@ -29,7 +29,7 @@ public record PoolCatalog(
 
     /** Decodes the reply of {@link InternalCommands#READ_POOLS}. */
     public static PoolCatalog decodeReply(byte[] reply) {
-        return CODEC.decodeRecord(RespValues.readBulkString(reply));
+        return CODEC.decodeRecord(RespValues.readBulkString(reply, 0));
     }
 
     public byte[] encodeReply() {

@@ -5,7 +5,8 @@ import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.ScanCursors;
-import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Converts between the {@code SCAN} cursors of {@code CALL} and those of storage nodes. A cursor in {@code CALL} is a whole
@@ -19,20 +20,32 @@ final class CallCursors {
         if (reply[0] != '*' || !hasScan(command)) {
             return reply;
         }
-        List<byte[]> elements = RespValues.splitArray(reply);
+        SortedMap<Integer, byte[]> cursorsByOffset = new TreeMap<>();
         if (command.steps().isEmpty()) {
-            long cursor = ScanCursors.parseCursor(RespValues.readBulkString(elements.getFirst()));
-            String position =
-                    Long.toUnsignedString(ScanCursors.convertToPosition(cursor) | ScanCursors.getPoolIndex(cursor));
-            elements.set(0, new RespWriter().writeBulkString(position).toByteArray());
-        } else if (elements.getLast()[0] == '*') {
-            List<byte[]> stepReplies = RespValues.splitArray(elements.getLast());
-            for (int i = 0; i < stepReplies.size(); i++) {
-                stepReplies.set(i, convertReply(command.steps().get(i), stepReplies.get(i)));
+            convertCursor(reply, 0, cursorsByOffset);
+        } else {
+            int offset = RespValues.skipValue(reply, RespValues.skipHeaderAndString(reply, 0));
+            if (reply[offset] != '*') {
+                // A guard has failed, so the steps have no replies.
+                return reply;
             }
-            elements.set(1, RespValues.joinArray(stepReplies));
+            offset = RespValues.skipHeaderAndString(reply, offset);
+            for (DataCommand step : command.steps()) {
+                if (step.type() == CommandType.SCAN && reply[offset] == '*') {
+                    convertCursor(reply, offset, cursorsByOffset);
+                }
+                offset = RespValues.skipValue(reply, offset);
+            }
         }
-        return RespValues.joinArray(elements);
+        return RespValues.replaceValues(reply, cursorsByOffset);
+    }
+
+    private static void convertCursor(byte[] reply, int pageOffset, SortedMap<Integer, byte[]> cursorsByOffset) {
+        int offset = RespValues.skipHeaderAndString(reply, pageOffset);
+        long cursor = ScanCursors.parseCursor(RespValues.readBulkString(reply, offset));
+        String position =
+                Long.toUnsignedString(ScanCursors.convertToPosition(cursor) | ScanCursors.getPoolIndex(cursor));
+        cursorsByOffset.put(offset, new RespWriter().writeBulkString(position).toByteArray());
     }
 
     static boolean hasScan(DataCommand command) {

@@ -366,7 +366,7 @@ public final class ClientConnection {
             case ECHO -> addOrQueueReply(encodeBulkString(arguments[1]));
             case SELECT -> addOrQueueReply(executeSelect(arguments));
             case INFO -> addOrQueueReply(ServerDescription.executeInfo(arguments, router));
-            case COMMAND -> addOrQueueReply(ServerDescription.executeCommand(arguments));
+            case COMMAND -> addOrQueueReply(ServerDescription.executeCommand(arguments, memory));
             case CONFIG -> addOrQueueReply(ServerDescription.executeConfig(arguments));
             case TOKENMERGE -> addOrQueueReply(dataCommands.mergeTokens(arguments));
             default -> dispatchOutsideTransaction(command, arguments, parser);

@@ -179,7 +179,8 @@ final class CommandPipeline {
             congestionWindow.recordLatency(command.bufferedBytes, measureLatencyNanos(command));
         }
         countUnfinished(command, -1);
-        storeReply(command, replyPrefix, reply);
+        // A closed connection reserves no memory for a reply, so it must not keep or convert one.
+        storeReply(command, replyPrefix, isClosed ? RespValues.OK : reply);
         if (command.equals(barrier)) {
             barrier = null;
         }
@@ -200,7 +201,7 @@ final class CommandPipeline {
                 if (reply.length > MAX_BATCHED_REPLY_BYTES) {
                     successor.batchableCommand = null;
                 }
-                if (!isRetryable) {
+                if (!isRetryable || isClosed) {
                     successor.deadlineNanos = router.computeDeadlineNanos();
                 }
                 readyCommands.add(successor);

@@ -1,6 +1,8 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.command.CommandException;
 import io.shardgate.router.dispatch.CallResult;
 
 /** Counts the request and reply bytes that one connection holds, and predicts the size of its outstanding replies. */
@@ -17,17 +19,23 @@ final class ConnectionMemory {
     }
 
     /**
-     * Returns {@code result}, or an error if the router has no memory for its reply. A write has executed by then, so its
-     * error is {@code TIMEOUT}, and a retry with its request ID returns the stored reply.
+     * Returns {@code result}, or an error if the router has no memory for its reply.
      */
     CallResult admitResult(CallResult result, boolean isWrite) {
         int replyBytes = result.reply().length;
         if (channel.reserveReplyBytes(replyBytes, isWrite)) {
             return result;
         }
-        return CallResult.createError(
-                isWrite ? CallResult.Status.TIMEOUT : CallResult.Status.TRYAGAIN,
-                "the router has no free memory for a reply of " + replyBytes + " bytes");
+        return CallResult.createMemoryError(replyBytes, isWrite);
+    }
+
+    /** Throws unless the router may build a reply of {@code replyBytes} itself. */
+    void reserveLocalReply(int replyBytes) {
+        if (replyBytes > Limits.MAX_REPLY_BYTES) {
+            throw new CommandException(Limits.REPLY_TOO_LARGE_ERROR);
+        } else if (!channel.reserveReplyBytes(replyBytes, false)) {
+            throw new CommandException("TRYAGAIN " + CallResult.describeMemoryShortage(replyBytes));
+        }
     }
 
     void addBytes(long deltaBytes) {

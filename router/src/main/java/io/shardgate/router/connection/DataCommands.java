@@ -14,9 +14,8 @@ import io.shardgate.router.Router;
 import io.shardgate.router.SequenceFloors;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.ShardRequest;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -170,13 +169,14 @@ final class DataCommands {
                 batcher.sendBatch(pending, parts.getFirst().shardId());
                 return;
             }
-            sendParts(
-                    pending,
-                    parts,
-                    results -> pipeline.completeCommand(
-                            pending,
-                            session == null ? null : SessionReplies.encodeTokenPrefix(session.token(), parts, results),
-                            results.length == 1 ? results[0].reply() : combineReplies(command, parts, results)));
+            sendParts(pending, parts, results -> {
+                byte[] prefix =
+                        session == null ? null : SessionReplies.encodeTokenPrefix(session.token(), parts, results);
+                byte[] reply = results.length == 1 ? results[0].reply() : combineReplies(command, parts, results);
+                // The parts must be unreachable before a conversion to RESP2 copies the reply again.
+                Arrays.fill(results, null);
+                pipeline.completeCommand(pending, prefix, reply);
+            });
         });
     }
 
@@ -189,18 +189,13 @@ final class DataCommands {
             }
             return new RespWriter().writeInteger(keyCount).toByteArray();
         }
-        Map<Integer, Iterator<byte[]>> valuesByShardId = new HashMap<>();
-        for (int i = 0; i < results.length; i++) {
-            valuesByShardId.put(
-                    parts.get(i).shardId(),
-                    RespValues.splitArray(results[i].reply()).iterator());
-        }
-        List<byte[]> values = new ArrayList<>();
-        for (byte[] key : command.getKeys()) {
-            int shardId = router.getPools().computeShardId(key);
-            values.add(Objects.requireNonNull(valuesByShardId.get(shardId)).next());
-        }
-        return RespValues.joinArray(values);
+        Map<Integer, Integer> partIndexesByShardId = new HashMap<>();
+        parts.forEach(part -> partIndexesByShardId.put(part.shardId(), partIndexesByShardId.size()));
+        List<byte[]> keys = command.getKeys();
+        return RespValues.interleaveArrays(
+                Arrays.stream(results).map(CallResult::reply).toList(),
+                keyIndex -> Objects.requireNonNull(
+                        partIndexesByShardId.get(router.getPools().computeShardId(keys.get(keyIndex)))));
     }
 
     /** Waits for all parts of one command. After an error it keeps no further reply. */

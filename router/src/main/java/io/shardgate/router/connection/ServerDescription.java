@@ -15,14 +15,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** {@code INFO}, {@code COMMAND} and {@code CONFIG GET}: a router describes itself as one standalone Redis server. */
 final class ServerDescription {
     /** The Redis release whose replies the supported commands match. Clients choose features by it. */
     static final String REDIS_VERSION = "7.2.0";
 
+    private static final Set<String> ALL_SECTIONS_NAMES = Set.of("all", "default", "everything");
     private static final Map<String, byte[]> COMMAND_DESCRIPTIONS = describeCommands();
     private static final Map<String, String> CONFIGURATION = new TreeMap<>(Map.of(
             "appendfsync", "always",
@@ -44,27 +47,30 @@ final class ServerDescription {
                 "Shardgate",
                 "cluster_id:" + router.getClusterId() + "\r\nshard_count:" + router.getShardCount()
                         + describePools(router.getPools()));
-        List<String> names = listLowerCaseArguments(arguments, 1);
         boolean isAll =
-                names.isEmpty() || names.contains("all") || names.contains("default") || names.contains("everything");
+                arguments.length == 1 || streamLowerCaseArguments(arguments, 1).anyMatch(ALL_SECTIONS_NAMES::contains);
         List<String> selected = new ArrayList<>();
         sections.forEach((title, fields) -> {
-            if (isAll || names.contains(title.toLowerCase(Locale.ROOT))) {
+            if (isAll || streamLowerCaseArguments(arguments, 1).anyMatch(title::equalsIgnoreCase)) {
                 selected.add("# " + title + "\r\n" + fields + "\r\n");
             }
         });
         return new RespWriter().writeBulkString(String.join("\r\n", selected)).toByteArray();
     }
 
-    static byte[] executeCommand(byte[][] arguments) {
+    static byte[] executeCommand(byte[][] arguments, ConnectionMemory memory) {
         boolean isInfo = arguments.length == 1 || Arguments.isKeyword(arguments[1], "INFO");
         if (isInfo && arguments.length <= 2) {
             return RespValues.joinArray(List.copyOf(COMMAND_DESCRIPTIONS.values()));
         }
         if (isInfo) {
-            return RespValues.joinArray(listLowerCaseArguments(arguments, 2).stream()
+            List<byte[]> descriptions = streamLowerCaseArguments(arguments, 2)
                     .map(name -> COMMAND_DESCRIPTIONS.getOrDefault(name, RespValues.NULL))
-                    .toList());
+                    .toList();
+            memory.reserveLocalReply(descriptions.stream()
+                    .mapToInt(description -> description.length)
+                    .sum());
+            return RespValues.joinArray(descriptions);
         }
         if (Arguments.isKeyword(arguments[1], "COUNT")) {
             return new RespWriter().writeInteger(COMMAND_DESCRIPTIONS.size()).toByteArray();
@@ -85,9 +91,10 @@ final class ServerDescription {
         if (!Arguments.isKeyword(arguments[1], "GET") || arguments.length < 3) {
             throw createSubcommandError(arguments, "CONFIG", "GET");
         }
-        List<String> patterns = listLowerCaseArguments(arguments, 2);
         Map<String, String> selected = new TreeMap<>(CONFIGURATION);
-        selected.keySet().removeIf(name -> patterns.stream().noneMatch(pattern -> matchesName(pattern, name)));
+        selected.keySet()
+                .removeIf(name ->
+                        streamLowerCaseArguments(arguments, 2).noneMatch(pattern -> matchesName(pattern, name)));
         RespWriter reply = new RespWriter().writeMapHeader(selected.size());
         selected.forEach((name, value) -> reply.writeBulkString(name).writeBulkString(value));
         return reply.toByteArray();
@@ -112,10 +119,9 @@ final class ServerDescription {
                 : name.equals(pattern);
     }
 
-    private static List<String> listLowerCaseArguments(byte[][] arguments, int fromIndex) {
+    private static Stream<String> streamLowerCaseArguments(byte[][] arguments, int fromIndex) {
         return Arrays.stream(arguments, fromIndex, arguments.length)
-                .map(argument -> new String(argument, ISO_8859_1).toLowerCase(Locale.ROOT))
-                .toList();
+                .map(argument -> new String(argument, ISO_8859_1).toLowerCase(Locale.ROOT));
     }
 
     private static Map<String, byte[]> describeCommands() {

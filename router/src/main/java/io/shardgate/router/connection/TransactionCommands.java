@@ -140,7 +140,6 @@ final class TransactionCommands {
             throw new CommandException("ERR WATCH inside MULTI is not allowed");
         }
         List<byte[]> keys = Arrays.asList(arguments).subList(1, arguments.length);
-        List<WatchedKey> watchedKeys = keys.stream().map(WatchedKey::new).toList();
         List<ShardCommand> parts = new ArrayList<>();
         int[] partIndexes = new int[keys.size()];
         long requestBytes = Arguments.estimateHeapBytes(arguments);
@@ -159,6 +158,7 @@ final class TransactionCommands {
             transaction.watchStartNanos =
                     OptionalLong.of(router.getEnvironment().getNanoTime());
         }
+        List<WatchedKey> watchedKeys = keys.stream().map(WatchedKey::new).toList();
         transaction.watchedKeys.addAll(watchedKeys);
         pipeline.addCommand(
                 new PendingCommand(
@@ -250,9 +250,9 @@ final class TransactionCommands {
         if (queued.localReplies.isEmpty()) {
             return reply;
         }
-        List<byte[]> elements = RespValues.splitArray(reply);
-        queued.localReplies.forEach(elements::add);
-        return RespValues.joinArray(elements);
+        return RespValues.interleaveArrays(
+                List.of(reply, RespValues.joinArray(List.copyOf(queued.localReplies.values()))),
+                index -> queued.localReplies.containsKey(index) ? 1 : 0);
     }
 
     private void reserveBytes(long byteCount) {

@@ -30,6 +30,18 @@ public record CallResult(Status status, byte[] reply, long sequence) {
         return new CallResult(status, RespWriter.encodeError(status + " " + description), NO_SEQUENCE);
     }
 
+    /**
+     * Returns the error for a reply that does not fit in the router. A write has executed by then, so its error is
+     * {@code TIMEOUT}, and a retry with its request ID returns the stored reply.
+     */
+    public static CallResult createMemoryError(int replyBytes, boolean isWrite) {
+        return createError(isWrite ? Status.TIMEOUT : Status.TRYAGAIN, describeMemoryShortage(replyBytes));
+    }
+
+    public static String describeMemoryShortage(int replyBytes) {
+        return "the router has no free memory for a reply of " + replyBytes + " bytes";
+    }
+
     public boolean isError() {
         return reply[0] == '-';
     }

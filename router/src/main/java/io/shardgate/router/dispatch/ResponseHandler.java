@@ -78,6 +78,14 @@ public final class ResponseHandler {
         dispatcher.completeCall(call, new CallResult(status, reply.reply(), reply.sequence()), nowNanos);
     }
 
+    /** Ends the call unless another of its sends may still be answered: that reply may be what has taken the memory. */
+    public void handleDiscardedReply(long callId, int replyBytes, long nowNanos) {
+        RoutedRequest call = calls.findCall(callId);
+        if (call != null && ++call.failedSendCount >= call.sendCount) {
+            dispatcher.completeCall(call, CallResult.createMemoryError(replyBytes, call.isWrite), nowNanos);
+        }
+    }
+
     /** The routes in {@code refusal} are already in the routing table. */
     public void handleRefusal(Node node, DataRefusal refusal, long nowNanos) {
         RoutedRequest call = calls.findCall(refusal.callId());
@@ -85,6 +93,7 @@ public final class ResponseHandler {
             return;
         }
         RefusalReason reason = refusal.reason();
+        call.failedSendCount++;
         metrics.recordRefusal(reason);
         node.recordLatency(call.isWrite, nowNanos - call.sendNanos, false, nowNanos);
         call.stopWaiting();

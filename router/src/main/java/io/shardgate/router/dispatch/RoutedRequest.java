@@ -72,6 +72,9 @@ final class RoutedRequest {
     int sendCount;
     long sendNanos;
 
+    /** The number of sends that were refused, or whose reply was discarded. */
+    int failedSendCount;
+
     /** Present exactly in {@link State#IN_FLIGHT}. */
     private @Nullable Node node;
 

@@ -1,5 +1,7 @@
 package io.shardgate.router.server;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ClientRegistry {
     private final RespServerSettings settings;
     private final Set<RespChannelHandler> handlers = ConcurrentHashMap.newKeySet();
+    private final SequencedSet<RespChannelHandler> unauthenticatedHandlers = new LinkedHashSet<>();
     private final AtomicLong lastClientId = new AtomicLong();
     private volatile boolean isDraining;
 
@@ -20,12 +23,30 @@ final class ClientRegistry {
         return lastClientId.incrementAndGet();
     }
 
-    /** Returns false if the connection limit is reached, or if the server is draining. */
+    /**
+     * Returns false if the server is draining, or if authenticated connections have reached the limit. At the limit, a new
+     * connection replaces the oldest unauthenticated one.
+     */
     synchronized boolean addClient(RespChannelHandler handler) {
-        return !isDraining && handlers.size() < settings.maxConnectionCount() && handlers.add(handler);
+        boolean isFull = handlers.size() >= settings.maxConnectionCount();
+        if (isDraining || (isFull && unauthenticatedHandlers.isEmpty())) {
+            return false;
+        } else if (isFull) {
+            unauthenticatedHandlers.removeFirst().closeUnlessAuthenticated();
+        }
+        return handlers.add(handler);
+    }
+
+    synchronized void addUnauthenticatedClient(RespChannelHandler handler) {
+        unauthenticatedHandlers.add(handler);
+    }
+
+    synchronized void removeUnauthenticatedClient(RespChannelHandler handler) {
+        unauthenticatedHandlers.remove(handler);
     }
 
     synchronized void removeClient(RespChannelHandler handler) {
+        unauthenticatedHandlers.remove(handler);
         if (handlers.remove(handler) && isDraining) {
             notifyAll();
         }

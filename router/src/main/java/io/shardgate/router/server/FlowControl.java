@@ -23,6 +23,10 @@ final class FlowControl {
     private static final long MAX_INPUT_BYTES_WHILE_BLOCKED = 256 << 20;
     private static final long REPORT_GRANULARITY_BYTES = 2 << 10;
     private static final int MIN_RESERVED_REPLY_BYTES = 8 << 10;
+
+    /** The same for a client that has not read its earlier replies. Below it, an error would save no memory. */
+    private static final int MIN_RESERVED_UNREAD_REPLY_BYTES = 256;
+
     private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     /** After this many checks in which neither side could send, the client is assumed to be blocked in its write. */
@@ -73,7 +77,7 @@ final class FlowControl {
         if (queuedBytes < MAX_INPUT_BYTES) {
             return queuedBytes == 0 || budget.admitsInput();
         }
-        boolean isBlocked = blockedCheckCount > 0 && connection.isAuthenticated() && !connection.isMultiplexed();
+        boolean isBlocked = blockedCheckCount > 0 && !connection.isMultiplexed();
         long maxBytes = isBlocked
                 ? MAX_INPUT_BYTES_WHILE_BLOCKED
                 : output.getBufferedBytes() > 0 ? MAX_INPUT_BYTES_WHILE_SENDING : 0;
@@ -86,7 +90,8 @@ final class FlowControl {
     }
 
     boolean reserveReplyBytes(int replyBytes, boolean isWrite) {
-        if (replyBytes < MIN_RESERVED_REPLY_BYTES) {
+        if (replyBytes < MIN_RESERVED_UNREAD_REPLY_BYTES
+                || (replyBytes < MIN_RESERVED_REPLY_BYTES && output.getBufferedBytes() == 0)) {
             return true;
         }
         boolean isReserved = budget.reserveReplyBytes(replyBytes, isWrite);
@@ -142,7 +147,7 @@ final class FlowControl {
     }
 
     private boolean admitsCloseCheck() {
-        if (!connection.isCheckingForClose() || !connection.isAuthenticated() || connection.isRefusingCommands()) {
+        if (!connection.isCheckingForClose() || connection.isRefusingCommands()) {
             releaseCloseCheckPermit();
             return false;
         } else if (budget.admitsReadAhead()) {

@@ -19,6 +19,13 @@ final class MemoryBudget {
     private final long maxBytes;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong inputBytes = new AtomicLong();
+
+    /** The fragments of large replies from storage nodes, until they have been decoded. */
+    private final AtomicLong arrivingBytes = new AtomicLong();
+
+    /** The incomplete requests of connections that have not authenticated. */
+    private final AtomicLong unauthenticatedBytes = new AtomicLong();
+
     private final Semaphore closeCheckPermit = new Semaphore(1);
     private final LongAdder refusalCount = new LongAdder();
 
@@ -83,6 +90,28 @@ final class MemoryBudget {
         }
         countRefusal();
         return false;
+    }
+
+    /**
+     * Adds a fragment of a reply that already holds {@code reservedBytes}, unless it does not fit. The limit is a little higher for
+     * a longer part, so that the reply that has come furthest is not the one to be discarded.
+     */
+    boolean reserveArrivingBytes(int fragmentBytes, int reservedBytes) {
+        if (usedBytes.get() + arrivingBytes.addAndGet(fragmentBytes) <= maxBytes / 4 * 3 + reservedBytes / 8) {
+            return true;
+        }
+        releaseArrivingBytes(fragmentBytes);
+        countRefusal();
+        return false;
+    }
+
+    void releaseArrivingBytes(int byteCount) {
+        arrivingBytes.addAndGet(-byteCount);
+    }
+
+    /** Returns whether unauthenticated connections together still hold so little that no other request is refused for it. */
+    boolean addUnauthenticatedBytes(long deltaBytes) {
+        return unauthenticatedBytes.addAndGet(deltaBytes) <= maxBytes / 32;
     }
 
     void countRefusal() {

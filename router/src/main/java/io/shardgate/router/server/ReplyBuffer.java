@@ -64,6 +64,11 @@ final class ReplyBuffer {
         return isFlushNeeded || getBufferedBytes() > 0;
     }
 
+    /** Returns whether the socket has accepted all flushed replies, and only a few have been added since. */
+    boolean isNearlyEmpty() {
+        return getBufferedBytes() == 0 && (chunk == null || chunk.readableBytes() < MemoryBudget.SMALL_BYTES);
+    }
+
     boolean hasBacklog() {
         return backlogBytes > 0;
     }
@@ -141,6 +146,12 @@ final class ReplyBuffer {
         if (fullChunk != null) {
             lastChunkBytes = fullChunk.readableBytes();
             writtenBytes += lastChunkBytes;
+            if (fullChunk.writableBytes() > lastChunkBytes && getChannelBytes() > 0) {
+                // The chunk may wait for long, and only its content is counted.
+                ByteBuf sparseChunk = fullChunk;
+                fullChunk = sparseChunk.copy();
+                sparseChunk.release();
+            }
             var _ = channel.write(fullChunk, channel.voidPromise());
         }
     }

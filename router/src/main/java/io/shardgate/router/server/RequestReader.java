@@ -28,6 +28,7 @@ final class RequestReader {
     private final ClientConnection connection;
     private final ReplyBuffer output;
     private final Runnable progressListener;
+    private final AuthenticationLimits authenticationLimits;
     private final RespRequestParser parser = new RespRequestParser();
     private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
     private long queuedBytes;
@@ -50,6 +51,7 @@ final class RequestReader {
         this.connection = connection;
         this.output = output;
         this.progressListener = progressListener;
+        authenticationLimits = new AuthenticationLimits(budget);
     }
 
     /** Returns the memory of the input that the parser has not seen. */
@@ -115,7 +117,7 @@ final class RequestReader {
                 && connection.isAcceptingCommands()
                 && (budget.admitsPipelining(connection.isMultiplexed())
                         || connection.isRefusingCommands()
-                        || !(connection.hasPendingCommands() || output.getBufferedBytes() > 0));
+                        || !(connection.hasPendingCommands() || !output.isNearlyEmpty()));
     }
 
     void parseInput() {
@@ -123,7 +125,12 @@ final class RequestReader {
             try {
                 byte[][] arguments = parseRequest(buffers.element());
                 commandCount += arguments == null ? 0 : 1;
-                if (arguments != null && arguments.length > MAX_INLINE_ARGUMENT_COUNT) {
+                if (!connection.isAuthenticated()
+                        && !authenticationLimits.admitInput(
+                                arguments != null, parsedBytes, parser.getBufferedBytes())) {
+                    connection.refuseClient(parser.discardRequest(AuthenticationLimits.EXCESS_INPUT_ERROR)
+                            .getMessage());
+                } else if (arguments != null && arguments.length > MAX_INLINE_ARGUMENT_COUNT) {
                     parseOnWorker(arguments);
                 } else if (arguments != null) {
                     connection.handleCommand(arguments);
@@ -157,6 +164,7 @@ final class RequestReader {
     void releaseInput() {
         buffers.forEach(ByteBuf::release);
         buffers.clear();
+        authenticationLimits.releaseMemory();
         queuedBytes = 0;
     }
 

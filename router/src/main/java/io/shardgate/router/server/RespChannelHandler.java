@@ -57,10 +57,12 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private final ReplyBuffer output;
     private final FlowControl flowControl;
     private final ConnectionTimer closeTimer;
+    private final ConnectionTimer authenticationTimer;
     private final Runnable readTask = this::handleInput;
     private final Predicate<RouterLoop> migrator = this::migrateConnection;
     private final Runnable serviceTask = this::serviceConnection;
     private Phase phase = Phase.OPEN;
+    private boolean isAwaitingPassword;
     private boolean isWaitingForOutput;
     private boolean isServiceDeferred;
     private boolean wasUnwritable;
@@ -85,6 +87,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         connection = connectionFactory.apply(loop.router(), this);
         input = new RequestReader(environment, server.getBudget(), connection, output, this::deferService);
         flowControl = new FlowControl(server, environment, channel, connection, input, output, this::deferService);
+        authenticationTimer = new ConnectionTimer(environment, this::deferService);
         closeTimer = new ConnectionTimer(environment, this::deferService);
     }
 
@@ -96,11 +99,9 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         if (!registry.addClient(this)) {
             connection.refuseClient("ERR max number of clients reached");
         } else if (!connection.isAuthenticated()) {
-            closeTimer.scheduleTask(AUTHENTICATION_TIMEOUT_NANOS, () -> {
-                if (!connection.isAuthenticated()) {
-                    releaseResources();
-                }
-            });
+            isAwaitingPassword = true;
+            registry.addUnauthenticatedClient(this);
+            authenticationTimer.scheduleTask(AUTHENTICATION_TIMEOUT_NANOS, this::closeUnlessAuthenticated);
         }
     }
 
@@ -171,7 +172,10 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     @Override
     public boolean reserveReplyBytes(int replyBytes, boolean isWrite) {
         deferService();
-        return isOutputClosed || flowControl.reserveReplyBytes(replyBytes, isWrite);
+        // After a close, a large read is not worth combining, but an error for a write would stop those behind it.
+        return isOutputClosed
+                ? isWrite || replyBytes <= MemoryBudget.SMALL_BYTES
+                : flowControl.reserveReplyBytes(replyBytes, isWrite);
     }
 
     @Override
@@ -182,7 +186,9 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     @Override
     public boolean isWritable() {
-        boolean isWritable = isOutputClosed || output.isWritable();
+        // The errors of refused commands are exempt from the budget, so they are created only as the socket takes them.
+        boolean isWritable =
+                isOutputClosed || (connection.isRefusingCommands() ? output.isNearlyEmpty() : output.isWritable());
         wasUnwritable |= !isWritable;
         return isWritable;
     }
@@ -252,6 +258,15 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         var _ = channel.close();
     }
 
+    /** Callable from any thread. */
+    void closeUnlessAuthenticated() {
+        environment.execute(() -> {
+            if (!connection.isAuthenticated()) {
+                releaseResources();
+            }
+        });
+    }
+
     private void advancePhase(Phase nextPhase) {
         if (phase.isBefore(nextPhase)) {
             phase = nextPhase;
@@ -280,10 +295,19 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         if (connection.isRefusingCommands()) {
             input.endIteration();
         }
-        input.parseInput();
+        parseInput();
         flowControl.enforceBudget();
         if (!flowControl.admitsInput()) {
             channel.config().setAutoRead(false);
+        }
+    }
+
+    private void parseInput() {
+        input.parseInput();
+        if (isAwaitingPassword && connection.isAuthenticated()) {
+            isAwaitingPassword = false;
+            authenticationTimer.cancelTask();
+            registry.removeUnauthenticatedClient(this);
         }
     }
 
@@ -373,7 +397,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
             wasUnwritable = false;
             connection.handleWritable();
         }
-        input.parseInput();
+        parseInput();
         input.endIteration();
         if (phase == Phase.INPUT_ENDED && !input.hasQueuedInput()) {
             connection.endInput();
@@ -439,6 +463,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         isOutputClosed = true;
         closeImmediately();
         closeTimer.cancelTask();
+        authenticationTimer.cancelTask();
         connection.handleClose();
         connection.endInput();
         input.releaseInput();

@@ -48,6 +48,7 @@ public final class RespServer implements AutoCloseable {
         scaler = new LoopScaler(loops.size());
         registry = new ClientRegistry(settings);
         budget = new MemoryBudget(settings.maxBufferedBytes());
+        loops.forEach(loop -> loop.environment().setReplyMemory(new ArrivingReplies(budget, loop)));
         NettyEnvironment firstEnvironment = loops.getFirst().environment();
         Metrics metrics = firstEnvironment.getMetrics();
         firstEnvironment.execute(() -> {

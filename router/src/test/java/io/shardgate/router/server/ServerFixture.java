@@ -2,12 +2,18 @@ package io.shardgate.router.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.MapMessage.MapUpdate;
+import io.shardgate.core.message.Message;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.router.Router;
+import io.shardgate.router.RouterFixture;
 import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.NettyEnvironment;
@@ -33,6 +39,7 @@ final class ServerFixture implements AutoCloseable {
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final List<Socket> clients = new ArrayList<>();
     private final List<RouterLoop> loops = new ArrayList<>();
+    private final List<NettyEnvironment> environments = new ArrayList<>();
     private final ServerSocket silentSocket = new ServerSocket(0, 50, LOOPBACK);
     private final String silentAddress = "127.0.0.1:" + silentSocket.getLocalPort();
 
@@ -40,13 +47,7 @@ final class ServerFixture implements AutoCloseable {
         RouterSettings routerSettings =
                 new RouterSettings(List.of(silentAddress), requestTimeoutMillis, password, false, false);
         for (int i = 0; i < 2; i++) {
-            NettyEnvironment environment = new NettyEnvironment(
-                    "router-" + i,
-                    new ProcessIdentity("router"),
-                    Service.STORAGE,
-                    TransportSettings.createDefault(SecuritySettings.NONE),
-                    new MetricRegistry(),
-                    failures::add);
+            NettyEnvironment environment = createEnvironment("router-" + i, "router");
             loops.add(new RouterLoop(
                     environment, environment.startStateMachine(() -> new Router(environment, routerSettings))));
         }
@@ -55,16 +56,52 @@ final class ServerFixture implements AutoCloseable {
 
     /** Gives the routers a map with one shard, whose members never answer. */
     void publishSilentGroup() {
-        GroupRoute group = new GroupRoute(
-                0,
-                1,
-                0,
-                new Member("s0", silentAddress),
-                new Member("s1", silentAddress),
-                new Member("s2", silentAddress),
-                0);
+        publishGroup(silentAddress);
+    }
+
+    /** Gives the routers a map with one shard, whose members answer every request with {@code reply}. */
+    void publishReplyingGroup(byte[] reply) {
+        NettyEnvironment node = createEnvironment("node", "node");
+        node.startStateMachine(() -> new StateMachine() {
+            @Override
+            public void handleStart() {}
+
+            @Override
+            public void handleMessage(Peer sender, Message message) {
+                if (message instanceof DataRequest request) {
+                    sender.sendMessage(new DataReply(request.callId(), reply, 1, false, RouterFixture.HINTS));
+                }
+            }
+
+            @Override
+            public void handleDisconnect(Peer peer) {}
+        });
+        publishGroup(node.startListener(new HostPort("127.0.0.1", 0)).toString());
+    }
+
+    private NettyEnvironment createEnvironment(String name, String nodeId) {
+        environments.add(new NettyEnvironment(
+                name,
+                new ProcessIdentity(nodeId),
+                Service.STORAGE,
+                TransportSettings.createDefault(SecuritySettings.NONE),
+                new MetricRegistry(),
+                failures::add));
+        return environments.getLast();
+    }
+
+    private void publishGroup(String address) {
+        Member member = new Member("node", address);
         MapUpdate map = new MapUpdate(
-                77, 1, 5, 0, 10, List.of(new ShardRoute(0, 1, 0)), List.of(group), List.of(), PoolCatalog.EMPTY);
+                RouterFixture.CLUSTER_ID,
+                1,
+                5,
+                0,
+                10,
+                List.of(new ShardRoute(0, 1, 0)),
+                List.of(new GroupRoute(0, 1, 0, member, member, member, 0)),
+                List.of(),
+                PoolCatalog.EMPTY);
         for (RouterLoop loop : loops) {
             loop.environment()
                     .callAsync(() -> {
@@ -86,7 +123,7 @@ final class ServerFixture implements AutoCloseable {
             client.close();
         }
         server.close();
-        loops.reversed().forEach(loop -> loop.environment().close());
+        environments.forEach(NettyEnvironment::close);
         silentSocket.close();
         assertThat(failures).isEmpty();
     }

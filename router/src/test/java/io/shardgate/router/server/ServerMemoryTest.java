@@ -1,0 +1,126 @@
+package io.shardgate.router.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.transport.NettyEnvironment;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Neither storage nodes nor clients, with or without the password, take a router beyond its memory budget. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ServerMemoryTest {
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
+    private static final int BUDGET_BYTES = 4 << 20;
+    private static final String PASSWORD = "secret-1";
+
+    private final CompletableFuture<Boolean> decoderRelease = new CompletableFuture<>();
+    private ServerFixture fixture;
+
+    @AfterEach
+    void stopServer() throws IOException {
+        decoderRelease.complete(true);
+        fixture.close();
+    }
+
+    @Test
+    void refusesAReplyAboveTheBudgetWithoutDecodingIt() throws IOException {
+        startServer(10, null);
+        fixture.publishReplyingGroup(
+                new RespWriter().writeBulkString(new byte[BUDGET_BYTES]).takeBytes());
+        for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
+            NettyEnvironment environment =
+                    fixture.server.selectLoop(loopIndex, false).environment();
+            environment.execute(() -> environment.runBlocking(WorkerLane.CODEC, decoderRelease::join, _ -> {}));
+        }
+        Socket client = fixture.connectClient();
+        assertThat(sendText(client, "GET key\r\n").readLine())
+                .startsWith("-TRYAGAIN the router has no free memory for a reply");
+        assertThat(sendText(client, "TXN 2 GET key 2 DEL key\r\n").readLine())
+                .startsWith("-TIMEOUT the router has no free memory for a reply");
+    }
+
+    @Test
+    void releasesTheMemoryOfEachLargeReply() throws IOException {
+        startServer(10, null);
+        byte[] reply =
+                new RespWriter().writeBulkString(new byte[BUDGET_BYTES / 5]).takeBytes();
+        fixture.publishReplyingGroup(reply);
+        Socket client = fixture.connectClient();
+        for (int index = 0; index < 10; index++) {
+            sendText(client, "GET key\r\n");
+            assertThat(client.getInputStream().readNBytes(reply.length)).isEqualTo(reply);
+        }
+    }
+
+    @Test
+    void keepsNoErrorRepliesForARefusedPipeline() throws Exception {
+        startServer(10, null);
+        Socket client = fixture.connectClient();
+        // This exceeds the buffers of both kernels, so it returns only after the router has begun to refuse it.
+        sendText(client, ("ECHO " + "x".repeat(100) + "\r\n").repeat(500_000));
+        BufferedReader replies = sendText(client, "");
+        assertThat(replies.lines().filter(line -> line.startsWith("-")).findFirst())
+                .isPresent();
+        // The router fills the socket again, and parses the remaining input.
+        do {
+            Thread.sleep(500);
+        } while (fixture.server.getBudget().getUsedBytes() > 16 << 10);
+    }
+
+    @Test
+    void closesAnUnauthenticatedPipeline() throws IOException {
+        startServer(10, PASSWORD);
+        assertThat(sendText(fixture.connectClient(), "PING\r\n".repeat(1_000) + "QUIT\r\n")
+                        .lines())
+                .hasSize(65)
+                .endsWith("-ERR Protocol error: too much input before authentication");
+    }
+
+    @Test
+    void closesTheOldestUnauthenticatedConnectionAtTheConnectionLimit() throws IOException {
+        startServer(2, PASSWORD);
+        Socket authenticated = fixture.connectClient();
+        assertThat(sendText(authenticated, "AUTH " + PASSWORD + "\r\n").readLine())
+                .isEqualTo("+OK");
+        Socket anonymous = fixture.connectClient();
+        assertThat(sendText(anonymous, "PING\r\n").readLine()).startsWith("-NOAUTH");
+
+        assertThat(sendText(fixture.connectClient(), "AUTH " + PASSWORD + "\r\n")
+                        .readLine())
+                .isEqualTo("+OK");
+        assertThat(anonymous.getInputStream().read()).isEqualTo(-1);
+        assertThat(sendText(authenticated, "PING\r\n").readLine()).isEqualTo("+PONG");
+    }
+
+    @Test
+    void servesALargeRequestBesideIncompleteUnauthenticatedRequests() throws IOException {
+        startServer(1_000, PASSWORD);
+        for (int index = 0; index < 300; index++) {
+            String input = "PING\r\n*2\r\n$4\r\nAUTH\r\n$16000\r\n" + "x".repeat(15_000);
+            assertThat(sendText(fixture.connectClient(), input).readLine()).startsWith("-NOAUTH");
+        }
+        String input = "AUTH " + PASSWORD + "\r\n*2\r\n$4\r\nECHO\r\n$500000\r\n" + "x".repeat(500_000) + "\r\n";
+        assertThat(sendText(fixture.connectClient(), input).lines().limit(2)).containsExactly("+OK", "$500000");
+    }
+
+    private void startServer(int maxConnectionCount, String password) throws IOException {
+        fixture = new ServerFixture(
+                new RespServerSettings(maxConnectionCount, BUDGET_BYTES, LONG_TIMEOUT), password, 20_000);
+    }
+
+    /** Returns a reader of the replies. */
+    private static BufferedReader sendText(Socket client, String text) throws IOException {
+        client.getOutputStream().write(text.getBytes(ISO_8859_1));
+        return new BufferedReader(new InputStreamReader(client.getInputStream(), ISO_8859_1));
+    }
+}
