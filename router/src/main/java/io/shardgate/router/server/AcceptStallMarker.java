@@ -3,7 +3,7 @@ package io.shardgate.router.server;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.AttributeKey;
 
 /** Marks the connections that may have waited in the accept queue through a stall. Any event loop may serve them. */
@@ -34,7 +34,10 @@ final class AcceptStallMarker extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        MaxMessagesRecvByteBufAllocator allocator = context.channel().config().getRecvByteBufAllocator();
+        DefaultMaxMessagesRecvByteBufAllocator allocator =
+                context.channel().config().getRecvByteBufAllocator();
         allocator.maxMessagesPerRead(MAX_ACCEPTS_PER_POLL);
+        // Otherwise epoll accepts only one connection in each poll.
+        allocator.respectMaybeMoreData(false);
     }
 }

@@ -3,10 +3,13 @@ package io.shardgate.router.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.transport.NettyEnvironment;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -23,13 +26,15 @@ class StalledAcceptTest {
             fixture.publishSilentGroup();
             CompletableFuture<Boolean> stallStart = new CompletableFuture<>();
             CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
-            fixture.server.selectLoop(0, false).environment().execute(() -> {
+            NettyEnvironment acceptingLoop = fixture.server.selectLoop(0, false).environment();
+            acceptingLoop.execute(() -> {
                 stallStart.complete(true);
                 stallEnd.join();
+                delayEachIteration(acceptingLoop);
             });
             stallStart.join();
             List<Socket> clients = new ArrayList<>();
-            for (int index = 0; index < 40; index++) {
+            for (int index = 0; index < 100; index++) {
                 clients.add(fixture.connectClient());
                 clients.getLast().getOutputStream().write("SET key old\r\n".getBytes(ISO_8859_1));
                 clients.getLast().shutdownOutput();
@@ -42,5 +47,11 @@ class StalledAcceptTest {
                         .startsWith("-TRYAGAIN not executed, because the client closed the connection");
             }
         }
+    }
+
+    /** With one accept in each iteration, the queue would then outlast the time for which a stall is remembered. */
+    private static void delayEachIteration(NettyEnvironment loop) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        loop.scheduleTask(1, () -> delayEachIteration(loop));
     }
 }
