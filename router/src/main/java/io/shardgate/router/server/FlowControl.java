@@ -94,7 +94,7 @@ final class FlowControl {
                 || (replyBytes < MIN_RESERVED_REPLY_BYTES && output.getBufferedBytes() == 0)) {
             return true;
         }
-        boolean isReserved = budget.reserveReplyBytes(replyBytes, isWrite);
+        boolean isReserved = budget.reserveReplyBytes(replyBytes, isWrite, reportedBytes);
         reportedBytes += isReserved ? replyBytes : 0;
         return isReserved;
     }

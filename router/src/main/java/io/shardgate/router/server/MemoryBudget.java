@@ -80,9 +80,13 @@ final class MemoryBudget {
         usedBytes.addAndGet(deltaBytes);
     }
 
-    /** Adds {@code replyBytes} and returns true, unless the reply does not fit. */
-    boolean reserveReplyBytes(long replyBytes, boolean isWrite) {
-        long limitBytes = replyBytes <= LARGE_BYTES ? maxBytes : isWrite ? maxBytes / 4 * 3 : maxBytes / 2;
+    /**
+     * Adds {@code replyBytes} for a connection that holds {@code connectionBytes} and returns true, unless the reply does not fit.
+     * While the others hold little, a read has the limit of a write, so that the largest request can get the largest reply.
+     */
+    boolean reserveReplyBytes(long replyBytes, boolean isWrite, long connectionBytes) {
+        boolean hasWriteLimit = isWrite || usedBytes.get() - connectionBytes <= maxBytes / 16;
+        long limitBytes = replyBytes <= LARGE_BYTES ? maxBytes : hasWriteLimit ? maxBytes / 4 * 3 : maxBytes / 2;
         for (long before = usedBytes.get(); before + replyBytes <= limitBytes; before = usedBytes.get()) {
             if (usedBytes.compareAndSet(before, before + replyBytes)) {
                 return true;

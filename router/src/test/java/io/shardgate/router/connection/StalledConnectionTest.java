@@ -128,6 +128,19 @@ class StalledConnectionTest {
         assertThat(client.takeOutput()).isEqualTo(OK.repeat(30));
     }
 
+    @Test
+    void runsOnlyTheWritesAmongTheUnparsedCallsOfClosedConnection() {
+        client.sendCommands("MULTIPLEX");
+        client.queueCommands("CALL 1 -1 0  GET b", "CALL 2 -1 0 order-1 SET b 1");
+        client.connection.handleClose();
+        client.parseQueuedCommands();
+        var write = fixture.takeOnlyRequest();
+        assertThat(formatCommand(write)).isEqualTo("SET b 1");
+        client.connection.endInput();
+        fixture.sendReply(write, OK, 1);
+        assertThat(client.isClosed).isTrue();
+    }
+
     private void closeAfterMillis(long delayMillis) {
         fixture.environment.advanceMillis(delayMillis);
         client.connection.handleClientShutdown();

@@ -174,7 +174,7 @@ class RespServerTest {
         Socket client = connectClient();
         writeText(client, ECHO_REQUEST.substring(0, 90_000));
         while (client.getInputStream().available() == 0) {
-            assertThat(server.getBudget().reserveReplyBytes(1L << 30, false)).isFalse();
+            assertThat(server.getBudget().reserveReplyBytes(1L << 30, false, 0)).isFalse();
             Thread.sleep(1);
         }
         writeText(client, ECHO_REQUEST.substring(90_000) + "QUIT\r\n");

@@ -29,12 +29,14 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A server with two event loops, whose coordinator accepts connections and never answers. */
 final class ServerFixture implements AutoCloseable {
     private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
 
     final RespServer server;
+    final AtomicInteger answeredWriteCount = new AtomicInteger();
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final List<Socket> clients = new ArrayList<>();
@@ -69,6 +71,7 @@ final class ServerFixture implements AutoCloseable {
             @Override
             public void handleMessage(Peer sender, Message message) {
                 if (message instanceof DataRequest request) {
+                    answeredWriteCount.addAndGet(request.requestId() == null ? 0 : 1);
                     sender.sendMessage(new DataReply(request.callId(), reply, 1, false, RouterFixture.HINTS));
                 }
             }

@@ -63,6 +63,17 @@ class ServerMemoryTest {
     }
 
     @Test
+    void answersALoneReadWhoseRequestAndReplyExceedTheLimitOfReads() throws IOException {
+        startServer(10, null);
+        byte[] reply =
+                new RespWriter().writeBulkString(new byte[BUDGET_BYTES / 5 * 2]).takeBytes();
+        fixture.publishReplyingGroup(reply);
+        Socket client = fixture.connectClient();
+        String request = "*251\r\n$4\r\nMGET\r\n" + ("$4000\r\n" + "x".repeat(4_000) + "\r\n").repeat(250);
+        assertThat(sendText(client, request).readLine()).isEqualTo("$" + BUDGET_BYTES / 5 * 2);
+    }
+
+    @Test
     void keepsNoErrorRepliesForARefusedPipeline() throws Exception {
         startServer(10, null);
         Socket client = fixture.connectClient();
