@@ -7,6 +7,6 @@ the preceding `SCAN` had returned, in 96 of 200 rounds.
 
 **Fix.** Such a scan raises a floor of its shard.
 
-**Cost.** During a scan, that event loop's session reads of the shard need a follower that has reached the last page's sequence.
+**Cost.** During a scan, that router's session reads of the shard need a follower that has reached the last page's sequence.
 
 **Test.** `PipelineOrderTest.addsAFloorToAReadThatWasPipelinedBehindAScanOfAllKeys`.

@@ -11,7 +11,8 @@ the pools.
 ## Cause
 
 A stall was a flag of one call, set by that call's own send. A write that had waited anywhere else started without it, and went to a new
-primary that had never stalled. A `CALL` without a request ID was never checked.
+primary that had never stalled. A `CALL` without a request ID was never checked. Nor was a large write that waited on a
+primary whose followers had stalled.
 
 ## Fix
 
@@ -21,6 +22,9 @@ busy connection is not affected. `CallDispatcher` asks the guard before every se
 
 Input pauses at 256 KiB, with the close behind it, so the router reads ahead during a stall. If the read-ahead memory is full, one
 connection at a time may exceed it. A node refuses a plain write that has made no progress for 450 ms in any of its queues.
+
+That alone failed its test: the router resent the write at 457 ms, just before the close, and it could wait another 450 ms. A send therefore carries the
+time already waited, in a field that earlier releases skip, and after a stall a node keeps a write that it has not begun for only 50 ms.
 
 A write's own age was rejected as the test, because it would drop the end of a long pipeline without any stall.
 

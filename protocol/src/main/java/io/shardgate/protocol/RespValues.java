@@ -67,6 +67,7 @@ public final class RespValues {
         return elements;
     }
 
+    @SuppressWarnings("ByteBufferBackingArray")
     public static byte[] joinArray(List<byte[]> elements) {
         ByteBuffer output = allocateArray(
                 elements.size(),
@@ -79,6 +80,7 @@ public final class RespValues {
      * Returns an array with all elements of {@code arrays}. For each index of the result, {@code arraySelector} returns the index of
      * the array whose next element goes there.
      */
+    @SuppressWarnings("ByteBufferBackingArray")
     public static byte[] interleaveArrays(List<byte[]> arrays, IntUnaryOperator arraySelector) {
         int[] offsets = new int[arrays.size()];
         int elementCount = 0;

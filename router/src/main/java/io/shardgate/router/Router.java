@@ -64,19 +64,18 @@ public final class Router implements StateMachine {
     private final PoolRefresher poolRefresher;
     private final TrafficReporter trafficReporter;
     private final StallDetector stallDetector;
-    private final ErrorFloors errorFloors;
     private final PipelineWindow pipelineWindow = new PipelineWindow();
-    private final SequenceFloors sequenceFloors = new SequenceFloors();
+    private final SequenceFloors sequenceFloors;
     private boolean isIgnoringMapUpdates;
     private boolean hasLoggedForeignCluster;
 
     public Router(Environment environment, RouterSettings settings) {
-        this(environment, settings, new ErrorFloors());
+        this(environment, settings, new SequenceFloors());
     }
 
-    /** The routers of one process share {@code errorFloors}. */
-    public Router(Environment environment, RouterSettings settings, ErrorFloors errorFloors) {
-        this.errorFloors = errorFloors;
+    /** The routers of one process share {@code sequenceFloors}. */
+    public Router(Environment environment, RouterSettings settings, SequenceFloors sequenceFloors) {
+        this.sequenceFloors = sequenceFloors;
         this.environment = environment;
         this.settings = settings;
         stallDetector = new StallDetector(environment);
@@ -156,10 +155,6 @@ public final class Router implements StateMachine {
 
     public ReplySizeEstimator getReplySizes() {
         return dispatcher.getReplySizes();
-    }
-
-    public ErrorFloors getErrorFloors() {
-        return errorFloors;
     }
 
     public SequenceFloors getSequenceFloors() {

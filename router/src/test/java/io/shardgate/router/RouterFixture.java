@@ -61,13 +61,18 @@ public final class RouterFixture {
     }
 
     public RouterFixture(RouterSettings settings) {
-        this(settings, INITIAL_MAP);
+        this(settings, INITIAL_MAP, new SequenceFloors());
     }
 
-    private RouterFixture(RouterSettings settings, MapUpdate map) {
-        router = new Router(environment, settings);
+    private RouterFixture(RouterSettings settings, MapUpdate map, SequenceFloors floors) {
+        router = new Router(environment, settings, floors);
         router.handleStart();
         deliverMessage("c0", map);
+    }
+
+    /** Returns a fixture for another event loop of the same process. */
+    public RouterFixture createSibling() {
+        return new RouterFixture(router.getSettings(), INITIAL_MAP, router.getSequenceFloors());
     }
 
     /** Returns a fixture whose shards are all on group 0. */
@@ -78,7 +83,8 @@ public final class RouterFixture {
         return new RouterFixture(
                 RouterSettings.createDefault(COORDINATORS),
                 new MapUpdate(
-                        CLUSTER_ID, shardCount, 5, 0, 10, shards, INITIAL_MAP.groups(), List.of(), PoolCatalog.EMPTY));
+                        CLUSTER_ID, shardCount, 5, 0, 10, shards, INITIAL_MAP.groups(), List.of(), PoolCatalog.EMPTY),
+                new SequenceFloors());
     }
 
     public static GroupRoute createRoute(int groupId, long term, String primary, String sync, String async) {

@@ -2,9 +2,9 @@ package io.shardgate.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shardgate.router.ErrorFloors;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterHeartbeats;
+import io.shardgate.router.SequenceFloors;
 import io.shardgate.router.server.RespServer;
 import io.shardgate.router.server.RespServerSettings;
 import io.shardgate.router.server.RouterLoop;
@@ -49,7 +49,7 @@ public final class RouterProcess extends ServerProcess {
     @Override
     void startComponents(HttpServer httpServer) {
         List<RouterLoop> loops = new ArrayList<>();
-        ErrorFloors errorFloors = new ErrorFloors();
+        SequenceFloors floors = new SequenceFloors();
         for (int index = 0; index < settings.eventLoopCount(); index++) {
             String name = "router-" + index;
             NettyEnvironment environment = settings.eventLoopCount() == 1
@@ -57,7 +57,7 @@ public final class RouterProcess extends ServerProcess {
                     : createEnvironment(name, Service.STORAGE, "event_loop", name);
             environment.prioritizeThreads();
             Router router = environment.startStateMachine(
-                    () -> new Router(environment, settings.createRouterSettings(), errorFloors));
+                    () -> new Router(environment, settings.createRouterSettings(), floors));
             loops.add(new RouterLoop(environment, router));
         }
         respServer = addResource(

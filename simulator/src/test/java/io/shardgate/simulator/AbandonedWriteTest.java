@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
@@ -118,6 +119,22 @@ class AbandonedWriteTest {
         scenario.runForMillis(50);
         delay.endFault();
         assertThat(readSettledValue()).isEqualTo(expectedValue);
+    }
+
+    @Test
+    void dropsALargeWriteThatWaitedOnThePrimaryWhileNothingCommitted() {
+        Fault commitDelay = scenario.network.holdMessages(Scenario.hasType(Ack.class));
+        String largeValue = "x".repeat(40_000);
+        for (int index = 0; index < 70; index++) {
+            RouterConnection.sendSingleCommand(firstRouter, List.of("SET", "save-" + index, largeValue), _ -> {});
+        }
+        scenario.runForMillis(10);
+        connection.sendCommand(List.of("HSET", "inventory", "sword", "1", "log", largeValue), replies::add);
+        scenario.runForMillis(500);
+        connection.closeConnection();
+        scenario.runForMillis(20);
+        commitDelay.endFault();
+        assertThat(readSettledValue()).isEqualTo("0");
     }
 
     /** The router must run this write: it sees the same input as from a client that writes and closes without waiting. */

@@ -22,6 +22,7 @@ public sealed interface DataMessage extends Message {
      * @param timeoutMillis for how long after its arrival anyone waits for the request, or 0 without a limit
      * @param requestTimeoutMillis the router's {@code --request-timeout} for a read, or 0. It limits the read's execution
      * @param watchAgeMillis the time since the first {@code WATCH} of a transaction, or 0 without one
+     * @param waitedMillis for how long a plain write has already waited, up to the time of a stall
      */
     @Tag(1)
     record DataRequest(
@@ -40,9 +41,10 @@ public sealed interface DataMessage extends Message {
             @Tag(13) int flowId,
             @Tag(14) int timeoutMillis,
             @Tag(15) int requestTimeoutMillis,
-            @Tag(16) long watchAgeMillis)
+            @Tag(16) long watchAgeMillis,
+            @Tag(17) long waitedMillis)
             implements DataMessage {
-        /** Creates a request without the router's request timeout and without watched keys. */
+        /** Creates a request without the router's request timeout, watched keys or an earlier wait. */
         public DataRequest(
                 long callId,
                 long clusterId,
@@ -73,6 +75,7 @@ public sealed interface DataMessage extends Message {
                     isPlainWrite,
                     flowId,
                     timeoutMillis,
+                    0,
                     0,
                     0);
         }

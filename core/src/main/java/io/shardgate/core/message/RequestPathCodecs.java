@@ -126,6 +126,7 @@ final class RequestPathCodecs {
         writeLong(output, 14, request.timeoutMillis());
         writeLong(output, 15, request.requestTimeoutMillis());
         writeHighTagLong(output, 16, request.watchAgeMillis());
+        writeHighTagLong(output, 17, request.waitedMillis());
         writeEnd(output, DATA_REQUEST);
     }
 
@@ -146,7 +147,8 @@ final class RequestPathCodecs {
                 readInt(input, 13),
                 readInt(input, 14),
                 readInt(input, 15),
-                readHighTagLong(input, 16));
+                readHighTagLong(input, 16),
+                readHighTagLong(input, 17));
     }
 
     private static void writeReply(ByteBuf output, DataReply reply) {

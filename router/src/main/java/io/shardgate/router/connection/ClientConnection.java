@@ -9,7 +9,6 @@ import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.UnknownPoolException;
 import io.shardgate.router.PoolRefresher;
 import io.shardgate.router.Router;
-import io.shardgate.router.SequenceFloors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -56,16 +55,12 @@ public final class ClientConnection {
     }
 
     /**
-     * Returns a function that continues this connection on another router, and runs on that router's thread. The connection
+     * Returns a function that continues this connection on another router of its process, and runs on that router's thread. The connection
      * must be idle and not multiplexed, and is not used again.
      */
     public BiFunction<Router, ClientChannel, ClientConnection> prepareSuccessor() {
-        SequenceFloors floors = new SequenceFloors();
-        floors.addFloors(router.getSequenceFloors());
         return (newRouter, newChannel) -> {
-            newRouter.getSequenceFloors().addFloors(floors);
             ClientConnection successor = new ClientConnection(newRouter, newChannel, state);
-            successor.dataCommands.requireFloors();
             successor.transaction.inheritTransaction(transaction);
             return successor;
         };

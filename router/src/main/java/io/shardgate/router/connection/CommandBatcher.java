@@ -115,9 +115,7 @@ final class CommandBatcher {
                 pipeline.completeCommand(
                         pending,
                         prefix,
-                        reply[0] == '-'
-                                ? SessionReplies.completeError(router, pending, shardId, result, reply)
-                                : reply);
+                        reply[0] == '-' ? SessionReplies.appendToken(session, shardId, result, reply) : reply);
             }
         });
     }

@@ -117,6 +117,7 @@ final class CommandPipeline {
         if (wasIdle) {
             addedCount = 0;
             hasPlainWrite = false;
+            failures.recordPipelineStart();
             stallGuard.recordPipelineStart();
         }
     }
@@ -143,6 +144,7 @@ final class CommandPipeline {
         command.bufferedBytes = requestBytes;
         command.windowBytes = requestBytes + (command.isWrite ? 0 : memory.getEstimatedReplyBytes());
         command.isFirstInPipeline = addedCount++ == 0;
+        failures.recordCommand(command);
         command.hasFailed = failures.isRefused(command);
         hasPlainWrite |= command.isPlainWrite();
         memory.addBytes(requestBytes);

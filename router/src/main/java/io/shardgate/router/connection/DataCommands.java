@@ -37,16 +37,14 @@ final class DataCommands {
     private final SequenceFloors floors;
     private final CommandBatcher batcher;
 
-    /** Until a command has completed, no read has to follow one. */
-    private boolean needsFloors;
-
     DataCommands(Router router, CommandPipeline pipeline, ConnectionMemory memory, ClientState client) {
         this.client = client;
         this.router = router;
         this.pipeline = pipeline;
         this.memory = memory;
         floors = router.getSequenceFloors();
-        batcher = new CommandBatcher(router, pipeline, memory, client, (result, slot) -> recordFloor(slot, result));
+        batcher = new CommandBatcher(
+                router, pipeline, memory, client, (result, slot) -> floors.recordResult(slot, result));
     }
 
     /** Throws {@code TRYAGAIN} unless the router has a shard map. */
@@ -121,10 +119,9 @@ final class DataCommands {
                                 ? FAILED_WATCH
                                 : memory.admitResult(received, part.command().isWrite());
                 for (int slot : slots) {
-                    recordFloor(slot, result);
+                    floors.recordResult(slot, result);
                 }
                 if (slots.length == 0) {
-                    requireFloors();
                     floors.raiseShardFloor(part.shardId(), result.sequence());
                 }
                 collector.addResult(partIndex, result);
@@ -132,22 +129,12 @@ final class DataCommands {
         }
     }
 
-    void requireFloors() {
-        needsFloors = true;
-    }
-
     private long computeFloor(int shardId, int[] slots) {
-        long floorSequence = needsFloors ? floors.getShardFloor(shardId) : NO_SEQUENCE;
+        long floorSequence = floors.getShardFloor(shardId);
         for (int slot : slots) {
-            floorSequence = Math.max(floorSequence, router.getErrorFloors().getFloor(slot));
-            floorSequence = Math.max(floorSequence, needsFloors ? floors.getFloor(slot) : NO_SEQUENCE);
+            floorSequence = Math.max(floorSequence, floors.getFloor(slot));
         }
         return floorSequence;
-    }
-
-    private void recordFloor(int slot, CallResult result) {
-        requireFloors();
-        floors.recordResult(slot, result);
     }
 
     private void addCommand(DataCommand command, @Nullable SessionOptions session, boolean isResp3) {
@@ -218,8 +205,8 @@ final class DataCommands {
 
         void addResult(int partIndex, CallResult result) {
             if (error == null && result.isError()) {
-                error = SessionReplies.completeError(
-                        router, pending, parts.get(partIndex).shardId(), result, result.reply());
+                error = SessionReplies.appendToken(
+                        pending.session, parts.get(partIndex).shardId(), result, result.reply());
             } else if (error == null
                     && results.length > 1
                     && replyBytes + result.reply().length > Limits.MAX_REPLY_BYTES) {

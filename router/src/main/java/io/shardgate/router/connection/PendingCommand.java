@@ -56,6 +56,9 @@ final class PendingCommand {
     /** Whether the command arrived on an idle connection. */
     boolean isFirstInPipeline;
 
+    /** Whether this is a write that a resent pipeline would apply again, or whose effect its earlier reads would then see. */
+    boolean isUnsafeToResend;
+
     /** The number of earlier commands that must complete before this one starts. */
     int predecessorCount;
 

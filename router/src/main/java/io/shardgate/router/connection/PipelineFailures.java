@@ -27,13 +27,17 @@ final class PipelineFailures {
     /** This is enough to refuse the rest of a client library's pipeline, and spares most of a bulk load. */
     private static final long GROUP_REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** Slots share this many bits. A collision only treats a write like a plain one. */
+    private static final int READ_SLOT_BIT_COUNT = 1_024;
+
     private final Router router;
     private final ClientChannel channel;
     private final Set<Integer> refusedGroupIds = new HashSet<>();
+    private final BitSet readSlotBits = new BitSet();
     private long groupRefusalEndNanos;
     private @Nullable BitSet refusedSlots;
     private boolean areAllSlotsRefused;
-    private boolean arePlainWritesRefused;
+    private boolean areUnsafeWritesRefused;
 
     PipelineFailures(Router router, ClientChannel channel) {
         this.router = router;
@@ -78,7 +82,27 @@ final class PipelineFailures {
         refusedSlots = null;
         areAllSlotsRefused = false;
         refusedGroupIds.clear();
-        arePlainWritesRefused = false;
+        areUnsafeWritesRefused = false;
+    }
+
+    /** Reports input on an idle connection. */
+    void recordPipelineStart() {
+        readSlotBits.clear();
+    }
+
+    /** Sets {@link PendingCommand#isUnsafeToResend} for the pipeline's next command. */
+    void recordCommand(PendingCommand command) {
+        command.isUnsafeToResend = command.isPlainWrite();
+        if (command.slots.length == 0) {
+            readSlotBits.set(0, READ_SLOT_BIT_COUNT);
+        }
+        for (int slot : command.slots) {
+            if (command.isWrite) {
+                command.isUnsafeToResend |= readSlotBits.get(slot % READ_SLOT_BIT_COUNT);
+            } else {
+                readSlotBits.set(slot % READ_SLOT_BIT_COUNT);
+            }
+        }
     }
 
     boolean isRefused(PendingCommand command) {
@@ -87,20 +111,20 @@ final class PipelineFailures {
                 return true;
             }
         }
-        return arePlainWritesRefused && command.isPlainWrite();
+        return areUnsafeWritesRefused && command.isUnsafeToResend;
     }
 
     /**
      * Returns the reply to send for the first command of a pipeline. go-redis resends the whole pipeline if that reply is
-     * {@code TRYAGAIN}. So either none of the pipeline's plain writes runs, or the error becomes {@code TIMEOUT}.
+     * {@code TRYAGAIN}. So either no write runs that is unsafe to resend, or the error becomes {@code TIMEOUT}.
      */
     byte[] preventResend(PendingCommand first, byte[] reply, Collection<PendingCommand> laterCommands) {
         if (!RespValues.hasPrefix(reply, TRYAGAIN_PREFIX)) {
             return reply;
         }
         boolean mayHaveUnknownWrites = first.isWrite ? channel.hasUnparsedInput() : channel.isInputPaused();
-        if (!mayHaveUnknownWrites && laterCommands.stream().noneMatch(PipelineFailures::mayBeAppliedPlainWrite)) {
-            arePlainWritesRefused = true;
+        if (!mayHaveUnknownWrites && laterCommands.stream().noneMatch(PipelineFailures::mayBeAppliedUnsafeWrite)) {
+            areUnsafeWritesRefused = true;
             return reply;
         }
         String reason =
@@ -109,8 +133,8 @@ final class PipelineFailures {
                 "TIMEOUT this command was not executed, but later writes of its pipeline may have been: " + reason);
     }
 
-    private static boolean mayBeAppliedPlainWrite(PendingCommand command) {
-        return command.isPlainWrite()
+    private static boolean mayBeAppliedUnsafeWrite(PendingCommand command) {
+        return command.isUnsafeToResend
                 && (command.reply == null
                         || (command.isSubmitted && !RespValues.hasPrefix(command.reply, TRYAGAIN_PREFIX)));
     }

@@ -4,10 +4,10 @@ import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.SessionToken;
-import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the new session token to the reply of a {@code SESSION} command. */
 final class SessionReplies {
@@ -26,20 +26,11 @@ final class SessionReplies {
                 .toByteArray();
     }
 
-    /**
-     * A node's {@code error} may reveal a state that the session's token does not cover. Returns it with the new token, and
-     * records that state for a client that keeps the old one.
-     */
-    static byte[] completeError(Router router, PendingCommand command, int shardId, CallResult result, byte[] error) {
-        SessionOptions session = command.session;
+    /** Appends the session's new token to a node's {@code error}, which may reveal a state that the old token does not cover. */
+    static byte[] appendToken(@Nullable SessionOptions session, int shardId, CallResult result, byte[] error) {
         long entry = session == null ? NO_SEQUENCE : session.token().getSequence(shardId);
         if (session == null || entry == NO_SEQUENCE || result.computeTokenEntry(entry) <= entry) {
             return error;
-        }
-        for (int slot : command.slots) {
-            if (router.getPools().getShardId(slot) == shardId) {
-                router.getErrorFloors().raiseFloor(slot, result.sequence());
-            }
         }
         SessionToken token = session.token().raiseEntry(shardId, result.computeTokenEntry(entry));
         return new RespWriter()

@@ -90,8 +90,12 @@ final class StallGuard implements StallObserver {
         if (shouldDelayWrites()) {
             return Decision.WAIT;
         }
-        boolean hasWaitedThroughStall = remainingCheckCount > 0 || inputOffset <= stalledInputOffset;
-        return hasWaitedThroughStall && isClientClosed ? Decision.REFUSE : Decision.RUN;
+        return isClientClosed && hasWaitedThroughStall(inputOffset) ? Decision.REFUSE : Decision.RUN;
+    }
+
+    @Override
+    public boolean hasWaitedThroughStall(long inputOffset) {
+        return remainingCheckCount > 0 || inputOffset <= stalledInputOffset;
     }
 
     /** Returns whether {@link #checkWrite} would return {@link Decision#WAIT}. */

@@ -216,7 +216,8 @@ final class TransactionCommands {
         List<Watch> watches = new ArrayList<>();
         for (WatchedKey watchedKey : queued.watchedKeys) {
             if (watchedKey.sequence == NO_SEQUENCE) {
-                pipeline.completeCommand(pending, null, abortReply);
+                // Null would be silent for the next user of a pooled connection, who has watched nothing.
+                pipeline.completeCommand(pending, null, RespWriter.encodeError(ABORT_ERROR));
                 return;
             }
             watches.add(new Watch(watchedKey.key, watchedKey.sequence));

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.admission.TrafficClass;
@@ -249,7 +250,17 @@ public final class CallDispatcher {
                 call.flowId,
                 computeTimeoutMillis(call, nowNanos),
                 call.isWrite ? 0 : Math.clamp(settings.requestTimeoutMillis(), 1, Integer.MAX_VALUE),
-                computeWatchAgeMillis(request, nowNanos)));
+                computeWatchAgeMillis(request, nowNanos),
+                computeWaitedMillis(call, nowNanos)));
+    }
+
+    private static long computeWaitedMillis(RoutedRequest call, long nowNanos) {
+        RequestOrigin origin = call.request.origin();
+        if (origin == null || !origin.isPlainWrite()) {
+            return 0;
+        }
+        boolean hasStalled = origin.stallObserver().hasWaitedThroughStall(origin.inputOffset());
+        return TimeUnit.NANOSECONDS.toMillis(hasStalled ? StallDetector.MIN_STALL_NANOS : nowNanos - call.startNanos);
     }
 
     private static long computeWatchAgeMillis(ShardRequest request, long nowNanos) {

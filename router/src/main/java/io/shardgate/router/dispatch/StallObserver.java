@@ -20,6 +20,9 @@ public interface StallObserver {
         }
     }
 
-    /** Decides about the plain write that ends at {@code inputOffset} of the connection's input. */
+    /** Returns whether a stall has delayed the request that ends at {@code inputOffset} of the connection's input. */
+    boolean hasWaitedThroughStall(long inputOffset);
+
+    /** Decides about the plain write that ends at {@code inputOffset}. */
     Decision checkWrite(long inputOffset);
 }

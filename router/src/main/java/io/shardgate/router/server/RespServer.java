@@ -17,7 +17,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Serves RESP clients on one port. Connections are spread round-robin over the event loops. An idle one may migrate
@@ -29,12 +28,8 @@ public final class RespServer implements AutoCloseable {
 
     private static final long SCALING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** Each migration copies the floors of every slot, which takes tens of microseconds. */
-    private static final int MAX_MIGRATIONS_PER_INTERVAL = 128;
-
     private final List<RouterLoop> loops;
     private final LoopScaler scaler;
-    private final AtomicInteger migrationCount = new AtomicInteger();
     private final RespServerSettings settings;
     private final ClientRegistry registry;
     private final MemoryBudget budget;
@@ -107,17 +102,11 @@ public final class RespServer implements AutoCloseable {
         return loops.get(Math.floorMod(clientId, isSequential ? scaler.getActiveLoopCount() : loops.size()));
     }
 
-    /** Returns false once the migrations of this scaling interval have reached their limit. Callable from any thread. */
-    boolean admitMigration() {
-        return migrationCount.incrementAndGet() <= MAX_MIGRATIONS_PER_INTERVAL;
-    }
-
     boolean hasInactiveLoops() {
         return scaler.getActiveLoopCount() < loops.size();
     }
 
     private void scaleLoops() {
-        migrationCount.set(0);
         scaler.updateLoopCount(
                 loops.stream()
                         .mapToDouble(loop -> loop.environment().getUtilization())

@@ -188,7 +188,9 @@ class ClientConnectionTest {
         client.sendCommands("WATCH b", "MULTI", "INCR b", "EXEC");
         fixture.environment.advanceMillis(1_500);
         assertThat(fixture.takeRequests()).allMatch(request -> request.message().requestId() == null);
-        assertThat(client.takeOutput()).startsWith("-TRYAGAIN").endsWith("*-1\r\n");
+        assertThat(client.takeOutput())
+                .startsWith("-TRYAGAIN")
+                .endsWith("-" + TransactionCommands.ABORT_ERROR + "\r\n");
     }
 
     @Test

@@ -40,6 +40,15 @@ class PipelineFailureTest {
     }
 
     @Test
+    void doesNotBeginWithTryAgainIfAResentReadWouldSeeALaterWrite() {
+        client.sendCommands("GET b", "GET a", "SESSION NEW REQID claim-1 DEL a");
+        fixture.sendReply(fixture.takeRequests().getLast(), "$5\r\nsword\r\n", 1);
+        fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 2);
+        fixture.environment.advanceMillis(1_500);
+        assertThat(client.takeOutput()).startsWith("-TIMEOUT").contains("sword").endsWith(":1\r\n");
+    }
+
+    @Test
     void refusesTheUnparsedPlainWritesAfterALeadingTryAgain() {
         client.queueCommands(Collections.nCopies(100, "HGET b gold").toArray(String[]::new));
         client.queueCommands("HINCRBY a gold -100");

@@ -13,6 +13,9 @@ final class RequestAges {
     /** Allows for monotonic clocks whose rates differ by 0.1%. */
     private static final int CLOCK_RATE_DIVISOR = 1_000;
 
+    /** A write that has waited through a stall may wait this long again, before its router has to check for a close. */
+    private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final Environment environment;
     private final StallDetector stallDetector;
     private final Map<Peer, TransitDelay> transitDelaysByRouter = new HashMap<>();
@@ -42,8 +45,10 @@ final class RequestAges {
 
     /** Returns whether the client of the write {@code call} may have left since its router last checked. */
     boolean hasStalled(StorageRequest call, long nowNanos) {
+        long waitedNanos = call.hasBegun ? 0 : TimeUnit.MILLISECONDS.toNanos(call.request.waitedMillis());
+        long maxIdleNanos = Math.max(MIN_IDLE_NANOS, StallDetector.MIN_STALL_NANOS - waitedNanos);
         return call.hasStalledInTransit
-                || call.measureIdleNanos(nowNanos) >= StallDetector.MIN_STALL_NANOS
+                || call.measureIdleNanos(nowNanos) >= maxIdleNanos
                 || stallDetector.mayPrecedeStall(call.readNanos, nowNanos);
     }
 

@@ -22,6 +22,9 @@ public final class StorageRequest {
     /** When the request arrived, or a write last finished a step. */
     private long progressNanos;
 
+    /** Whether the write has finished a step. */
+    boolean hasBegun;
+
     /** See {@link TransitDelay}. */
     boolean hasStalledInTransit;
 
@@ -72,6 +75,7 @@ public final class StorageRequest {
      * takes longer than one timeout would otherwise never complete.
      */
     void recordProgress(long nowNanos) {
+        hasBegun = true;
         progressNanos = nowNanos;
     }
 
