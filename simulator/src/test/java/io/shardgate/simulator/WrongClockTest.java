@@ -8,6 +8,7 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,37 @@ class WrongClockTest {
         scenario.runForMillis(11 * MINUTE_MILLIS);
 
         assertThat(sendIncrement(oldId)).startsWith("REQIDEXPIRED ").contains("watermark");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void oneMemberThatIsBehindLetsNoExpiredIdExecute(int memberIndex) {
+        scenario.runForMillis(11 * MINUTE_MILLIS);
+        members.get(memberIndex).setClockOffsetMillis(-31 * DAY_MILLIS);
+        for (long delayMillis : new long[] {5_000, 11 * MINUTE_MILLIS}) {
+            scenario.runForMillis(delayMillis);
+
+            assertThat(sendIncrement(createRequestId(-DAY_MILLIS + 10 * delayMillis)))
+                    .startsWith("REQIDEXPIRED ");
+            assertIncrements(createRequestId(0));
+        }
+    }
+
+    /** The group cannot distinguish this from {@link #startOfAllMembersAndTheRouterWithOneWrongTimeBlocksNoWrite}. */
+    @Test
+    @ExpectedFailure("an unused ID that expired during the downtime")
+    void idThatExpiresWhileTheGroupIsDownIsRefused() {
+        assertIncrements(createRequestId(0));
+        String requestId = createRequestId(0);
+        members.forEach(Host::killProcess);
+        scenario.runForMillis(70 * MINUTE_MILLIS);
+        members.forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+        scenario.cluster.waitUntilHealthy();
+
+        assertThat(sendIncrement(requestId))
+                .as("an unused ID that expired during the downtime")
+                .startsWith("REQIDEXPIRED ");
     }
 
     @Test

@@ -33,7 +33,8 @@ final class RequestIdClock {
         }
         return new TimeBounds(
                 group.timeMillis(),
-                Math.min(group.earliestMillis(), routerMillis),
+                // A time that suffices to free an ID's record also suffices to refuse the ID.
+                Math.min(Math.max(group.earliestMillis(), group.confirmedMillis()), routerMillis),
                 group.isAgreed() ? group.timeMillis() : Math.max(group.latestMillis(), routerMillis),
                 group.isAgreed(),
                 // A lone clock may be wrong, so it expires only the IDs that the shard already knew to be too old.
