@@ -23,8 +23,8 @@ public interface FormerLayout {
 
     byte @Nullable [] findField(RowBuffer rows, byte[] key, byte[] name);
 
-    /** Returns whether the field existed. */
-    boolean removeField(RowBuffer rows, byte[] key, byte[] name);
+    /** Returns whether the field existed. With {@code isReplaced}, the caller has put it into a page. */
+    boolean removeField(RowBuffer rows, byte[] key, byte[] name, boolean isReplaced);
 
     /** Visits the fields from {@code firstPosition} on in scan order, until {@code visitor} returns false. */
     void scanFields(RowBuffer rows, byte[] key, long firstPosition, FieldVisitor visitor);

@@ -79,7 +79,8 @@ final class PagedFields {
     /** Sets the field {@code name}, or deletes it if {@code value} is null. Returns whether it existed. */
     boolean replaceValue(byte[] name, byte @Nullable [] value) {
         boolean hasExisted = (value != null || objectId != null) && replaceInPage(name, value);
-        hasExisted = hasExisted || (hasFormerRows && keyspace.getFormerLayout().removeField(rows, entry.key(), name));
+        hasExisted = hasExisted
+                || (hasFormerRows && keyspace.getFormerLayout().removeField(rows, entry.key(), name, value != null));
         fieldCount += (value == null ? 0 : 1) - (hasExisted ? 1 : 0);
         return hasExisted;
     }

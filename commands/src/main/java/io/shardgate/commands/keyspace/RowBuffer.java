@@ -131,6 +131,11 @@ public final class RowBuffer implements RecordReader {
         budget.checkReplySize(0);
     }
 
+    /** Deletes the former row of a field without charging the budget, which counts the field's new value. */
+    public void deleteReplacedRow(byte[] key) {
+        addChange(RowChange.createChange(key, null), -((long) Limits.ROW_OVERHEAD_BYTES + key.length), true);
+    }
+
     /**
      * Adds a change of a hash's head or page. The row's earlier changes stay in the entry, because they tell which fields the
      * write has set.

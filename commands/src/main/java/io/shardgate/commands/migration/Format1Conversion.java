@@ -11,12 +11,16 @@ import io.shardgate.commands.keyspace.StoredString;
 import io.shardgate.core.row.Field;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowChange;
+import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class Format1Conversion {
     /** What converting a key or a field costs in addition to its bytes. */
     private static final int ROW_COST_BYTES = 64;
+
+    /** A hash tag with fewer permanent records is scanned again for each of its keys. */
+    private static final int MIN_REMEMBERED_RECORD_COUNT = 16;
     /** The rows that only format 1 used: its list of unreferenced chunks, and the sequence of its speculative object IDs. */
     private static final List<byte[]> OBSOLETE_KEYS = List.of(new byte[] {'S'}, new byte[] {'O'});
 
@@ -35,12 +42,13 @@ public final class Format1Conversion {
      *
      * @param requestId the first permanent request ID of the key at {@code headKey} that may lack its hash tag
      * @param fieldPosition the first position at which that key may have a former field
+     * @param finishedTags the hash tags of the last visited slot that have many permanent records, all of them converted
      */
-    public record Cursor(byte[] headKey, byte[] requestId, long fieldPosition) {
-        public static final Cursor START = createAtKey(RowTables.createStartKey(RowTables.FORMAT_1_HEADS));
+    public record Cursor(byte[] headKey, byte[] requestId, long fieldPosition, Set<RowKey> finishedTags) {
+        public static final Cursor START = createAtKey(RowTables.createStartKey(RowTables.FORMAT_1_HEADS), Set.of());
 
-        private static Cursor createAtKey(byte[] headKey) {
-            return new Cursor(headKey, new byte[0], 0);
+        private static Cursor createAtKey(byte[] headKey, Set<RowKey> finishedTags) {
+            return new Cursor(headKey, new byte[0], 0, finishedTags);
         }
     }
 
@@ -55,6 +63,7 @@ public final class Format1Conversion {
     private final Format1Layout layout = new Format1Layout();
     private final Keyspace keyspace;
     private long remainingBytes;
+    private Set<RowKey> finishedTags = Set.of();
 
     private Format1Conversion(RecordReader reader, LayoutLimits limits, int maxBytes) {
         // A stored reply alone may reach the limit of a write, so only maxBytes bounds the changes.
@@ -70,6 +79,7 @@ public final class Format1Conversion {
     }
 
     private Step runStep(Cursor cursor) {
+        finishedTags = cursor.finishedTags();
         List<byte[]> headKeys = listHeadKeys(cursor.headKey());
         if (headKeys.isEmpty()) {
             // Discarding the tables is irreversible, so it does not rely on the cursor.
@@ -83,12 +93,13 @@ public final class Format1Conversion {
         for (; keyCount < headKeys.size() && remainingBytes > 0; keyCount++) {
             byte[] headKey = headKeys.get(keyCount);
             Cursor unfinished = convertKey(
-                    Arrays.equals(headKey, cursor.headKey()) ? cursor : Cursor.createAtKey(headKey), keyCount == 0);
+                    Arrays.equals(headKey, cursor.headKey()) ? cursor : Cursor.createAtKey(headKey, finishedTags),
+                    keyCount == 0);
             if (unfinished != null) {
                 return new Step(rows.collectChanges(), unfinished, keyCount);
             }
         }
-        Cursor next = Cursor.createAtKey(RowTables.createSuccessor(headKeys.get(keyCount - 1)));
+        Cursor next = Cursor.createAtKey(RowTables.createSuccessor(headKeys.get(keyCount - 1)), finishedTags);
         return new Step(rows.collectChanges(), next, keyCount);
     }
 
@@ -107,7 +118,7 @@ public final class Format1Conversion {
         byte[] key = Format1Head.copyKeyName(cursor.headKey());
         byte[] nextRequestId = addHashTagToRecords(Slots.getHashTag(key), cursor.requestId());
         if (nextRequestId != null) {
-            return new Cursor(cursor.headKey(), nextRequestId, cursor.fieldPosition());
+            return new Cursor(cursor.headKey(), nextRequestId, cursor.fieldPosition(), finishedTags);
         }
         KeyEntry entry = keyspace.loadKey(key);
         remainingBytes -= ROW_COST_BYTES + key.length + entry.headRecord().getBodyBytes();
@@ -118,7 +129,7 @@ public final class Format1Conversion {
         } else if (entry.hasFormerRows()) {
             long nextPosition = convertFields(entry, cursor.fieldPosition(), isFirstKey);
             if (nextPosition >= 0) {
-                return new Cursor(cursor.headKey(), cursor.requestId(), nextPosition);
+                return new Cursor(cursor.headKey(), cursor.requestId(), nextPosition, finishedTags);
             }
         }
         rows.deleteRow(cursor.headKey());
@@ -155,22 +166,41 @@ public final class Format1Conversion {
 
     /** Returns the request ID at which to continue, or null if all permanent records of {@code hashTag} now store it. */
     private byte @Nullable [] addHashTagToRecords(byte[] hashTag, byte[] firstRequestId) {
+        if (finishedTags.contains(new RowKey(hashTag))) {
+            return null;
+        }
+        int[] recordCount = {0};
         byte[] endId = new byte[Limits.MAX_REQUEST_ID_BYTES + 1];
         Arrays.fill(endId, (byte) -1);
         List<byte[]> nextIds = new ArrayList<>();
         byte[] fromKey = RequestKeys.createPermanentKey(hashTag, firstRequestId);
         rows.scanRows(fromKey, RequestKeys.createPermanentKey(hashTag, endId), (key, row) -> {
-            if (RequestRecord.hasHashTag(row)) {
-                return true;
-            } else if (remainingBytes <= 0) {
+            if (remainingBytes <= 0) {
                 nextIds.add(Arrays.copyOfRange(key, fromKey.length - firstRequestId.length, key.length));
                 return false;
             }
-            rows.putRow(key, RequestRecord.decodeRow(key, row).encodeRow(key, hashTag));
+            recordCount[0]++;
             remainingBytes -= ROW_COST_BYTES + hashTag.length + row.length;
+            if (!RequestRecord.hasHashTag(row)) {
+                rows.putRow(key, RequestRecord.decodeRow(key, row).encodeRow(key, hashTag));
+            }
             return true;
         });
+        if (nextIds.isEmpty()
+                && (firstRequestId.length > 0
+                        || remainingBytes <= 0
+                        || recordCount[0] >= MIN_REMEMBERED_RECORD_COUNT)) {
+            markTagFinished(hashTag);
+        }
         return nextIds.isEmpty() ? null : nextIds.getFirst();
+    }
+
+    /** The keys are converted in the order of their slots, so the hash tags of other slots do not occur again. */
+    private void markTagFinished(byte[] hashTag) {
+        int slot = Slots.computeTagSlot(hashTag);
+        finishedTags = Stream.concat(finishedTags.stream(), Stream.of(new RowKey(hashTag)))
+                .filter(tag -> Slots.computeTagSlot(tag.bytes()) == slot)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     private void discardFormerTables() {

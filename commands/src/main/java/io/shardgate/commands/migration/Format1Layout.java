@@ -80,13 +80,17 @@ public final class Format1Layout implements FormerLayout {
     }
 
     @Override
-    public boolean removeField(RowBuffer rows, byte[] key, byte[] name) {
+    public boolean removeField(RowBuffer rows, byte[] key, byte[] name, boolean isReplaced) {
         Format1Head head = loadHead(rows, key);
         byte[] fieldKey = createFieldKey(head, name);
         if (rows.findRecord(fieldKey) == null) {
             return false;
         }
-        rows.deleteRow(fieldKey);
+        if (isReplaced) {
+            rows.deleteReplacedRow(fieldKey);
+        } else {
+            rows.deleteRow(fieldKey);
+        }
         findChunkedField(head, name).ifPresent(field -> discardObject(rows, field.objectId()));
         return true;
     }
