@@ -2,7 +2,6 @@ package io.shardgate.core.row;
 
 import io.shardgate.core.row.FieldRows.Fragment;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +44,7 @@ public record FieldRecord(ByteBuffer bytes) {
         int recordBytes = record.bytes.limit();
         return record.bytes.capacity() <= 2L * recordBytes + SMALL_ROW_BYTES
                 ? record
-                : new FieldRecord(ByteBuffer.wrap(Arrays.copyOf(record.bytes.array(), recordBytes)));
+                : new FieldRecord(ByteBuffer.allocate(recordBytes).put(0, record.bytes, 0, recordBytes));
     }
 
     /** Returns the free capacity that {@link #applyFragments} needs. */

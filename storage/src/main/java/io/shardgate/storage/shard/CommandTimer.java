@@ -69,7 +69,7 @@ public final class CommandTimer {
         long cpuNanos = environment.getThreadCpuNanos() - startCpuNanos;
         long timeoutNanos = MILLISECONDS.toNanos(timeoutMillis);
         long remainingNanos = deadlineNanos - nowNanos;
-        if (remainingNanos < timeoutNanos / TRANSFER_TIME_DIVISOR && cpuNanos > timeoutNanos / 3) {
+        if (remainingNanos < timeoutNanos / TRANSFER_TIME_DIVISOR && cpuNanos > timeoutNanos / 2) {
             hasFailedCommand = true;
             throw new TimeLimitExceededException("TOOLARGE the command cannot finish within timeoutMillis="
                     + timeoutMillis + ", and was stopped after cpuMillis=" + NANOSECONDS.toMillis(cpuNanos)
