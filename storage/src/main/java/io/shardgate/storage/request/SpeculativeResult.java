@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param payload the log entry of {@code result} at the sequence after that of {@code view}
  */
 record SpeculativeResult(StoreView view, @Nullable WriteResult result, byte[] payload) {
+    /** Returns whether any other write of the shard outdates this result. */
+    boolean needsWholeShard() {
+        return view.hasScannedHeads() || (result != null && result.dependsOnSequence());
+    }
+
     /** Returns whether executing the write on the appended rows of {@code replica} would have the same outcome. */
     boolean isValidIn(ShardReplica replica) {
         return result != null

@@ -8,6 +8,7 @@ import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.request.WorkerQueues.Permit;
 import io.shardgate.storage.request.WriteLocks.Lock;
@@ -176,10 +177,13 @@ final class WriteOperation {
             view.enablePrefetching(attempt.miss());
         }
         WriteRequest request = call.getWriteRequest();
+        // Every attempt of such a write makes its shard wait, so it must end before the waiting writes time out.
+        long timeoutMillis =
+                result != null && result.needsWholeShard() ? AdmissionLimits.REQUEST_TIMEOUT_NANOS / MILLISECOND : 0;
         CommandTimer timer = new CommandTimer(
                 context.node().environment(),
                 context.node().getNanoTime(),
-                0,
+                timeoutMillis,
                 isExclusive ? Long.MAX_VALUE : permit.sizeClass.maxCpuNanos);
         view.runCommand(
                 isExclusive || attempt.miss() == null ? WorkerLane.WRITE : WorkerLane.READ,

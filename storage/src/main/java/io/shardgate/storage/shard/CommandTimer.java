@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import static io.shardgate.protocol.admission.AdmissionLimits.MAX_QUEUE_WAIT_NANOS;
 import static io.shardgate.protocol.admission.AdmissionLimits.TIME_SLICE_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -25,6 +26,7 @@ public final class CommandTimer {
     private final long timeoutMillis;
     private final long deadlineNanos;
     private final long maxCpuNanos;
+    private long taskStartNanos;
     private long startCpuNanos;
     private long nextCheckNanos;
     private boolean hasFailedCommand;
@@ -51,7 +53,8 @@ public final class CommandTimer {
     /** Runs {@code task}, which calls {@link #checkTime}, on the calling thread. */
     <T> T callTask(Supplier<T> task) {
         startCpuNanos = environment.getThreadCpuNanos();
-        nextCheckNanos = environment.getNanoTime() + TIME_SLICE_NANOS;
+        taskStartNanos = environment.getNanoTime();
+        nextCheckNanos = taskStartNanos + TIME_SLICE_NANOS;
         try {
             return task.get();
         } catch (TimeLimitExceededException e) {
@@ -60,7 +63,8 @@ public final class CommandTimer {
         }
     }
 
-    void checkTime() {
+    /** With {@code isDelayingWrites}, the command expires before the writes that wait for it would time out. */
+    void checkTime(boolean isDelayingWrites) {
         long nowNanos = environment.getNanoTime();
         if (hasFailedCommand || nowNanos - nextCheckNanos < 0) {
             return;
@@ -74,7 +78,7 @@ public final class CommandTimer {
             throw new TimeLimitExceededException("TOOLARGE the command cannot finish within timeoutMillis="
                     + timeoutMillis + ", and was stopped after cpuMillis=" + NANOSECONDS.toMillis(cpuNanos)
                     + "; split the command");
-        } else if (remainingNanos < 0) {
+        } else if (remainingNanos < 0 || (isDelayingWrites && nowNanos - taskStartNanos > MAX_QUEUE_WAIT_NANOS)) {
             throw expireCommand();
         } else if (cpuNanos > maxCpuNanos) {
             throw new ReadLimitExceededException();

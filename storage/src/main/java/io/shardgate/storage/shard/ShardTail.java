@@ -44,6 +44,11 @@ final class ShardTail {
         return appliedWrites;
     }
 
+    /** Returns whether the tails of all replicas together are close to their limit. */
+    boolean isNearlyFull() {
+        return usage.isAbove(0.75);
+    }
+
     long getAppliedBytes() {
         return appliedBytes;
     }

@@ -14,6 +14,9 @@ final class StoreSnapshots {
     static final class Shared {
         final StoreSnapshot rows;
         final long sequence;
+        /** The tail is nearly full, and retains stored writes for the users of this snapshot. */
+        volatile boolean isDelayingWrites;
+
         private int useCount = 1;
 
         private Shared(StoreSnapshot rows) {
@@ -49,6 +52,9 @@ final class StoreSnapshots {
         Shared former = getNewest();
         snapshots.add(new Shared(rows));
         releaseSnapshot(former);
+        if (snapshots.size() > 1 && tail.isNearlyFull()) {
+            snapshots.getFirst().isDelayingWrites = true;
+        }
     }
 
     void releaseSnapshot(Shared snapshot) {

@@ -128,6 +128,10 @@ public final class StoreView implements RecordReader {
         runTask(lane, () -> commandTimer.callTask(task), callback);
     }
 
+    public boolean hasScannedHeads() {
+        return hasScannedHeads;
+    }
+
     public long getReadBytes() {
         return loadedRows.getReadBytes();
     }
@@ -239,7 +243,7 @@ public final class StoreView implements RecordReader {
 
     private void checkTime() {
         if (timer != null) {
-            timer.checkTime();
+            timer.checkTime(snapshot.isDelayingWrites);
         }
     }
 

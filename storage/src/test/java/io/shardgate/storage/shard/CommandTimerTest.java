@@ -15,6 +15,19 @@ class CommandTimerTest {
 
     private long nowNanos;
     private long cpuNanos;
+    private boolean isDelayingWrites;
+
+    @Test
+    void commandThatDelaysWritesExpiresEarly() {
+        CommandTimer timer = createTimer(Long.MAX_VALUE);
+        isDelayingWrites = true;
+
+        assertThatThrownBy(() -> timer.callTask(() -> runSteps(timer, 10)))
+                .isInstanceOf(ReadLimitExceededException.class);
+
+        assertThat(nowNanos).isBetween(MILLISECONDS.toNanos(700), MILLISECONDS.toNanos(800));
+        assertThat(timer.isExpired()).isTrue();
+    }
 
     @Test
     void commandThatComputesForTooLongFailsBeforeItsTimeout() {
@@ -53,7 +66,7 @@ class CommandTimerTest {
         for (int stepIndex = 0; stepIndex < 1_000; stepIndex++) {
             nowNanos += MILLISECONDS.toNanos(10);
             cpuNanos += MILLISECONDS.toNanos(cpuMillisPerStep);
-            timer.checkTime();
+            timer.checkTime(isDelayingWrites);
         }
         return nowNanos;
     }
