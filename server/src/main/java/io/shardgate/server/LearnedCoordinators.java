@@ -51,7 +51,7 @@ public final class LearnedCoordinators {
                 dataDirectory, settings.advertisedAddress().toString(), settings.coordinatorAddresses());
     }
 
-    static LearnedCoordinators locateInDataDirectory(
+    public static LearnedCoordinators locateInDataDirectory(
             Path dataDirectory, String ownAddress, List<String> configuredAddresses) {
         return new LearnedCoordinators(
                 dataDirectory.resolve(FILE_NAME),

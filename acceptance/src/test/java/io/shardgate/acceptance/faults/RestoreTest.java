@@ -116,6 +116,34 @@ class RestoreTest {
         }
     }
 
+    @Test
+    void copyStartsAfterACoordinatorHasLostItsDisk() {
+        try (ClusterFixture original = ClusterFixture.startCluster(1, 1, 1)) {
+            writeValue(original, "saved");
+            original.killNode("coordinator-0");
+            original.deleteNodeData("coordinator-0");
+            original.startNode("coordinator-0");
+            await().atMost(WAIT_TIMEOUT)
+                    .ignoreException(UncheckedIOException.class)
+                    .untilAsserted(() -> original.readPage("coordinator-0", "/ready"));
+            original.runCommand("cluster", "down").assertSuccess();
+
+            try (ClusterFixture copy = original.copyDirectory()) {
+                copy.runCommand(
+                                "cluster",
+                                "up",
+                                "--detach",
+                                "--base-port",
+                                copy.getBasePort(),
+                                "--adopt-coordinators",
+                                "--restored")
+                        .assertSuccess();
+
+                assertThat(readValue(copy)).isEqualTo("saved");
+            }
+        }
+    }
+
     /** Returns the token of the write. */
     private static String writeInSession(ClusterFixture cluster, String value) {
         return (String)

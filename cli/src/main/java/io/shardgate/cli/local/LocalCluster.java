@@ -6,6 +6,7 @@ import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.server.LearnedCoordinators;
 import io.shardgate.server.RecordedCoordinators;
 import io.shardgate.transport.CoordinatorDirectory;
 import io.shardgate.transport.Deadline;
@@ -122,6 +123,9 @@ public final class LocalCluster {
         for (LocalNode node : nodes) {
             if (node.role() != Role.ROUTER) {
                 new RecordedCoordinators(directory.getDataDirectory(node), addresses, null).adoptAddresses();
+                LearnedCoordinators.locateInDataDirectory(
+                                directory.getDataDirectory(node), node.getAddress(), addresses)
+                        .recordAdoption(true);
             }
         }
     }
