@@ -58,6 +58,32 @@ class AbandonedHistoryTest extends BackupFixture {
     }
 
     @Test
+    void forcedRecoveryTakesNoCopyFromALaterMember() {
+        for (int index = 0; index < 10; index++) {
+            writeValue("undone");
+        }
+        StorageHost laterMember = replaceMember();
+        moveShard(1);
+        moveShard(0);
+        runForSeconds(1);
+        stopServers();
+        restoreFiles(backup);
+        startServers();
+        assertHostsChangeNothing(List.of(laterMember));
+        for (StorageHost host : cluster.getGroupHosts(0).subList(0, 2)) {
+            host.replaceImage(new DiskImage());
+            host.startProcess();
+        }
+        cluster.getGroupHosts(0).get(2).killProcess();
+        cluster.getGroupHosts(0).get(2).startProcess();
+        runForSeconds(3);
+
+        cluster.runCommand(new AdminCommand.RecoverGroup(0), AdminResult.Done.class);
+
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    @Test
     void groupThatWasAddedAfterTheBackupIsRefused() {
         List<StorageHost> laterHosts = addGroup();
         moveShard(3);

@@ -12,10 +12,9 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +58,55 @@ class LostHistoryTest extends RecoveryFixture {
 
         assertThat(readValue(token)).isEqualTo("1");
         assertThat(passesVersionGuard(getSequence(token))).isTrue();
+    }
+
+    @Test
+    void tokenOfKeptWriteIsAcceptedAfterTheSurvivorMissedHundredsOfTerms() {
+        String token = incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        scenario.runForMillis(100);
+        DiskImage oldImage = survivor.getImage().createCopy();
+        for (int index = 0; index < 400; index++) {
+            scenario.cluster.runCommand(new AdminCommand.SwitchPrimary(0, ""), AdminResult.Done.class);
+            scenario.cluster.waitUntilHealthy();
+        }
+        scenario.getElectedCoordinator().killProcess();
+
+        recoverFrom(survivor, () -> survivor.replaceImage(oldImage));
+
+        assertThat(readValue(token)).isEqualTo("1");
+        assertThat(passesVersionGuard(getSequence(token))).isTrue();
+    }
+
+    @Test
+    void tokenOfKeptWriteIsAcceptedAfterAnEarlierRebuildOfTheCoordinators() {
+        rebuildCoordinators();
+        String token = incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        scenario.runForMillis(100);
+
+        recoverFrom(survivor, survivor::cutPower);
+
+        assertThat(readValue(token)).isEqualTo("1");
+        assertThat(passesVersionGuard(getSequence(token))).isTrue();
+    }
+
+    /** No file tells this history from one in which a later term replaced the write. */
+    @Test
+    @ExpectedFailure("the reply to the token of a kept write")
+    void tokenOfKeptWriteIsAcceptedIfTheAppointmentsAreLostWithTwoDisks() {
+        String token = incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        scenario.runForMillis(100);
+
+        recoverFrom(survivor, () -> {
+            survivor.cutPower();
+            deleteAppointments();
+        });
+
+        assertThat(readCounter(token).toString())
+                .as("the reply to the token of a kept write")
+                .doesNotContain("BADTOKEN");
     }
 
     /** The survivor's uncommitted write has the sequence of another write, which the next term acknowledged. */
@@ -136,15 +184,6 @@ class LostHistoryTest extends RecoveryFixture {
 
     private Reply runCommand(RouterConnection connection, List<String> command) {
         return scenario.awaitResult(callback -> connection.sendCommand(command, callback));
-    }
-
-    private void deleteAppointments() {
-        scenario.cluster.getCoordinators().forEach(Host::killProcess);
-        Map<String, byte[]> contents =
-                new TreeMap<>(scenario.cluster.getMetadata().copyContents());
-        assertThat(contents.remove("appointments-0")).isNotNull();
-        scenario.cluster.getMetadata().restoreContents(contents);
-        scenario.cluster.getCoordinators().forEach(Host::startProcess);
     }
 
     private boolean passesVersionGuard(long version) {

@@ -14,7 +14,10 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** A cluster with one counter in shard 0, whose groups lose disks and are recovered. */
 abstract class RecoveryFixture {
@@ -52,11 +55,8 @@ abstract class RecoveryFixture {
         assertThat(scenario.cluster.findPrimary(survivor.getGroupId()))
                 .as("the primary of a group with two blank members")
                 .isNull();
-        assertThat(scenario.cluster
-                        .fetchStatus()
-                        .groups()
-                        .get(survivor.getGroupId())
-                        .isServing())
+        assertThat(scenario.cluster.fetchStatus().groups().stream()
+                        .anyMatch(group -> group.groupId() == survivor.getGroupId() && group.isServing()))
                 .as("a group with two blank members serves")
                 .isFalse();
     }
@@ -69,6 +69,23 @@ abstract class RecoveryFixture {
     final void waitUntilStoresAreDeleted(int groupId) {
         scenario.runUntil(() -> scenario.cluster.getGroupHosts(groupId).stream()
                 .allMatch(host -> host.getImage().listStores().isEmpty()));
+    }
+
+    /** Makes the coordinators forget the appointments of group 0. */
+    final void deleteAppointments() {
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        Map<String, byte[]> contents =
+                new TreeMap<>(scenario.cluster.getMetadata().copyContents());
+        assertThat(contents.remove("appointments-0")).isNotNull();
+        scenario.cluster.getMetadata().restoreContents(contents);
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+    }
+
+    final void rebuildCoordinators() {
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        scenario.cluster.getMetadata().restoreContents(Map.of());
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        scenario.runForMillis(10_000);
     }
 
     final void runRecovery(RecoverGroup command) {

@@ -90,7 +90,7 @@ public final class GroupCommand {
                             names = "--abandon-shard",
                             paramLabel = "SHARD",
                             split = ",",
-                            description = "Serve these shards empty, because no intact copy exists.")
+                            description = "Serve these shards empty, because no intact copy or owner exists.")
                     @Nullable
                     List<Integer> shardIds,
             @Mixin AdminOptions admin) {
@@ -110,6 +110,7 @@ public final class GroupCommand {
         admin.executeAndPrint(new AdminCommand.RecoverGroup(
                 group.id,
                 Objects.requireNonNullElse(memberIds, List.of()),
-                Objects.requireNonNullElse(shardIds, List.of())));
+                Objects.requireNonNullElse(shardIds, List.of()),
+                preview.shards()));
     }
 }

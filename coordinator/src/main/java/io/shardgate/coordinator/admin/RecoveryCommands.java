@@ -20,6 +20,7 @@ import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,8 +68,10 @@ public final class RecoveryCommands {
             return SURVEY_PENDING;
         }
         recovery.discardPreview();
-        checkCommand(group, command, preview);
-        recovery.acceptPreview(preview);
+        List<Integer> adoptedShardIds = listAdoptedShardIds(group, command, preview);
+        checkCommand(group, command, preview, adoptedShardIds);
+        adoptedShardIds.forEach(shardId -> adoptShard(group, shardId));
+        recovery.acceptPreview(preview, command);
         recovery.setConsent(command);
         blockedSinceMillisByGroupId.remove(group.id);
         ForcedRecovery operation = new ForcedRecovery(group.id);
@@ -134,11 +137,39 @@ public final class RecoveryCommands {
         }
     }
 
+    /** Lists the abandoned shards whose owner was lost together with the metadata. */
+    private List<Integer> listAdoptedShardIds(Group group, RecoverGroup command, RecoveryPreview preview)
+            throws AdminCommandException {
+        List<Integer> shardIds = UnownedShards.listShardIds(state).stream()
+                .filter(command.abandonedShardIds()::contains)
+                .filter(shardId -> preview.shards().stream().noneMatch(shard -> shard.shardId() == shardId))
+                .toList();
+        for (Group other : state.getGroups().values()) {
+            if (!shardIds.isEmpty()
+                    && !other.equals(group)
+                    && (!other.isServing() || other.getShardReports() == null)) {
+                throw new AdminCommandException(
+                        "groupId=" + other.id + " may own the shards " + shardIds + ", so start or recover it first");
+            }
+        }
+        return shardIds;
+    }
+
+    /** The lost group may have moved the shard any number of times, so the clock bounds its generation. */
+    private void adoptShard(Group group, int shardId) {
+        long generation =
+                Math.max(state.getShards().get(shardId).getRoute().generation() + 1, context.getWallClockSeconds());
+        state.learnShardRoute(new ShardRoute(shardId, generation, group.id));
+    }
+
     /** The command must name exactly what is given up, so that a stale or mistyped one discards nothing else. */
-    private void checkCommand(Group group, RecoverGroup command, RecoveryPreview preview) throws AdminCommandException {
-        List<Integer> shardIdsWithoutCopy = preview.listShardIdsWithoutCopy();
+    private void checkCommand(Group group, RecoverGroup command, RecoveryPreview preview, List<Integer> adoptedShardIds)
+            throws AdminCommandException {
+        List<Integer> shardIdsWithoutCopy = new ArrayList<>(preview.listShardIdsWithoutCopy());
+        shardIdsWithoutCopy.addAll(adoptedShardIds);
         int runningCount = group.listNodes(Node::isRunning).size();
         if (group.isLive()
+                && adoptedShardIds.isEmpty()
                 && !group.isRebuilding()
                 && preview.shards().stream().allMatch(shard -> isServable(group, shard))) {
             throw new AdminCommandException("groupId=" + group.id + " needs no recovery: " + group.getPrimaryId()

@@ -101,6 +101,7 @@ public final class StatusBuilder {
                 problems.add("group " + group.id + ": " + ReportedHealth.describeProblem(group));
             }
         }
+        UnownedShards.findProblem(state).ifPresent(problems::add);
         problems.addAll(new StoreProblems(state).listProblems());
         problems.addAll(CapacityCheck.listProblems(state));
         problems.addAll(pools.listProblems());

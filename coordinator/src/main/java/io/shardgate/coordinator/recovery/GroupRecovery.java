@@ -23,14 +23,11 @@ import io.shardgate.core.message.RecoveryMessage.MoveRole;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,12 +58,10 @@ public final class GroupRecovery {
     private final MoveTracker tracker;
     private final GroupRecoveries recoveries;
     private final Group group;
+    private final KnownCopies knownCopies;
 
     /** What the operator has given up. It is not stored: the running command repeats it to a new coordinator. */
     private RecoverGroup consent;
-
-    /** The best copy of each shard that any survey for the current command has found. */
-    private final Map<Integer, ShardCopy> knownCopiesByShardId = new HashMap<>();
 
     private @Nullable HoldingsSurvey survey;
 
@@ -88,6 +83,7 @@ public final class GroupRecovery {
         this.tracker = tracker;
         this.recoveries = recoveries;
         this.group = group;
+        this.knownCopies = new KnownCopies(state.recoveryRecords);
         this.consent = new RecoverGroup(group.id);
     }
 
@@ -95,14 +91,9 @@ public final class GroupRecovery {
         consent = command;
     }
 
-    /** Gives up the known copies that are better than those of {@code accepted}, on which the operator has based a command. */
-    public void acceptPreview(RecoveryPreview accepted) {
-        knownCopiesByShardId
-                .values()
-                .removeIf(known -> accepted.shards().stream()
-                        .noneMatch(shard -> shard.shardId() == known.shardId()
-                                && shard.sequence() >= known.sequence()
-                                && !shard.holderId().isEmpty()));
+    /** Gives up the known copies that are better than those of {@code accepted}, and than those that {@code command} has shown. */
+    public void acceptPreview(RecoveryPreview accepted, RecoverGroup command) {
+        knownCopies.resetCopies(accepted.shards(), command.shownShards());
     }
 
     void handleHoldings(Holdings holdings) {
@@ -137,13 +128,14 @@ public final class GroupRecovery {
                 || !consent.listMissingOptions(requireNonNull(preview)).isEmpty()
                 || plan.candidates.size() < group.listNodes(Node::isRunning).size()
                 || !plan.awaitedGroupIds.isEmpty()
-                || !listUnreachableCopies(plan).isEmpty()
+                || !plan.nodeWaitReasons.isEmpty()
+                || !knownCopies.describeUnreachableCopies(plan).isEmpty()
                 || !plan.candidates.stream().allMatch(candidate -> isFenced(candidate.holdings(), replies))) {
             return null;
         }
         List<ShardCopy> missingCopies = listMissingCopies(plan);
         if (!missingCopies.isEmpty()) {
-            missingCopies.getFirst().requestFetch(plan.primary);
+            fetchCopy(missingCopies.getFirst(), plan.primary);
         }
         for (RecoveryPlan.UndecidedMove move : plan.undecidedMoves) {
             if (move.view().moveRole() != MoveRole.TARGET) {
@@ -160,22 +152,14 @@ public final class GroupRecovery {
                 .anyMatch(reply -> reply.incarnation() == holdings.incarnation() && reply.term() == holdings.term());
     }
 
-    /** Lists the copies that are better than those of {@code plan}, and whose holders have stopped answering. */
-    private List<ShardCopy> listUnreachableCopies(RecoveryPlan plan) {
-        return plan.keptShards.stream()
-                .flatMap(kept -> Stream.ofNullable(
-                                knownCopiesByShardId.get(kept.route().shardId()))
-                        .filter(known -> kept.copy() == null
-                                || known.sequence() > kept.copy().sequence()))
-                .filter(known -> !plan.hasAnswer(known.holder().node().getId()))
-                .toList();
-    }
-
-    private void recordKnownCopies(RecoveryPlan plan) {
-        plan.keptShards.stream()
-                .flatMap(kept -> Stream.ofNullable(kept.copy()))
-                .forEach(copy -> knownCopiesByShardId.merge(
-                        copy.shardId(), copy, BinaryOperator.maxBy(Comparator.comparingLong(ShardCopy::sequence))));
+    /** A fetched store does not show where it came from, so the metadata must remember an unproven origin first. */
+    private void fetchCopy(ShardCopy copy, Answer primary) {
+        if (copy.holder().isHistoryProven()) {
+            copy.requestFetch(primary);
+        } else {
+            state.recoveryRecords.recordUnprovenSequence(copy.shardId(), copy.sequence());
+            context.writer.runWhenDurable(() -> copy.requestFetch(primary));
+        }
     }
 
     private static List<ShardCopy> listMissingCopies(RecoveryPlan plan) {
@@ -215,14 +199,15 @@ public final class GroupRecovery {
         RecoveryPlan plan = primariesByGroupId.containsKey(group.id)
                 ? new RecoveryPlan(state, group, current, primariesByGroupId)
                 : null;
-        if (plan != null) {
-            recordKnownCopies(plan);
-        }
+
         preview = plan == null
                 ? new RecoveryPreview(
                         group.id, "", List.of(), listAbsentMemberIds(group), List.of(), describeUnadmittedMembers())
                 : createPreview(plan, listAbsentMemberIds(group));
         previewAtMillis = context.getMillis();
+        if (group.isRecovering()) {
+            knownCopies.recordCopies(preview.shards());
+        }
         return plan;
     }
 
@@ -287,9 +272,8 @@ public final class GroupRecovery {
         listMissingCopies(plan)
                 .forEach(copy -> waitReasons.add("shard " + copy.shardId() + " must be copied from "
                         + copy.holder().node().getId()));
-        listUnreachableCopies(plan)
-                .forEach(copy -> waitReasons.add(copy.holder().node().getId() + " had more of shard " + copy.shardId()
-                        + " and must answer again; repeat the command to go on without it"));
+        waitReasons.addAll(plan.nodeWaitReasons);
+        waitReasons.addAll(knownCopies.describeUnreachableCopies(plan));
         plan.undecidedMoves.forEach(
                 move -> waitReasons.add("move " + move.plan().moveId() + " must end"));
         return new RecoveryPreview(
@@ -367,10 +351,11 @@ public final class GroupRecovery {
         ShardCopy copy = kept.copy();
         long sequence = copy == null ? 0 : copy.sequence();
         List<SequenceRange> lostRanges = new ArrayList<>(plan.listEarlierLostRanges(shardId, sequence));
-        long certainSequence = copy == null || plan.isKeptLogCertain()
+        boolean isUnproven = sequence == state.recoveryRecords.getUnprovenSequence(shardId);
+        long certainSequence = copy == null || (!isUnproven && plan.isKeptLogCertain())
                 ? sequence
                 : Math.max(
-                        copy.committedSequence(),
+                        isUnproven ? 0 : copy.committedSequence(),
                         lostRanges.isEmpty() ? 0 : lostRanges.getLast().last() + 1);
         long nextSequence = computeNextSequence(plan.findHighestSequence(shardId));
         lostRanges.add(new SequenceRange(certainSequence + 1, sequence + 1, nextSequence - 1));

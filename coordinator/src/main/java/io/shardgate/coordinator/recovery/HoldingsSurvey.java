@@ -1,9 +1,13 @@
 package io.shardgate.coordinator.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.RecoveryMessage.Appointment;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.RecoveryMessage.HoldingsRequest;
 import io.shardgate.core.message.RecoveryMessage.ShardView;
@@ -17,15 +21,21 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One round of asking every member of every group what it holds, for the forced recovery of one group. */
+/** One round of asking every storage node what it holds, for the forced recovery of one group. */
 final class HoldingsSurvey {
     private static final long RESEND_INTERVAL_MILLIS = 200;
     private static final long OPTIONAL_REPLY_TIMEOUT_MILLIS = 2_000;
 
-    /** A node's answer, indexed by shard. */
+    /**
+     * A node's answer, indexed by shard.
+     *
+     * @param memberGroup null for a refused node, such as a former member
+     * @param isHistoryProven false for a refused directory that could be from a history that a restore or a later term abandoned
+     */
     record Answer(
             Node node,
-            Group group,
+            @Nullable Group memberGroup,
+            boolean isHistoryProven,
             Holdings holdings,
             Map<Integer, ShardView> viewsByShardId,
             Map<Integer, List<StoreView>> storesByShardId) {
@@ -33,6 +43,14 @@ final class HoldingsSurvey {
         static final Comparator<Answer> LOG_ORDER = Comparator.comparing((Answer answer) -> answer.holdings.keptEnd())
                 .thenComparing(answer -> answer.holdings.logEnd())
                 .thenComparingInt(answer -> answer.holdings.stores().size());
+
+        Group group() {
+            return requireNonNull(memberGroup);
+        }
+
+        boolean isMemberOf(Group other) {
+            return other.equals(memberGroup);
+        }
 
         @Nullable
         ShardView findView(int shardId) {
@@ -62,13 +80,14 @@ final class HoldingsSurvey {
 
     void handleHoldings(Holdings holdings) {
         Node node = state.getNodes().get(holdings.nodeId());
-        Group nodeGroup = state.findGroupOf(holdings.nodeId());
-        if (holdings.surveyId() == surveyId && node != null && nodeGroup != null) {
+        if (holdings.surveyId() == surveyId && node != null) {
+            boolean isMember = !isFormerHolder(node);
             answersByNodeId.put(
                     holdings.nodeId(),
                     new Answer(
                             node,
-                            nodeGroup,
+                            isMember ? state.findGroupOf(node.getId()) : null,
+                            isMember || (holdings.isKeptLogCertain() && isGroupKnown(node)),
                             holdings,
                             holdings.shards().stream()
                                     .collect(Collectors.toMap(
@@ -82,21 +101,61 @@ final class HoldingsSurvey {
         boolean isResendDue = context.getMillis() - sentAtMillis >= RESEND_INTERVAL_MILLIS;
         boolean hasTimedOut = context.getMillis() - startedAtMillis >= OPTIONAL_REPLY_TIMEOUT_MILLIS;
         boolean isComplete = true;
-        for (Group each : state.getGroups().values()) {
-            // These members may have to read much of their log, and no plan is possible without them.
-            boolean isCandidate = each.equals(group) || !each.isServing();
-            for (Node node : each.listNodes(member -> member.isActive() && findAnswer(member.getId()) == null)) {
-                isComplete &= hasTimedOut && !isCandidate && !holdsShardOfGroup(node);
-                if (isResendDue) {
-                    sentAtMillis = context.getMillis();
-                    node.sendMessage(new HoldingsRequest(
-                            surveyId,
-                            isCandidate,
-                            isCandidate ? state.appointments.listAppointments(each) : List.of()));
-                }
+        for (Node node : listSurveyedNodes()) {
+            if (findAnswer(node.getId()) != null) {
+                continue;
+            }
+            Group memberGroup = node.isActive() ? state.findGroupOf(node.getId()) : null;
+            // These nodes may have to read much of their log, and no plan is possible without them.
+            boolean isNeeded = holdsShardOfGroup(node)
+                    || (memberGroup != null && (memberGroup.equals(group) || !memberGroup.isServing()));
+            isComplete &= hasTimedOut && !isNeeded;
+            if (isResendDue) {
+                sentAtMillis = context.getMillis();
+                boolean includesLog = isNeeded || memberGroup == null;
+                node.sendMessage(new HoldingsRequest(
+                        surveyId, includesLog, includesLog ? listAppointments(node.getHeartbeat()) : List.of()));
             }
         }
         return isComplete;
+    }
+
+    private List<Node> listSurveyedNodes() {
+        return state.getNodes().values().stream()
+                .filter(this::isSurveyed)
+                .sorted(Comparator.comparing(Node::getId))
+                .toList();
+    }
+
+    private boolean isSurveyed(Node node) {
+        return (node.isActive() && state.findGroupOf(node.getId()) != null) || isFormerHolder(node);
+    }
+
+    /** Returns whether the node has stores of this cluster, and would not become a member in a recovery of their group. */
+    private boolean isFormerHolder(Node node) {
+        Heartbeat heartbeat = node.getHeartbeat();
+        Group diskGroup = state.findGroupOfDisk(heartbeat);
+        return node.isRunning()
+                && !node.getRefusalReason().isEmpty()
+                && node.hasStoredShards()
+                && heartbeat.clusterId() == state.getClusterId()
+                && (diskGroup == null
+                        || !diskGroup.getMembership().hasMember(node.getId())
+                        || (diskGroup.isServing() && !diskGroup.equals(group)))
+                && !state.appointments.isAbandoned(heartbeat);
+    }
+
+    boolean isGroupKnown(Node node) {
+        return state.findGroupOfDisk(node.getHeartbeat()) != null
+                || state.isRemoved(node.getHeartbeat().groupId());
+    }
+
+    private List<Appointment> listAppointments(Heartbeat heartbeat) {
+        Group diskGroup = state.findGroupOfDisk(heartbeat);
+        return diskGroup != null
+                ? state.appointments.listAppointments(diskGroup)
+                : state.appointments.listStoredAppointments(
+                        heartbeat.groupId(), requireNonNull(heartbeat.membership()));
     }
 
     /** Such a node may have the only copy, for example as the source of a completed move. */
@@ -113,7 +172,8 @@ final class HoldingsSurvey {
         Answer answer = answersByNodeId.get(nodeId);
         return answer != null
                         && answer.node().equals(state.getNodes().get(nodeId))
-                        && answer.node().isActive()
+                        && isSurveyed(answer.node())
+                        && answer.node().isActive() == (answer.memberGroup() != null)
                         && answer.node().getHeartbeat().incarnation()
                                 == answer.holdings().incarnation()
                 ? answer

@@ -6,6 +6,7 @@ import io.shardgate.coordinator.recovery.HoldingsSurvey.Answer;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
+import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.RecoveryMessage.MoveRole;
@@ -57,6 +58,8 @@ final class RecoveryPlan {
 
     /** The other groups whose state is needed and unknown. While there is one, the plan is only an estimate. */
     final Set<Integer> awaitedGroupIds = new TreeSet<>();
+    /** The running nodes that may have more of a shard than they can supply yet. */
+    final List<String> nodeWaitReasons = new ArrayList<>();
 
     private final ClusterState state;
     private final Group group;
@@ -76,6 +79,7 @@ final class RecoveryPlan {
             state.getGroups().keySet().forEach(this::requireGroupState);
         }
         state.getShards().forEach(this::planShard);
+        keptShards.stream().filter(kept -> !kept.isUnchanged()).forEach(kept -> findAwaitedNodes(survey, kept));
     }
 
     /** One of two members with data has taken part in every commit, so their better log has missed no term that committed. */
@@ -164,10 +168,44 @@ final class RecoveryPlan {
         }
     }
 
+    private void findAwaitedNodes(HoldingsSurvey survey, KeptShard kept) {
+        int shardId = kept.route().shardId();
+        ShardCopy copy = kept.copy();
+        for (Answer holder : answers) {
+            String nodeId = holder.node().getId();
+            boolean hasUnappliedWrites = holder.listStores(shardId).stream()
+                    .anyMatch(store -> copy != null && store.sequence() > copy.sequence());
+            ShardView view = holder.findView(shardId);
+            if (hasUnappliedWrites
+                    && holder.isHistoryProven()
+                    && (holder.memberGroup() == null || !isRecovering(holder))) {
+                nodeWaitReasons.add(nodeId + " has more of shard " + shardId + " in its log, and must "
+                        + (holder.memberGroup() == null ? "be restarted" : "catch up with its group"));
+            } else if (holder.holdings().isServing()
+                    && !survey.isGroupKnown(holder.node())
+                    && view != null
+                    && view.route().groupId() == holder.node().getHeartbeat().groupId()) {
+                nodeWaitReasons.add(nodeId + " serves shard " + shardId
+                        + " for an unknown group; stop that group, or rebuild the coordinators");
+            }
+        }
+        for (Node node : state.getNodes().values()) {
+            List<Integer> storedShardIds = node.getStoredShardIds();
+            if (node.isRunning()
+                    && !node.isActive()
+                    && node.getRefusalReason().isEmpty()
+                    && !group.getMembership().hasMember(node.getId())
+                    && storedShardIds != null
+                    && storedShardIds.contains(shardId)) {
+                nodeWaitReasons.add(node.getId() + " has a store of shard " + shardId + ", and must join its group");
+            }
+        }
+    }
+
     private boolean hasIntactStore(Group owner, int shardId) {
         return answers.stream()
-                .anyMatch(answer -> answer.group().equals(owner)
-                        && !answer.listStores(shardId).isEmpty());
+                .anyMatch(answer ->
+                        answer.isMemberOf(owner) && !answer.listStores(shardId).isEmpty());
     }
 
     private void planMove(MovePlan move) {
@@ -213,7 +251,9 @@ final class RecoveryPlan {
                     .mapToLong(StoreView::sequence)
                     .max()
                     .orElse(-1);
-            Answer other = heldSequence > bestSequence ? requireGroupState(holder.group().id) : null;
+            Answer other = heldSequence > bestSequence && holder.memberGroup() != null
+                    ? requireGroupState(holder.group().id)
+                    : null;
             if (other != null && isRecovering(other) && findBestSequence(shardId, other) > bestSequence) {
                 best = other;
                 bestSequence = findBestSequence(shardId, other);
@@ -225,8 +265,7 @@ final class RecoveryPlan {
     /** Another group cannot use this group's copies, because this recovery deletes them if that group gets the shard. */
     private long findBestSequence(int shardId, Answer appointee) {
         List<Answer> holders = answers.stream()
-                .filter(holder ->
-                        appointee.group().equals(group) || !holder.group().equals(group))
+                .filter(holder -> appointee.group().equals(group) || !holder.isMemberOf(group))
                 .toList();
         ShardCopy copy = ShardCopy.findBestCopy(shardId, appointee, holders);
         return copy == null ? -1 : copy.sequence();

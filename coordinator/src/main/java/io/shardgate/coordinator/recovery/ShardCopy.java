@@ -28,9 +28,11 @@ record ShardCopy(
         long committedSequence,
         long commitIndex,
         boolean needsFetch) {
-    /** No sequence is ever reused, so the highest one has the most writes of the latest history. */
-    private static final Comparator<ShardCopy> PREFERENCE =
-            Comparator.comparingLong(ShardCopy::sequence).thenComparing(copy -> !copy.needsFetch());
+    /** No proven history reuses a sequence, so the highest one has the most writes of the latest history. */
+    private static final Comparator<ShardCopy> PREFERENCE = Comparator.comparing(
+                    (ShardCopy copy) -> copy.holder().isHistoryProven())
+            .thenComparingLong(ShardCopy::sequence)
+            .thenComparing(copy -> !copy.needsFetch());
 
     /** Returns the copy with the most writes, in any group, if {@code primary} is appointed. */
     static @Nullable ShardCopy findBestCopy(int shardId, Answer primary, List<Answer> answers) {
@@ -41,7 +43,11 @@ record ShardCopy(
     }
 
     private static ShardCopy createCopy(Answer primary, Answer holder, StoreView store) {
-        boolean isInPlace = holder.node().equals(primary.node()) && store.isRetained();
+        // An uncertain log takes effect only with the appointment. No store is deleted before its shard has a live
+        // owner.
+        boolean isInPlace = holder.node().equals(primary.node())
+                && (store.isRetained()
+                        || (store.lastUseIndex() > 0 && !holder.holdings().isKeptLogCertain()));
         long sequence =
                 isInPlace || canCommitLog(primary, holder, store) ? store.sequence() : store.committedSequence();
         boolean isRepairSource = isRepairSource(primary, holder, store);
@@ -64,7 +70,7 @@ record ShardCopy(
     /** Returns whether the primary's store is damaged, but its log continues that of {@code holder}, which will repair it. */
     private static boolean isRepairSource(Answer primary, Answer holder, StoreView store) {
         ShardView view = primary.findView(store.shardId());
-        return holder.group().equals(primary.group())
+        return holder.isMemberOf(primary.group())
                 && view != null
                 && view.sequence() >= 0
                 && view.storeMoveId() == store.storeMoveId()
@@ -73,9 +79,12 @@ record ShardCopy(
                 && holder.holdings().keptEnd().index() + 1 >= primary.holdings().firstIndex();
     }
 
-    /** Returns whether the kept log of {@code holder} is a prefix of the history that the recovery keeps. */
+    /** Returns whether the kept log of {@code holder} is a prefix of the history that the recovery keeps, or serves no group. */
     private static boolean canCommitLog(Answer primary, Answer holder, StoreView store) {
-        return holder.group().equals(primary.group())
+        if (holder.memberGroup() == null) {
+            return holder.node().getHeartbeat().route() == null;
+        }
+        return holder.isMemberOf(primary.group())
                 && (!holder.node().equals(primary.node()) || store.lastUseIndex() > 0)
                 && holder.holdings().isKeptLogCertain();
     }

@@ -1,29 +1,35 @@
 package io.shardgate.coordinator.state;
 
 import io.shardgate.coordinator.metadata.LostRangesRecord;
+import io.shardgate.coordinator.metadata.LostRangesRecord.KnownCopy;
 import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The metadata that a forced recovery needs because the disks that knew it are lost. Without it, more tokens are refused. */
 public final class RecoveryRecords {
-
     private final MetadataWriter writer;
-
-    private final Map<Integer, List<SequenceRange>> lostRangesByShardId = new HashMap<>();
+    private final Map<Integer, LostRangesRecord> recordsByShardId = new HashMap<>();
 
     RecoveryRecords(MetadataWriter writer, StoredMetadata stored) {
         this.writer = writer;
-
-        stored.lostRanges().forEach(entry -> lostRangesByShardId.put(entry.shardId(), entry.lostRanges()));
+        stored.lostRanges().forEach(entry -> recordsByShardId.put(entry.shardId(), entry));
     }
 
     public void recordLostRanges(int shardId, List<SequenceRange> lostRanges) {
-        lostRangesByShardId.put(shardId, lostRanges);
-        writer.putEntry(new LostRangesRecord(shardId, lostRanges));
+        saveRecord(new LostRangesRecord(shardId, lostRanges, findBestCopy(shardId), getUnprovenSequence(shardId)));
+    }
+
+    public void recordBestCopy(int shardId, @Nullable KnownCopy copy) {
+        saveRecord(new LostRangesRecord(shardId, listLostRanges(shardId), copy, getUnprovenSequence(shardId)));
+    }
+
+    public void recordUnprovenSequence(int shardId, long sequence) {
+        saveRecord(new LostRangesRecord(shardId, listLostRanges(shardId), findBestCopy(shardId), sequence));
     }
 
     /** Restores the ranges of lost or outdated metadata from the shard's owner. A later recovery ends at a higher sequence. */
@@ -38,6 +44,25 @@ public final class RecoveryRecords {
     }
 
     public List<SequenceRange> listLostRanges(int shardId) {
-        return lostRangesByShardId.getOrDefault(shardId, List.of());
+        return getRecord(shardId).lostRanges();
+    }
+
+    public @Nullable KnownCopy findBestCopy(int shardId) {
+        return getRecord(shardId).bestCopy();
+    }
+
+    public long getUnprovenSequence(int shardId) {
+        return getRecord(shardId).unprovenSequence();
+    }
+
+    private LostRangesRecord getRecord(int shardId) {
+        return recordsByShardId.getOrDefault(shardId, new LostRangesRecord(shardId, List.of(), null, 0));
+    }
+
+    private void saveRecord(LostRangesRecord changed) {
+        if (!changed.equals(getRecord(changed.shardId()))) {
+            recordsByShardId.put(changed.shardId(), changed);
+            writer.putEntry(changed);
+        }
     }
 }

@@ -66,13 +66,20 @@ public sealed interface AdminCommand {
      * Forces a primary on a group, keeping the most that any running node holds of each shard. Pending until it serves.
      *
      * @param abandonedMemberIds exactly the members that are absent
-     * @param abandonedShardIds exactly the shards without an intact copy, which become empty
+     * @param abandonedShardIds exactly the shards without an intact copy, which become empty, and any that no known group owns
+     * @param shownShards the preview that the operator has seen; the recovery keeps no less
      */
     @Tag(8)
     record RecoverGroup(
             @Tag(1) int groupId,
             @Tag(2) List<String> abandonedMemberIds,
-            @Tag(3) List<Integer> abandonedShardIds) implements AdminCommand {
+            @Tag(3) List<Integer> abandonedShardIds,
+            @Tag(4) List<RecoveryPreview.ShardOutcome> shownShards)
+            implements AdminCommand {
+        public RecoverGroup(int groupId, List<String> abandonedMemberIds, List<Integer> abandonedShardIds) {
+            this(groupId, abandonedMemberIds, abandonedShardIds, List.of());
+        }
+
         public RecoverGroup(int groupId) {
             this(groupId, List.of(), List.of());
         }

@@ -103,8 +103,8 @@ public sealed interface RecoveryMessage extends Message {
      *
      * @param sequence includes the kept entries that are not known to be committed
      * @param isRetained the node will not delete the store, so a recovery of its group can use it without a copy
-     * @param lastUseIndex the index before the kept entry that deletes the store after its move, or 0. The store reaches
-     *     {@code sequence} only if the log takes effect up to exactly this index.
+     * @param lastUseIndex the index before the kept entry that releases the store, or 0. The store reaches {@code sequence}
+     *     once the log has taken effect up to this index.
      */
     record StoreView(
             @Tag(1) int shardId,

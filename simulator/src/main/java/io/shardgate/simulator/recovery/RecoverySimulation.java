@@ -64,7 +64,8 @@ public final class RecoverySimulation {
     /** A group loses only one disk, and single stores on the other two. */
     private final boolean losesStores;
 
-    private final SurvivingData survivingData = new SurvivingData();
+    private final SurvivingData survivingData;
+    private final RecoveryOutcomes outcomes = new RecoveryOutcomes();
     private final Map<StorageHost, DiskImage> oldImagesByHost = new HashMap<>();
 
     public RecoverySimulation(SimulatedCluster cluster) {
@@ -72,8 +73,11 @@ public final class RecoverySimulation {
         this.random = context.random();
         this.cluster = cluster;
         this.losesStores = random.nextBoolean(0.3);
+        this.survivingData = new SurvivingData(context.scheduler());
         this.workload = new LedgerWorkload(cluster);
         cluster.getNetwork().addObserver(survivingData);
+        cluster.getNetwork().addObserver(outcomes);
+        cluster.addDiskObserver(outcomes);
     }
 
     public void runPhases() {
@@ -97,10 +101,9 @@ public final class RecoverySimulation {
         List<StorageHost> survivors = chooseSurvivors();
         List<StorageHost> absentHosts = runUntilDisksAreLost(survivors);
 
-        // Deletions that were decided before the loss must end before the disks are examined.
-        context.scheduler().runFor(3 * SECOND);
-        workload.acceptLossAfter(survivingData.findHeldSequences(
-                cluster.listStorageHosts().stream().filter(Host::isRunning).toList()));
+        workload.acceptLossAfter(survivingData.awaitRequiredSequences(cluster.listStorageHosts().stream()
+                .filter(host -> !absentHosts.contains(host))
+                .toList()));
         Map<Integer, Long> absentSequences = survivingData.findHeldSequences(absentHosts);
         // The member also deletes, as in any move, a shard that its group has handed off.
         // The empty stores of a proposed pool belong to no shard yet.
@@ -288,13 +291,21 @@ public final class RecoverySimulation {
                         && quarantine.storeId().shardId() == shardId);
     }
 
-    /** A member that holds lost writes must stop, or else quarantine each store that has them. */
+    /** A member that holds lost writes must stop, or else take them out of use before it is verified, and quarantine them. */
     private void restartAbsentHost(StorageHost host, Map<Integer, BooleanSupplier> lossDetectorsByShardId) {
         int imageVersion = host.getImageVersion();
         host.startProcess();
-        cluster.waitUntilResolved(() -> host.isRunning() && !host.isVerified()
-                ? Optional.of(host + " neither rejoins nor stops")
-                : Optional.empty());
+        if (!context.scheduler()
+                .runUntil(
+                        () -> !host.isRunning() || host.isVerified() || host.isReady(),
+                        SimulatedCluster.LIVENESS_TIMEOUT_NANOS)) {
+            throw new InvariantViolation("Liveness", host + " neither rejoins nor stops");
+        }
+        boolean holdsLostWrite = lossDetectorsByShardId.values().stream().anyMatch(BooleanSupplier::getAsBoolean);
+        if (holdsLostWrite && host.isRunning() && !outcomes.hasAppliedRecovery(host)) {
+            throw new InvariantViolation(
+                    "ReturningMemberServesNoLostWrite", host + " is verified with lost writes in use");
+        }
         BooleanSupplier keepsLostWrites = () -> !host.isRunning()
                 || lossDetectorsByShardId.entrySet().stream()
                         .allMatch(entry ->

@@ -1,20 +1,23 @@
 package io.shardgate.simulator.recovery;
 
+import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.NetworkObserver;
+import io.shardgate.simulator.runtime.Scheduler;
 import io.shardgate.storage.log.ControlEntry;
-import io.shardgate.storage.log.ControlEntry.MoveInAbort;
-import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import io.shardgate.storage.log.ControlEntry.RecoveredShard;
 import io.shardgate.storage.log.ControlEntry.RecoveryBegin;
 import io.shardgate.storage.log.ShardWrite;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +28,23 @@ import java.util.TreeMap;
 final class SurvivingData implements NetworkObserver {
     private record CommittedEntry(int groupId, long term, long index) {}
 
+    private record HeldStore(DiskImage image, int shardId) {}
+
+    private final Scheduler scheduler;
     private final Set<CommittedEntry> committedEntries = new HashSet<>();
+    private final Map<HeldStore, Long> grantNanosByStore = new HashMap<>();
+
+    SurvivingData(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
 
     @Override
     public void handleSend(Envelope envelope) {
+        if (envelope.message() instanceof DeletionGrant grant && envelope.receiver() instanceof StorageHost host) {
+            grant.owners()
+                    .forEach(owner -> grantNanosByStore.put(
+                            new HeldStore(host.getImage(), owner.shardId()), scheduler.getNowNanos()));
+        }
         if (envelope.message() instanceof Append append && envelope.sender() instanceof StorageHost primary) {
             for (long index = append.commitIndex(); ; index--) {
                 LogEntry entry = primary.getImage().findLogEntry(index);
@@ -40,21 +56,52 @@ final class SurvivingData implements NetworkObserver {
         }
     }
 
+    /**
+     * Runs for three seconds after a loss of disks, and returns the sequences that a recovery must keep. They include the copies
+     * that have disappeared meanwhile, unless an operator removed the disk, or the deletion was granted before the loss was known.
+     */
+    Map<Integer, Long> awaitRequiredSequences(List<StorageHost> hosts) {
+        Map<HeldStore, Long> sequencesAtLoss = findStoreSequences(hosts);
+        // A node may act on a grant for one second, and the coordinator needs less to notice the loss.
+        long minGrantNanos = scheduler.getNowNanos() - SECOND;
+        scheduler.runFor(SECOND);
+        sequencesAtLoss
+                .keySet()
+                .removeIf(store -> grantNanosByStore.getOrDefault(store, Long.MIN_VALUE) >= minGrantNanos);
+        scheduler.runFor(2 * SECOND);
+        sequencesAtLoss
+                .keySet()
+                .removeIf(store ->
+                        hosts.stream().noneMatch(host -> host.getImage().equals(store.image())));
+
+        Map<Integer, Long> sequencesByShardId =
+                findHeldSequences(hosts.stream().filter(Host::isRunning).toList());
+        sequencesAtLoss.forEach((store, sequence) -> sequencesByShardId.merge(store.shardId(), sequence, Math::max));
+        return sequencesByShardId;
+    }
+
     /** Returns the highest sequence of each shard that a store and the committed entries of the same disk reach. */
     Map<Integer, Long> findHeldSequences(List<StorageHost> hosts) {
         Map<Integer, Long> sequencesByShardId = new TreeMap<>();
+        findStoreSequences(hosts)
+                .forEach((store, sequence) -> sequencesByShardId.merge(store.shardId(), sequence, Math::max));
+        return sequencesByShardId;
+    }
+
+    private Map<HeldStore, Long> findStoreSequences(List<StorageHost> hosts) {
+        Map<HeldStore, Long> sequencesByStore = new HashMap<>();
         for (StorageHost host : hosts) {
             for (StoreId storeId : host.getImage().listStores()) {
-                sequencesByShardId.merge(storeId.shardId(), findHeldSequence(host, storeId), Math::max);
+                sequencesByStore.merge(
+                        new HeldStore(host.getImage(), storeId.shardId()), findHeldSequence(host, storeId), Math::max);
             }
         }
-        return sequencesByShardId;
+        return sequencesByStore;
     }
 
     private long findHeldSequence(StorageHost host, StoreId storeId) {
         DiskImage image = host.getImage();
         long sequence = image.getStoreSequence(storeId);
-        boolean isBeingDeleted = false;
         for (long index = image.getFirstLogIndex(); index <= image.getLastLogIndex(); index++) {
             LogEntry entry = requireNonNull(image.findLogEntry(index));
             byte[] payload = entry.payload();
@@ -68,23 +115,12 @@ final class SurvivingData implements NetworkObserver {
                 }
             } else if (ControlEntry.decodePayload(payload) instanceof RecoveryBegin recovery) {
                 for (RecoveredShard kept : recovery.keptShards()) {
-                    isBeingDeleted &= !storeId.equals(new StoreId(kept.shardId(), kept.storeMoveId()));
                     if (kept.shardId() == storeId.shardId() && kept.lostRange().first() == sequence + 1) {
                         sequence = kept.lostRange().last() + 1;
                     }
                 }
-            } else {
-                isBeingDeleted |= deletesStore(ControlEntry.decodePayload(payload), storeId);
             }
         }
-        // A member that applies the entries also applies the end of the move, so only the store itself can be copied.
-        return isBeingDeleted ? image.getStoreSequence(storeId) : sequence;
-    }
-
-    private static boolean deletesStore(ControlEntry entry, StoreId storeId) {
-        return (entry instanceof MoveOutEnd end
-                        && end.shardId() == storeId.shardId()
-                        && end.plan().moveId() > storeId.moveId())
-                || entry.equals(new MoveInAbort(storeId.shardId(), storeId.moveId()));
+        return sequence;
     }
 }

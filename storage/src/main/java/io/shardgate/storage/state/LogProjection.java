@@ -6,26 +6,26 @@ import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.storage.log.ControlEntry;
-import io.shardgate.storage.log.ControlEntry.MoveInAbort;
-import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import io.shardgate.storage.log.ControlEntry.RecoveryBegin;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The shards as they will be once further entries of the log have taken effect. It changes neither the state nor a store. */
 public final class LogProjection {
-    /** A store that has reached {@code sequence} at {@code lastUseIndex}, and that the next entry deletes. */
-    public record MovedStore(StoreId storeId, long sequence, long lastUseIndex) {}
+    /** A store that has reached {@code sequence} at {@code lastUseIndex}, and that the next entry releases. */
+    public record MovedStore(long sequence, long lastUseIndex) {}
 
     private final int groupId;
     private final TreeMap<Integer, ShardState> shardsById = new TreeMap<>();
+    private final Map<StoreId, MovedStore> movedStoresById = new HashMap<>();
     private PoolCatalog pools;
     private long index;
     private long recoveryTerm;
-    private @Nullable MovedStore movedStore;
-    private boolean hasDeletedStore;
 
     public LogProjection(MemberData data) {
         groupId = data.member().getGroupId();
@@ -58,12 +58,9 @@ public final class LogProjection {
         return -storeId.moveId() > recoveryTerm;
     }
 
-    /**
-     * Returns null unless the projected entries delete {@code storeId} at the end of its move. Only the first deletion counts,
-     * because reaching a later one would delete a store that a forced recovery may need too.
-     */
+    /** Returns null unless the projected entries release {@code storeId}. The store stays until its shard has a live owner. */
     public @Nullable MovedStore findMovedStore(StoreId storeId) {
-        return movedStore != null && movedStore.storeId().equals(storeId) ? movedStore : null;
+        return getLoggedSequence(storeId) < 0 ? movedStoresById.get(storeId) : null;
     }
 
     public void applyEntry(LogEntry entry) {
@@ -78,19 +75,18 @@ public final class LogProjection {
         if (control instanceof RecoveryBegin) {
             recoveryTerm = entry.term();
         }
-        if (control instanceof MoveOutEnd end && !hasDeletedStore) {
-            ShardState shard = requireNonNull(shardsById.get(end.shardId()));
-            movedStore = new MovedStore(shard.getStoreId(), shard.sequence, index - 1);
-        }
-        hasDeletedStore |=
-                control instanceof MoveOutEnd || control instanceof MoveInAbort || control instanceof RecoveryBegin;
-        ShardTransitions.applyControlEntry(
-                control,
-                index,
-                groupId,
-                pools,
-                (shardId, transition) ->
-                        transition.accept(shardsById.computeIfAbsent(shardId, ShardState::createUnknown)));
+
+        ShardTransitions.applyControlEntry(control, index, groupId, pools, this::changeShard);
         pools = ShardTransitions.mergePools(pools, control);
+    }
+
+    private void changeShard(int shardId, Consumer<ShardState> transition) {
+        ShardState shard = shardsById.computeIfAbsent(shardId, ShardState::createUnknown);
+        StoreId storeId = shard.getStoreId();
+        long sequence = getLoggedSequence(storeId);
+        transition.accept(shard);
+        if (sequence >= 0 && getLoggedSequence(storeId) < 0) {
+            movedStoresById.put(storeId, new MovedStore(sequence, index - 1));
+        }
     }
 }

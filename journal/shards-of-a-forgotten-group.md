@@ -1,0 +1,16 @@
+# The shards of a group that was lost with the coordinators stayed unavailable
+
+An independent model tester of the operator's tools emptied one group and the coordinators. Half of the slots could never be served again,
+and `problems` was empty.
+
+## Cause
+
+A forced recovery planned only the shards whose owner it knew, and the status listed only the problems of known groups.
+
+## Fix
+
+The status lists shards without a known owner. `--abandon-shard` may name them for any group, once every other known group has reported its
+shards. The command maps them to that group at a generation from the clock, and the usual recovery follows. A lost group that returns has
+a lower generation, and is refused. It costs nothing elsewhere.
+
+`SurvivingCopyTest.shardOfAGroupThatWasLostWithTheCoordinatorsCanBeAbandoned` shows it.
