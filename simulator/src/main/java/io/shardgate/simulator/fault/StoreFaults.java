@@ -65,7 +65,7 @@ final class StoreFaults implements DiskObserver {
         boolean isExpected = reason.startsWith(Quarantine.DIFFERENT_CONTENT)
                 ? alteredShardIds.contains(storeId.shardId())
                 : isDamaged || (storeId.moveId() > 0 && damagedStoreIds.contains(storeId));
-        // A store that differs from the history of a forced recovery is quarantined too.
+        // RecoveryOutcomes checks the quarantines that name a forced recovery.
         if (!isExpected && !reason.contains("forced recovery")) {
             throw new InvariantViolation(
                     "IntactStoreStays", host + " quarantined the intact " + storeId + ": " + reason);

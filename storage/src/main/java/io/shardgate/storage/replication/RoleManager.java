@@ -42,6 +42,9 @@ public final class RoleManager {
     /** The exclusion with which the last role ended. The log does not change until the next role begins. */
     private int formerExcludedPosition;
 
+    /** Until that forced recovery has taken effect here, the stores in use may hold writes that it gave up. */
+    private long announcedRecoveryTerm;
+
     private long receiveDelayNanos;
 
     public RoleManager(NodeContext context, MemberData data, Role.Listener listener) {
@@ -78,6 +81,7 @@ public final class RoleManager {
     public boolean isReadable() {
         return member.isLogVerified()
                 && !data.state().isChangingStores()
+                && (data.state().getRecoveryTerm() >= announcedRecoveryTerm || findServingPrimary() != null)
                 && context.getNanoTime() - getContactNanos() < MAX_READ_SILENCE_NANOS;
     }
 
@@ -218,6 +222,9 @@ public final class RoleManager {
                 return;
             }
             raiseTerm(announcement.term());
+            announcedRecoveryTerm = announcement.recoveries().isEmpty()
+                    ? 0
+                    : announcement.recoveries().getLast().term();
             adoptMembership(announcement.membership());
             if (role == null && member.hasJoined()) {
                 followPrimary(sender, announcement);
