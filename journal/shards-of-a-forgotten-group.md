@@ -14,3 +14,7 @@ shards. The command maps them to that group at a generation from the clock, and 
 a lower generation, and is refused. It costs nothing elsewhere.
 
 `SurvivingCopyTest.shardOfAGroupThatWasLostWithTheCoordinatorsCanBeAbandoned` shows it.
+
+The same command creates the shards of a cluster whose metadata was lost between `cluster init` and the first commit
+(`LostInitializationTest`). A rebuild without one of a group's three processes still needs a forced recovery, because nothing proves that
+the lost coordinators had not given that position to another process.

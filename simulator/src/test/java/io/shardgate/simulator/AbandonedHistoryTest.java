@@ -15,6 +15,7 @@ import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.log.ControlEntry.MoveInPrepare;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -66,9 +67,7 @@ class AbandonedHistoryTest extends BackupFixture {
         moveShard(1);
         moveShard(0);
         runForSeconds(1);
-        stopServers();
-        restoreFiles(backup);
-        startServers();
+        runUndeclaredRestore();
         assertHostsChangeNothing(List.of(laterMember));
         for (StorageHost host : cluster.getGroupHosts(0).subList(0, 2)) {
             host.replaceImage(new DiskImage());
@@ -87,9 +86,7 @@ class AbandonedHistoryTest extends BackupFixture {
     void groupThatWasAddedAfterTheBackupIsRefused() {
         List<StorageHost> laterHosts = addGroup();
         moveShard(3);
-        stopServers();
-        restoreFiles(backup);
-        startServers();
+        runUndeclaredRestore();
 
         assertHostsChangeNothing(laterHosts);
         assertThat(cluster.fetchStatus().groups()).hasSize(3);
@@ -101,34 +98,48 @@ class AbandonedHistoryTest extends BackupFixture {
         moveShard(3);
         moveShard(1);
         runForSeconds(3);
-        stopServers();
-        restoreFiles(backup);
-        startServers();
+        runUndeclaredRestore();
 
         assertHostsChangeNothing(laterHosts);
     }
 
     @Test
     void declaredRestoreOutranksLaterDirectoriesWhenTheCoordinatorsAreRebuilt() {
-        StorageHost laterMember = replaceMember();
-        List<StorageHost> laterHosts = addGroup();
+        replaceMember();
+        addGroup();
         List.of(1, 2, 3).forEach(this::moveShard);
         runDeclaredRestore(backup);
-        assertThat(runCommand("SET", KEY, "new")).isEqualTo("OK");
 
-        stopServers();
-        cluster.getMetadata().restoreContents(Map.of());
-        laterMember.startProcess();
-        laterHosts.forEach(Host::startProcess);
-        startServers();
-
-        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isZero();
-        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+        assertRebuildKeepsNewWrite();
     }
 
     @Test
     void declaredRestoreRefusesLostTokensAndReusesNoKeyVersion() {
         assertRestoreSkipsLostWrite(backup);
+    }
+
+    /** The restored files equal those of a cluster that was only stopped. */
+    @Test
+    @ExpectedFailure("the key version after an undeclared restore")
+    void undeclaredRestoreReusesNoKeyVersion() {
+        String lostVersion = fetchVersion();
+        runUndeclaredRestore();
+
+        writeValue("new");
+
+        assertThat(fetchVersion())
+                .as("the key version after an undeclared restore")
+                .isNotEqualTo(lostVersion);
+    }
+
+    @Test
+    @ExpectedFailure("the owner after the rebuild")
+    void laterGroupIsRefusedAfterAnUndeclaredRestoreAndARebuildOfTheCoordinators() {
+        addGroup();
+        moveShard(3);
+        runUndeclaredRestore();
+
+        assertRebuildKeepsNewWrite();
     }
 
     @Test
@@ -198,6 +209,26 @@ class AbandonedHistoryTest extends BackupFixture {
         assertThat(cluster.listStorageHosts()).allMatch(Host::isRunning);
         assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isZero();
         assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    /** Restarts every host, including those from after the backup, with empty coordinators. */
+    private void assertRebuildKeepsNewWrite() {
+        writeValue("new");
+        stopServers();
+        cluster.getMetadata().restoreContents(Map.of());
+        cluster.getHosts().forEach(Host::startProcess);
+        runForSeconds(10);
+
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId())
+                .as("the owner after the rebuild")
+                .isZero();
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    private void runUndeclaredRestore() {
+        stopServers();
+        restoreFiles(backup);
+        startServers();
     }
 
     private void runDeclaredRestore(Backup restored) {
