@@ -68,6 +68,11 @@ public final class SpaceReserve {
         releaseDeficit(byteCount, METADATA_RESERVE_BYTES);
     }
 
+    /** Like {@link #releaseForData}, but keeps {@code keptBytes}. */
+    public void releaseForCompaction(long byteCount, long keptBytes) {
+        releaseDeficit(byteCount, Math.max(keptBytes, METADATA_RESERVE_BYTES));
+    }
+
     /** Like {@link #releaseForData}, but may use the whole reserve. */
     public void releaseForMetadata(long byteCount) {
         releaseDeficit(byteCount, 0);

@@ -15,6 +15,10 @@ final class StoreMaintenance implements AutoCloseable {
     private static final int CHECKS_PER_BUDGET = 16;
     private static final Duration BACKLOG_CHECK_DELAY = Duration.ofMillis(500);
     private static final Duration LOW_SPACE_CLEANUP_DELAY = Duration.ofSeconds(2);
+    /** RocksDB delays writes, and so deletions, from this backlog. */
+    private static final int WRITE_DELAY_BACKLOG = 8;
+    /** With less free space after a release, another program is taking all of it. */
+    private static final long MIN_UNTAKEN_BYTES = 1 << 20;
 
     private final Collection<RocksShardStore> openStores;
     private final RocksResources resources;
@@ -30,6 +34,9 @@ final class StoreMaintenance implements AutoCloseable {
     private final BackgroundThread backlogThread = new BackgroundThread("store-backlog", this::shrinkBacklogs);
     /** The other threads may be waiting for the flush that a clock step has stopped. */
     private final BackgroundThread clockThread = new BackgroundThread("store-clock", this::updateWriteRate);
+
+    /** The part of the reserve that compactions leave for the log of deletions. Another program may take whatever is released. */
+    private volatile long deletionReserveBytes;
 
     /** {@code openStores} is a thread-safe view. A store is idle after {@code idleDelay} without a write. */
     StoreMaintenance(
@@ -70,6 +77,7 @@ final class StoreMaintenance implements AutoCloseable {
     }
 
     void adaptToSpace(VolumeSpace space) {
+        deletionReserveBytes = 2 * space.getMinAvailableBytes();
         limitCompactions(space.freeBytes());
         if (resources.getRates().hasClockSteppedBack()) {
             clockThread.requestRun();
@@ -104,16 +112,18 @@ final class StoreMaintenance implements AutoCloseable {
         for (RocksShardStore store : openStores) {
             StoreCompactor.Garbage garbage = store.getCompactor().flushAndEstimateGarbage();
             if (garbage.hasDeletedRows()) {
-                reserve.releaseForData(Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2));
+                reserve.releaseForCompaction(
+                        Math.min(2 * store.getSizeBytes(), reserve.getSizeBytes() / 2), deletionReserveBytes);
                 limitCompactions(reserve.getFileStore().getUsableSpace());
                 store.getCompactor().shrinkLevelZero();
                 if (!store.getCompactor().compactStore()) {
-                    releaseHalfOfReserve();
+                    boolean isReleasedSpaceFree = reserve.getFileStore().getUsableSpace() >= MIN_UNTAKEN_BYTES;
+                    releaseHalfOfReserve(isReleasedSpaceFree ? 0 : deletionReserveBytes);
                 }
 
             } else if (store.getSizes().getBacklog() > 0) {
                 // A compaction of level 0 may be waiting for space, and would finally stall the deletions.
-                releaseHalfOfReserve();
+                releaseHalfOfReserve(store.getSizes().getBacklog() >= WRITE_DELAY_BACKLOG ? 0 : deletionReserveBytes);
             }
             if (garbage.hasDeletedFields()) {
                 store.getCompactor().foldAndCompactRows();
@@ -127,8 +137,8 @@ final class StoreMaintenance implements AutoCloseable {
                 .forEach(store -> store.getCompactor().shrinkLevelZero());
     }
 
-    private void releaseHalfOfReserve() throws IOException {
-        reserve.releaseForData(reserve.getFileStore().getUsableSpace() + reserve.getSizeBytes() / 2);
+    private void releaseHalfOfReserve(long keptBytes) throws IOException {
+        reserve.releaseForCompaction(reserve.getFileStore().getUsableSpace() + reserve.getSizeBytes() / 2, keptBytes);
     }
 
     private void diagnoseStores() {

@@ -11,6 +11,7 @@ import io.shardgate.core.disk.VolumeSpace;
 import io.shardgate.disk.fault.FileInterceptor;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.fault.InterceptorTestBase;
+import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +98,26 @@ class BackgroundWorkTest extends InterceptorTestBase {
 
         try (CatalogFixture _ = CatalogFixture.openCatalog(directory)) {
             await().untilAsserted(() -> assertThat(listFiles(trash, "")).containsExactly(damagedFile));
+        }
+    }
+
+    @Test
+    void waitingCompactionLeavesTheReserveThatDeletionsNeed() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            SpaceReserve reserve = fixture.deleter().getReserve();
+            reserve.resizeReserve(12 << 20, 0);
+            VolumeSpace fullVolume = new VolumeSpace(0, 1 << 30);
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            fixture.catalog().adaptToSpace(fullVolume);
+            for (int index = 0; index < 6; index++) {
+                writeRows(store, 1);
+                store.flushStore();
+            }
+
+            await().during(Duration.ofSeconds(8)).atMost(TIMEOUT).untilAsserted(() -> {
+                fixture.catalog().adaptToSpace(fullVolume);
+                assertThat(reserve.getSizeBytes()).isGreaterThan(fullVolume.getMinAvailableBytes());
+            });
         }
     }
 

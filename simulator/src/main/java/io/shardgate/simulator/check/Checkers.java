@@ -14,6 +14,7 @@ public record Checkers(ReplicationChecker replication, ShardChecker shards, Move
         network.addObserver(checkers.replication);
         network.addObserver(checkers.shards);
         network.addObserver(checkers.moves);
+        network.addObserver(new SpaceChecker());
         cluster.addDiskObserver(checkers.shards);
         PoolChecker pools = new PoolChecker();
         network.addObserver(pools);

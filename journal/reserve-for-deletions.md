@@ -1,0 +1,25 @@
+# Compactions gave away the reserve that deletions need
+
+## How it showed
+
+A model that audited the journal listed a deletion that `FullDiskTest` once saw refused, with level 0 compacted at 8 files. An independent model
+tester of the disk code saw the reserve fall from 13 MB to 1 MB without a write, while another program kept taking the free space.
+
+## Cause
+
+While a store had more than four files in level 0, the node released half of its reserve every 2 s, down to 1 MiB. The other program then took
+that space. A unit test reproduces this. That it caused the first failure is inferred; that run was not repeated.
+
+## Fix
+
+Compactions leave twice the space below which deletions are refused. They take that part only when RocksDB is about to delay writes, or when a
+compaction did not fit although the released space stayed free.
+
+## Cost
+
+On a volume without a free byte, level 0 may grow to 12 files before its compaction gets the whole reserve.
+
+## Test
+
+`BackgroundWorkTest.waitingCompactionLeavesTheReserveThatDeletionsNeed`. The simulator now rejects `NOSPACE` from a group without a volume fault, and
+`SmallVolumeTest` fills one volume, then two, and requires writes to resume without a restart.
