@@ -25,7 +25,12 @@ A device that ignores `fsync` cannot be fixed: nothing tells it from a correct o
 
 ## Cost
 
-A second write for each batch. MEASURED
+A second write for each batch. Three alternating runs of 3,000 appends of 20 × 400 bytes, on ext4 at a load average of 50 on 32 cores:
+
+| Append | p50, µs | p99, µs |
+|---|---|---|
+| Before | 242–276 | 1,355–2,047 |
+| After | 358–448 | 2,307–4,472 |
 
 ## Test
 
