@@ -136,6 +136,8 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
 
     public HostPort startListener(HostPort address, Set<ConnectionRole> acceptedRoles) {
         requireNonNull(stateMachine, "startStateMachine must precede startListener");
+        UnauthenticatedChannels unauthenticatedChannels =
+                new UnauthenticatedChannels(ServerHandshake.MAX_PENDING_COUNT);
         Channel serverChannel = Listeners.bindAddress(address, eventLoop, settings, channel -> {
             acceptedChannels.add(channel);
             var _ = channel.closeFuture().addListener(_ -> acceptedChannels.remove(channel));
@@ -143,6 +145,8 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
                     .attachChannel(
                             channel,
                             new ServerHandshake(settings.security(), acceptedRoles, refreshIdentity(), service));
+            channel.pipeline()
+                    .addAfter(channel.pipeline().context(ServerHandshake.class).name(), null, unauthenticatedChannels);
         });
         return new HostPort(address.host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
     }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The accepting side of the handshake. It sends nothing derived from a secret before the client's proof. */
 final class ServerHandshake extends Handshake {
+    /** It grows with the heap, because all routers of a fleet connect to a restarted process at once. */
+    static final int MAX_PENDING_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() / (512 << 10), 128, 4_096);
+
     private final SecuritySettings security;
     private final Set<ConnectionRole> acceptedRoles;
     private final Service service;

@@ -1,29 +1,25 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.runtime.ConnectionLimit;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.Socket;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Bounds the number and the age of one port's connections that have not authenticated. At the limit it closes the oldest
- * one of the host that has the most, so a new connection is never refused. Thread-safe.
- */
+/** Bounds the number and the age of one port's connections that have not authenticated. Thread-safe. */
 final class UnauthenticatedSockets {
     private static final Logger LOGGER = LoggerFactory.getLogger(UnauthenticatedSockets.class);
     static final int MAX_SOCKET_COUNT = 128;
     private static final long TIMEOUT_SECONDS = 5;
 
-    /** In the order of arrival. An exceptional completion closes the socket. */
-    private final Map<Socket, CompletableFuture<Void>> outcomesBySocket = new LinkedHashMap<>();
+    private final ConnectionLimit<Socket> limit = new ConnectionLimit<>(MAX_SOCKET_COUNT);
+
+    /** An exceptional completion closes the socket. */
+    private final Map<Socket, CompletableFuture<Void>> outcomesBySocket = new ConcurrentHashMap<>();
 
     /** Runs {@code authentication}, which reads from {@code socket}, on a new thread. */
     void startAuthentication(Socket socket, Runnable authentication) {
@@ -38,29 +34,27 @@ final class UnauthenticatedSockets {
         });
     }
 
-    synchronized void addSocket(Socket socket) {
-        if (outcomesBySocket.size() >= MAX_SOCKET_COUNT) {
-            Map<InetAddress, Long> countsByHost = outcomesBySocket.keySet().stream()
-                    .collect(Collectors.groupingBy(Socket::getInetAddress, Collectors.counting()));
-            var evicted = Collections.max(
-                    outcomesBySocket.entrySet(),
-                    Comparator.comparingLong(
-                            entry -> countsByHost.getOrDefault(entry.getKey().getInetAddress(), 0L)));
-            evicted.getValue().cancel(false);
-            outcomesBySocket.remove(evicted.getKey());
-        }
-        CompletableFuture<Void> outcome = new CompletableFuture<Void>().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    /** No other thread may use {@code socket} yet. */
+    void addSocket(Socket socket) {
+        CompletableFuture<Void> outcome = new CompletableFuture<>();
         outcomesBySocket.put(socket, outcome);
-        var _ = outcome.whenComplete((_, failure) -> {
+        Socket displaced = limit.addConnection(socket, socket.getInetAddress().getHostAddress());
+        var _ = outcome.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).whenComplete((_, failure) -> {
+            outcomesBySocket.remove(socket);
+            limit.removeConnection(socket);
             if (failure != null) {
                 // Closing a TLS socket waits for its handshake's current step.
                 Thread.startVirtualThread(() -> closeSocket(socket));
             }
         });
+        CompletableFuture<Void> displacedOutcome = displaced == null ? null : outcomesBySocket.get(displaced);
+        if (displacedOutcome != null) {
+            displacedOutcome.cancel(false);
+        }
     }
 
-    synchronized void removeSocket(Socket socket) {
-        CompletableFuture<Void> outcome = outcomesBySocket.remove(socket);
+    void removeSocket(Socket socket) {
+        CompletableFuture<Void> outcome = outcomesBySocket.get(socket);
         if (outcome != null) {
             outcome.complete(null);
         }
@@ -70,7 +64,11 @@ final class UnauthenticatedSockets {
         try {
             socket.close();
         } catch (IOException e) {
-            LOGGER.debug("closing {} failed", socket, e);
+            LOGGER.debug("closing an unauthenticated socket failed", e);
+        } catch (NullPointerException _) {
+            // ZooKeeper's UnifiedSocket briefly has no delegate while another thread switches it to TLS.
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+                    .execute(() -> closeSocket(socket));
         }
     }
 }

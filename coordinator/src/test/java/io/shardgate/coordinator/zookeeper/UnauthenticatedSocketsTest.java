@@ -31,8 +31,13 @@ class UnauthenticatedSocketsTest {
 
     private Socket addSocket(String host) {
         Socket socket = new Socket() {
+            private boolean isHandshaking;
+
             @Override
             public InetAddress getInetAddress() {
+                // ZooKeeper's socket throws while its own thread starts the TLS handshake.
+                assertThat(isHandshaking).isFalse();
+                isHandshaking = true;
                 return InetAddress.ofLiteral(host);
             }
         };

@@ -8,6 +8,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.Listeners;
 import io.shardgate.transport.TransportSettings;
+import io.shardgate.transport.UnauthenticatedChannels;
 import io.shardgate.transport.metrics.MetricRegistry;
 import io.shardgate.transport.metrics.PrometheusExporter;
 import io.shardgate.transport.security.Secret;
@@ -28,7 +29,11 @@ public final class HttpServer implements AutoCloseable {
 
     private static final long READINESS_TIMEOUT_MILLIS = 1000;
 
+    /** The decoded headers of one request can take 300 KB. */
+    private static final int MAX_CONNECTION_COUNT = 48;
+
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
+    private final UnauthenticatedChannels connections = new UnauthenticatedChannels(MAX_CONNECTION_COUNT);
     private final EventLoopGroup eventLoop;
     private final TransportSettings settings;
     private final MetricRegistry registry;
@@ -52,7 +57,8 @@ public final class HttpServer implements AutoCloseable {
                     address,
                     eventLoop,
                     settings,
-                    channel -> channel.pipeline().addLast(new HttpServerCodec(), new HttpRequestHandler(routes)));
+                    channel -> channel.pipeline()
+                            .addLast(connections, new HttpServerCodec(), new HttpRequestHandler(routes)));
         } catch (RuntimeException e) {
             close();
             throw e;
