@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 
 /** Holds the first write of an operation, as a paused router does, until its client has given up. */
 final class RequestDelayProxy implements AutoCloseable {
-    private final Socket router =
-            new Socket(ClusterFixture.HOST, ClusterFixture.getSharedCluster().getRouterPort(0));
+    private final Socket router = new Socket(
+            InetAddress.getLoopbackAddress(), ClusterFixture.getSharedCluster().getRouterPort(0));
     private final byte[] heldRequest;
 
     RequestDelayProxy(Consumer<Session> operation) throws IOException {

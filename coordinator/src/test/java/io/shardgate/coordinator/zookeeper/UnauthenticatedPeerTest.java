@@ -9,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
                 .orElseThrow()
                 .settings
                 .listenPort();
-        try (Socket socket = new Socket(HOST, port + QUORUM_PORT_OFFSET)) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port + QUORUM_PORT_OFFSET)) {
             socket.getOutputStream()
                     .write(ByteBuffer.allocate(40)
                             .putInt(FOLLOWER_INFO_TYPE)
@@ -95,7 +96,7 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
     void refusesDigestCredentials() throws IOException {
         startMember(0, 1, SECRET, null);
         awaitElected(1);
-        try (Socket socket = new Socket(HOST, basePort + CLIENT_PORT_OFFSET)) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), basePort + CLIENT_PORT_OFFSET)) {
             exchangeFrame(socket, ByteBuffer.allocate(45).putInt(12, 4_000).putInt(24, 16));
             ByteBuffer reply = exchangeFrame(
                     socket,
@@ -117,7 +118,7 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
         startCandidate(
                 new ZooKeeperSettings(directory, "0.0.0.0", basePort, address, List.of(address), null, SECRET, null));
         awaitElected(1);
-        assertThatThrownBy(() -> new Socket("127.0.0.2", basePort + CLIENT_PORT_OFFSET).close())
+        assertThatThrownBy(() -> new Socket(InetAddress.ofLiteral("127.0.0.2"), basePort + CLIENT_PORT_OFFSET).close())
                 .isInstanceOf(ConnectException.class);
     }
 
@@ -129,7 +130,7 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
         socket.getOutputStream()
                 .write(ByteBuffer.allocate(4 + request.capacity())
                         .putInt(request.capacity())
-                        .put(request.array())
+                        .put(request.clear())
                         .array());
         DataInputStream input = new DataInputStream(socket.getInputStream());
         return ByteBuffer.wrap(input.readNBytes(input.readInt()));
@@ -137,7 +138,7 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
 
     private static void holdConnections(int port) {
         while (!Thread.currentThread().isInterrupted()) {
-            try (Socket socket = new Socket(HOST, port)) {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
                 socket.getInputStream().readAllBytes();
             } catch (IOException _) {
                 // Only the leader listens on the quorum port.
