@@ -17,3 +17,10 @@ so the new primary takes its released store back in place. It costs nothing.
 three seconds fails the check, unless its deletion had been granted or the simulated operator emptied that disk.
 
 `SurvivingCopyTest.survivorKeepsTheLoggedWritesOfEveryMovedShard` shows it.
+
+## What the stricter check found
+
+Seed 103793 lost a shard's store on every member of its new group. The recovery continued from the former owner's copy, although the new
+owner's log had all later writes. The new primary now replays its log into a fetched copy, as far as the sequences are contiguous
+(`CopyReplay`). That costs one pass over the log, and only in this case. `SurvivingCopyTest.logOfTheOwnerContinuesTheCopyOfTheFormerOwner`
+shows it.

@@ -110,14 +110,39 @@ class SurvivingCopyTest extends RecoveryFixture {
     void recoveryWaitsUntilAFollowerOfTheFormerOwnerHasAppliedItsLog() {
         String token = incrementCounter();
         moveWithoutHolder();
-        Fault lag = scenario.network.dropMessages(
-                Scenario.hasReceiver(holder).and(Scenario.hasType(ReplicationMessage.class)));
+        Fault lag = dropReplicationToHolder();
         loseGroup(1);
         scenario.context.scheduler().scheduleAction(10 * SECOND, lag::endFault);
 
         runRecovery(new RecoverGroup(1, List.of(), List.of(1)));
 
         assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logOfTheOwnerContinuesTheCopyOfTheFormerOwner(boolean hasGap) {
+        String firstToken = incrementCounter();
+        Fault lag = dropReplicationToHolder();
+        if (hasGap) {
+            incrementCounter();
+        }
+        scenario.completeMove(0, 1);
+        scenario.runForMillis(2_000);
+        String lastToken = incrementCounter();
+        for (StorageHost host : scenario.cluster.getGroupHosts(1)) {
+            host.cutPower();
+            host.getImage().deleteStore(DamageScenario.findStoreId(host, 0));
+        }
+        scenario.cluster.listStorageHosts().forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+
+        runRecovery(new RecoverGroup(1));
+        lag.endFault();
+        scenario.cluster.listStorageHosts().forEach(Host::cutPower);
+        scenario.checkRecovery();
+
+        assertThat(readValue(hasGap ? firstToken : lastToken)).isEqualTo(hasGap ? "1" : "2");
     }
 
     @Test
@@ -187,6 +212,12 @@ class SurvivingCopyTest extends RecoveryFixture {
         scenario.runForMillis(2_000);
         runCommand(new AdminCommand.RemoveGroup(0));
         return token;
+    }
+
+    private Fault dropReplicationToHolder() {
+        scenario.runForMillis(100);
+        return scenario.network.dropMessages(
+                Scenario.hasReceiver(holder).and(Scenario.hasType(ReplicationMessage.class)));
     }
 
     private void moveWithoutHolder() {

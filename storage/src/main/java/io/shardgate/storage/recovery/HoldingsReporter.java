@@ -15,9 +15,11 @@ import io.shardgate.storage.state.LogProjection;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
-/** Tells the coordinator what this node holds. It reads the uncommitted log for that, and changes nothing. */
+/** Tells the coordinator what this node holds. It reads the uncommitted log for that, and changes only fetched copies. */
 final class HoldingsReporter {
     private static final int READ_BYTES = 1 << 20;
 
@@ -36,6 +38,8 @@ final class HoldingsReporter {
 
     /** A repeated request must not start a second pass over the log. */
     private final Set<Long> runningSurveyIds = new HashSet<>();
+
+    private final Map<StoreId, CopyReplay> replaysByStoreId = new TreeMap<>();
 
     HoldingsReporter(MemberData data, RoleManager roles) {
         this.data = data;
@@ -67,6 +71,30 @@ final class HoldingsReporter {
                 new LogProjection(data)));
     }
 
+    void advanceReplays() {
+        replaysByStoreId.values().removeIf(replay -> !replay.isCurrent());
+        replaysByStoreId.values().forEach(CopyReplay::advanceReplay);
+    }
+
+    /** Starts the replays that are due, and returns whether every fetched copy has the logged writes that continue it. */
+    private boolean completeFetchedCopies(Report report) {
+        LogProjection projection = report.projection();
+        long lastIndex =
+                report.isKeptLogCertain() ? projection.getIndex() : data.state().getCommitIndex();
+        advanceReplays();
+        for (ShardReplica replica : data.replicas().listReplicas()) {
+            ShardState shard = projection.findShard(replica.getStoreId().shardId());
+            if (roles.getRole() == null
+                    && projection.isAwaitingRecovery(replica.getStoreId())
+                    && shard != null
+                    && shard.getSequence() > replica.getCommittedSequence()) {
+                replaysByStoreId.computeIfAbsent(
+                        replica.getStoreId(), _ -> new CopyReplay(data, roles, shard, replica, lastIndex));
+            }
+        }
+        return replaysByStoreId.values().stream().allMatch(CopyReplay::isComplete);
+    }
+
     private void continueReport(Report report) {
         LogProjection projection = report.projection();
         long keptIndex = report.keptEnd().index();
@@ -90,8 +118,8 @@ final class HoldingsReporter {
     }
 
     private void sendReport(Report report) {
-        if (data.replicas().hasBusyStore()) {
-            // That store would be missing from the report, although it may be the best copy.
+        if (data.replicas().hasBusyStore() || !completeFetchedCopies(report)) {
+            // That store would be missing or incomplete, although it may be the best copy.
             return;
         }
         LogProjection projection = report.projection();

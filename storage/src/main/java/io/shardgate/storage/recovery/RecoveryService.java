@@ -55,6 +55,7 @@ public final class RecoveryService {
     }
 
     public void handleTick() {
+        reporter.advanceReplays();
         if (fetch == null || !isFetchNeeded(fetch.request())) {
             cancelFetch();
             return;

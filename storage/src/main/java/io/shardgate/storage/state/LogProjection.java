@@ -47,6 +47,10 @@ public final class LogProjection {
         return shardsById.values();
     }
 
+    public @Nullable ShardState findShard(int shardId) {
+        return shardsById.get(shardId);
+    }
+
     /** Returns the last sequence that the log writes to {@code storeId}, or -1 if the log does not use that store. */
     public long getLoggedSequence(StoreId storeId) {
         ShardState shard = shardsById.get(storeId.shardId());
