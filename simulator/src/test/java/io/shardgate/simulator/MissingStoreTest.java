@@ -62,6 +62,22 @@ class MissingStoreTest {
     }
 
     @Test
+    void storeOfASilentFollowerIsNoSecondCopy() {
+        Fault repairHold = damage.damageShardAndHoldRepair(asyncFollower, 0);
+        scenario.submitDeposit();
+        syncFollower.replaceImage(new DiskImage());
+        scenario.runForMillis(4_000);
+
+        List<Message> answers =
+                scenario.probeWrite(primary, 1, primary.getStatus().term());
+        scenario.runForMillis(2_000);
+
+        assertThat(answers).noneMatch(DataReply.class::isInstance);
+        repairHold.endFault();
+        scenario.submitDeposit();
+    }
+
+    @Test
     void diskFromBeforeAMoveIsVerifiedOnlyWithTheMovedStore() {
         List<StorageHost> targets = scenario.cluster.getGroupHosts(1);
         List<DiskImage> oldImages =

@@ -184,13 +184,14 @@ public final class PeerReports {
                         .toList();
     }
 
-    /** A member that is down keeps its disk, so its last report stays valid. */
+    /** The damage of a silent peer still counts, but its intact stores do not, because it may have lost its disk. */
     private void updateShards() {
         List<StoreReport> reports = listReports(Long.MAX_VALUE).stream()
                 .filter(report -> !report.isBlank())
                 .toList();
+        List<StoreReport> recentReports = listRecentReports();
         for (ShardState shard : data.state().listShards()) {
-            shard.setPeerDamage(classifyDamage(shard.getShardId(), reports));
+            shard.setPeerDamage(classifyDamage(shard.getShardId(), reports, recentReports));
         }
     }
 
@@ -203,13 +204,13 @@ public final class PeerReports {
         context.space().setPeerLevels(levels);
     }
 
-    private static PeerDamage classifyDamage(int shardId, List<StoreReport> reports) {
+    private static PeerDamage classifyDamage(int shardId, List<StoreReport> reports, List<StoreReport> recentReports) {
         long neededIndex = -1;
         long intactIndex = -1;
         for (StoreReport report : reports) {
             if (report.damagedShardIds().contains(shardId)) {
                 neededIndex = Math.max(neededIndex, report.firstLogIndex() - 1);
-            } else {
+            } else if (recentReports.contains(report)) {
                 intactIndex = Math.max(intactIndex, report.commitIndex());
             }
         }
