@@ -2,6 +2,7 @@ package io.shardgate.coordinator;
 
 import io.shardgate.coordinator.admin.ElectionCandidate;
 import io.shardgate.coordinator.admin.RouterRegistry;
+import io.shardgate.coordinator.health.UnansweredNodeRelay;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
@@ -12,6 +13,8 @@ import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.message.FaultMessage.LinkFaultReport;
 import io.shardgate.core.message.MapMessage.RouterHeartbeat;
 import io.shardgate.core.message.Message;
@@ -35,6 +38,7 @@ public final class Coordinator implements StateMachine {
     private final CoordinatorSettings settings;
     private final CoordinatorMetrics metrics;
     private final RouterRegistry routers;
+    private final UnansweredNodeRelay relay;
     private List<ElectionCandidate> candidates = List.of();
     private @Nullable ElectedCoordinator elected;
 
@@ -42,6 +46,7 @@ public final class Coordinator implements StateMachine {
         this.environment = environment;
         this.store = store;
         this.settings = settings;
+        this.relay = new UnansweredNodeRelay(environment, this::listPeerAddresses);
         this.routers = new RouterRegistry(environment::getNanoTime);
         this.metrics = new CoordinatorMetrics(environment.getMetrics());
     }
@@ -60,7 +65,15 @@ public final class Coordinator implements StateMachine {
             elected.handleMessage(sender, message);
             if (message instanceof LinkFaultReport report && report.nodeId().equals(settings.nodeId())) {
                 resignIfIsolated(report.faults());
+            } else if (message instanceof StallReport report
+                    && report.isUnanswered()
+                    && elected.getIsolationDetector().recordUnansweredNode(report.nodeId())) {
+                LOGGER.info(
+                        "coordinator {} resigns: most storage nodes reach only other coordinators", settings.nodeId());
+                store.resignElection();
             }
+        } else if (message instanceof Heartbeat heartbeat && heartbeat.hasJoined()) {
+            relay.recordHeartbeat(heartbeat.nodeId());
         } else if (message instanceof AdminRequest request) {
             sender.sendMessage(new AdminReply(request.requestId(), new NotElected()));
         }
@@ -98,6 +111,13 @@ public final class Coordinator implements StateMachine {
                     connectedIds);
             store.resignElection();
         }
+    }
+
+    private List<String> listPeerAddresses() {
+        return candidates.stream()
+                .map(ElectionCandidate::address)
+                .filter(address -> !address.isEmpty() && !address.equals(store.getOwnAddress()))
+                .toList();
     }
 
     private final class ElectionListener implements MetadataStore.Listener {

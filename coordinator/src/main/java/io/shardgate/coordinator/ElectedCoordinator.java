@@ -15,6 +15,7 @@ import io.shardgate.coordinator.admin.StopCheck;
 import io.shardgate.coordinator.admin.TopologyCommands;
 import io.shardgate.coordinator.balance.Balancer;
 import io.shardgate.coordinator.balance.MoveScheduler;
+import io.shardgate.coordinator.health.IsolationDetector;
 import io.shardgate.coordinator.health.ReachabilityMonitor;
 import io.shardgate.coordinator.health.SlowPrimaryMonitor;
 import io.shardgate.coordinator.membership.DirectoryAdvice;
@@ -74,6 +75,7 @@ final class ElectedCoordinator {
     private final StatusBuilder statusBuilder;
     private final LinkFaultService linkFaults;
     private final ReachabilityMonitor reachability;
+    private final IsolationDetector isolation;
     private final SlowPrimaryMonitor slowPrimaries;
     private final AdminService adminService;
 
@@ -118,6 +120,7 @@ final class ElectedCoordinator {
 
         slowPrimaries = new SlowPrimaryMonitor(context, state, supervisors, publisher);
         reachability = new ReachabilityMonitor(context, state, supervisors, slowPrimaries);
+        isolation = new IsolationDetector(context, state);
         linkFaults = new LinkFaultService(context);
         adminService = new AdminService(
                 context,
@@ -187,6 +190,10 @@ final class ElectedCoordinator {
     void stopServices() {
         context.cancelTasks();
         adminService.stopService();
+    }
+
+    IsolationDetector getIsolationDetector() {
+        return isolation;
     }
 
     ClusterStatus getStatus() {

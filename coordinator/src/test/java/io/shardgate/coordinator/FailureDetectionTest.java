@@ -53,7 +53,7 @@ class FailureDetectionTest {
     void primaryThatIsPausedDuringAStallIsReplacedAfterTheSilenceTimeout() {
         cluster.getNode("a0").isStopped = true;
         reportStall("a0", 400);
-        cluster.coordinator.handleMessage(new RecordingPeer(), new StallReport("a0", false));
+        cluster.coordinator.handleMessage(new RecordingPeer(), new StallReport("a0", false, false));
         reportStall("b0", 800);
 
         assertReplaced();
@@ -149,7 +149,7 @@ class FailureDetectionTest {
 
     private void reportStall(String nodeId, long durationMillis) {
         for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 200) {
-            cluster.coordinator.handleMessage(new RecordingPeer(), new StallReport(nodeId, true));
+            cluster.coordinator.handleMessage(new RecordingPeer(), new StallReport(nodeId, true, false));
             cluster.advanceTime(200);
         }
     }

@@ -10,6 +10,7 @@ import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -17,6 +18,7 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.workload.SessionWrite;
 import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +99,44 @@ class LostDiskTest extends RecoveryFixture {
         primary.startProcess();
         assertGroupIsStopped();
         runRecovery(new RecoverGroup(0));
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyCoordinatorsRebuildAGroupWithABlankMember(boolean hasJoined) {
+        String token = incrementCounter();
+        scenario.submitDeposit();
+        Fault loss = scenario.network.dropMessages(
+                hasType(hasJoined ? Append.class : JoinGrant.class).and(hasReceiver(asyncFollower)));
+        asyncFollower.replaceImage(new DiskImage());
+        asyncFollower.startProcess();
+        scenario.runForMillis(1_000);
+        restartCoordinators(Map.of());
+        loss.endFault();
+        scenario.runUntil(asyncFollower::isVerified);
+
+        primary.killProcess();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    @Test
+    void forcedRecoveryWithEmptyCoordinatorsAndOneEmptyDiskKeepsTokensAndRequestIds() {
+        String token = incrementCounter();
+        SessionWrite deposit = scenario.createDeposit(scenario.player);
+        scenario.completeWrite(deposit);
+        asyncFollower.replaceImage(new DiskImage());
+        primary.killProcess();
+        restartCoordinators(Map.of());
+        members.forEach(Host::startProcess);
+        assertGroupIsStopped();
+
+        runRecovery(new RecoverGroup(0));
+
+        assertThat(readValue(token)).isEqualTo("1");
+        scenario.completeWrite(deposit);
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
     }
 

@@ -43,6 +43,15 @@ class UnreachablePrimaryTest {
     }
 
     @Test
+    void primaryThatOnlyItsFollowersReachIsReplaced() {
+        startCluster(2);
+        cutLinks(primary, routers);
+        scenario.cutFromCoordinators(primary);
+        runWrites(routers, 3_000);
+        assertThat(acknowledgedWriteCount).isPositive();
+    }
+
+    @Test
     void routersWithoutTrafficCount() {
         startCluster(5);
         cutLinks(primary, routers);

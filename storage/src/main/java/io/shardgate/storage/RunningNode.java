@@ -335,7 +335,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         data.replicas().startApply();
         data.compactor()
                 .compactLog(
-                        role instanceof Primary primary ? primary.getRetainedIndex() : Long.MAX_VALUE,
+                        role instanceof Primary primary
+                                ? primary.getRetainedIndex()
+                                : repairs.getPeerReports().getRetainedIndex(),
                         repairs.getRetainedIndex());
         unusedStores.handleTick();
         pools.createProposedStores();

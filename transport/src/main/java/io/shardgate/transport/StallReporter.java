@@ -47,7 +47,7 @@ public final class StallReporter {
         }
         boolean isStalled = observedEnvironment.getBatchingEventLoop().getIterationAgeNanos() >= MIN_STALL_NANOS;
         if (isStalled || checkCount % CHECKS_PER_KEEP_ALIVE == 0) {
-            StallReport report = new StallReport(nodeId, isStalled);
+            StallReport report = new StallReport(nodeId, isStalled, false);
             for (String address : environment.getCoordinatorAddresses(coordinatorAddresses)) {
                 if (environment.getCoordinatorPeer(address).isWritable()) {
                     environment.getCoordinatorPeer(address).sendMessage(report);

@@ -27,7 +27,7 @@ class StallReporterTest {
             try {
                 new StallReporter(reporter.environment, observed.environment, "a0", List.of(address)).startReports();
                 assertThat(takeElement(coordinator.messages)).isInstanceOf(StallReport.class);
-                await().atMost(TIMEOUT).until(() -> coordinator.messages.contains(new StallReport("a0", true)));
+                await().atMost(TIMEOUT).until(() -> coordinator.messages.contains(new StallReport("a0", true, false)));
                 coordinator.messages.clear();
             } finally {
                 unblocked.complete(null);
@@ -36,7 +36,7 @@ class StallReporterTest {
             await().atMost(TIMEOUT)
                     .pollInterval(Duration.ofMillis(20))
                     .until(() -> observed.environment
-                            .callAsync(() -> coordinator.messages.contains(new StallReport("a0", false)))
+                            .callAsync(() -> coordinator.messages.contains(new StallReport("a0", false, false)))
                             .join());
         }
     }

@@ -124,7 +124,9 @@ public final class ReachabilityMonitor {
         GroupHistory history = getHistory(group);
         Node primary = group.findServingPrimary();
         long startMillis = context.getMillis();
-        if (primary == null || startMillis < history.nextSurveyMillis || surveysById.size() >= MAX_SURVEY_COUNT) {
+        if ((primary == null && !supervisors.getSupervisor(group).isPrimaryHeardOnlyByFollowers())
+                || startMillis < history.nextSurveyMillis
+                || surveysById.size() >= MAX_SURVEY_COUNT) {
             return;
         }
         history.alertsByRouterId
@@ -139,18 +141,23 @@ public final class ReachabilityMonitor {
         history.probedPrimaryHeartbeatMillis = CoordinatorContext.NEVER;
         context.scheduleTask(
                 RouterSurvey.PROBE_TIMEOUT_MILLIS - HEARTBEAT_MARGIN_MILLIS,
-                () -> history.probedPrimaryHeartbeatMillis = primary.getLastHeartbeatMillis());
+                () -> history.probedPrimaryHeartbeatMillis =
+                        primary == null ? CoordinatorContext.NEVER : primary.getLastHeartbeatMillis());
         long term = history.term;
         history.nextSurveyMillis = Long.MAX_VALUE;
         startSurvey(group, history.alertsByRouterId, survey -> {
             history.nextSurveyMillis = context.getMillis() + SURVEY_INTERVAL_MILLIS;
             long heartbeatDelayMillis = history.probedPrimaryHeartbeatMillis - startMillis;
             boolean hasNoProbeTimedOut = context.getMillis() - startMillis < RouterSurvey.PROBE_TIMEOUT_MILLIS;
-            boolean wasResponsive = (hasNoProbeTimedOut
+            boolean wasResponsive = primary != null
+                    && group.isServing()
+                    && (hasNoProbeTimedOut
                             || (heartbeatDelayMillis >= HEARTBEAT_MARGIN_MILLIS
                                     && heartbeatDelayMillis <= RouterSurvey.PROBE_TIMEOUT_MILLIS))
                     && !primary.hasStalledWithin(2 * SURVEY_TIMEOUT_MILLIS);
-            if (wasResponsive && term == group.getAllocatedTerm() && group.isServing() && isListed(group)) {
+            if (term == group.getAllocatedTerm()
+                    && isListed(group)
+                    && (wasResponsive || supervisors.getSupervisor(group).isPrimaryHeardOnlyByFollowers())) {
                 evaluateSurvey(group, survey, startMillis);
             }
         });

@@ -1,6 +1,7 @@
 package io.shardgate.coordinator.membership;
 
 import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.AppointmentRule;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
@@ -74,6 +75,14 @@ final class FailureDetector {
         return node.getId().equals(group.getPrimaryId()) && node.hasStalledWithin(Node.SILENCE_TIMEOUT_MILLIS);
     }
 
+    boolean isPrimaryHeardOnlyByFollowers() {
+        List<Node> followers =
+                group.listNodes(node -> node.isVerified() && !node.getId().equals(group.getPrimaryId()));
+        return followers.size() == 2
+                && group.listNodes(Node::isRunning).size() == 2
+                && findFollowerEvidence(followers, true) == null;
+    }
+
     void resetDetection() {
         suspectedFailure = null;
     }
@@ -96,13 +105,26 @@ final class FailureDetector {
             boolean hasRestarted = restartTerm == group.getAllocatedTerm()
                     || findFollowerEvidence(followers, true) == Failure.DISCONNECTED;
             return hasRestarted ? Failure.RESTARTED : Failure.NOT_PRIMARY;
-        } else if (followers.size() < 2 || !followers.stream().allMatch(Node::isVerified)) {
+        } else if (followers.size() < 2) {
             // Every pair that could commit includes the running primary.
             return null;
         }
         Failure failure = findFollowerEvidence(followers, false);
-        boolean isStalled = primary.getHeartbeat().commitStallMillis() >= context.settings.commitStallMillis();
+        if (!followers.stream().allMatch(Node::isVerified)) {
+            // A stall may be the wait for a verification. Silence prevents that, but a successor can verify the
+            // follower.
+            return failure != null && AppointmentRule.canAppointOtherThan(group, primaryId) ? failure : null;
+        }
+        boolean isStalled = primary.getHeartbeat().commitStallMillis() >= context.settings.commitStallMillis()
+                && !followers.stream().allMatch(follower -> isSyncingNextCommit(follower, primary));
         return failure == null && isStalled ? Failure.STALLED : failure;
+    }
+
+    /** A stall that both followers' disks cause would continue under any primary. */
+    private static boolean isSyncingNextCommit(Node follower, Node primary) {
+        long commitIndex = primary.getHeartbeat().commitIndex();
+        return follower.getHeartbeat().lastIndex() > commitIndex
+                && follower.getHeartbeat().durableIndex() <= commitIndex;
     }
 
     /** Returns the weakest evidence among {@code followers}, or null if one of them receives from the primary. */

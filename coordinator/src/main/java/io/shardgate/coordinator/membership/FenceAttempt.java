@@ -201,7 +201,7 @@ final class FenceAttempt {
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);
-        group.updateRecord(stored -> stored.withAppointedTerm(fence.term()));
+        group.updateRecord(stored -> stored.withAppointedTerm(fence.term(), appointee.incarnation()));
         awaitMetadata();
         LOGGER.info(
                 "groupId={} term={}: appointed {} at lastTerm={} lastIndex={}, syncFollower={}",

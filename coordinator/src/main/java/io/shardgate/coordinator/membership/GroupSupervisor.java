@@ -185,7 +185,16 @@ public final class GroupSupervisor {
 
     /** {@code reason} follows the word "because" in the log and in the status. */
     public void startAutomaticSwitchover(String nodeId, String reason) {
-        startSwitchover(0, nodeId, reason);
+        if (group.isServing()) {
+            startSwitchover(0, nodeId, reason);
+        } else if (canAllocateTerm()) {
+            forceSwitchover(nodeId, reason);
+        }
+    }
+
+    /** Returns whether the primary sends no heartbeats, although both followers are verified and report no failure. */
+    public boolean isPrimaryHeardOnlyByFollowers() {
+        return detector.isPrimaryHeardOnlyByFollowers();
     }
 
     /**
@@ -202,11 +211,14 @@ public final class GroupSupervisor {
                 || !canAllocateTerm()) {
             return false;
         }
+        forceSwitchover(successorIds.getFirst(), reason);
+        return true;
+    }
+
+    private void forceSwitchover(String nodeId, String reason) {
         context.metrics.switchovers.accept(1);
         allocateTerm(
-                "switchover, because " + reason,
-                new Preference(successorIds.getFirst(), group.getPrimaryId(), PLANNED_WAIT_MILLIS));
-        return true;
+                "switchover, because " + reason, new Preference(nodeId, group.getPrimaryId(), PLANNED_WAIT_MILLIS));
     }
 
     private void startSwitchover(long requestId, String nodeId, String reason) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     taken from a member, because the members that answer may all have missed a later appointment
  * @param isRebuilding the metadata had lost the group, and its members have not confirmed {@code membership} yet
  * @param commitFloor a recent entry that has committed. Only a forced recovery appoints a log that ends before it
+ * @param appointeeIncarnation the process that was chosen for {@code appointedTerm}, or 0 if that is unknown
  */
 @Tag(2)
 public record GroupRecord(
@@ -31,10 +32,11 @@ public record GroupRecord(
         @Tag(8) long lastRequestId,
         @Tag(9) long appointedTerm,
         @Tag(10) boolean isRebuilding,
-        @Tag(20) @Nullable LogPosition commitFloor)
+        @Tag(20) @Nullable LogPosition commitFloor,
+        @Tag(21) long appointeeIncarnation)
         implements StoredMetadata.Entry {
     public static GroupRecord createInitial(int groupId, Membership membership) {
-        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null);
+        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0);
     }
 
     @Override
@@ -54,7 +56,8 @@ public record GroupRecord(
                 lastRequestId,
                 appointedTerm,
                 isRebuilding,
-                commitFloor);
+                commitFloor,
+                appointeeIncarnation);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -69,7 +72,8 @@ public record GroupRecord(
                 lastRequestId,
                 appointedTerm,
                 isRebuilding,
-                commitFloor);
+                commitFloor,
+                appointeeIncarnation);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -84,7 +88,8 @@ public record GroupRecord(
                 lastRequestId,
                 appointedTerm,
                 isRebuilding,
-                commitFloor);
+                commitFloor,
+                appointeeIncarnation);
     }
 
     public GroupRecord withCreated(boolean isNowCreated) {
@@ -99,7 +104,8 @@ public record GroupRecord(
                 lastRequestId,
                 appointedTerm,
                 isRebuilding,
-                commitFloor);
+                commitFloor,
+                appointeeIncarnation);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -114,7 +120,8 @@ public record GroupRecord(
                 lastRequestId,
                 appointedTerm,
                 isRebuilding,
-                commitFloor);
+                commitFloor,
+                appointeeIncarnation);
     }
 
     public GroupRecord withRecovering(boolean isNowRecovering) {
@@ -129,10 +136,11 @@ public record GroupRecord(
                 lastRequestId,
                 appointedTerm,
                 isRebuilding,
-                commitFloor);
+                commitFloor,
+                appointeeIncarnation);
     }
 
-    public GroupRecord withAppointedTerm(long newAppointedTerm) {
+    public GroupRecord withAppointedTerm(long newAppointedTerm, long newAppointeeIncarnation) {
         return new GroupRecord(
                 groupId,
                 membership,
@@ -144,7 +152,8 @@ public record GroupRecord(
                 lastRequestId,
                 newAppointedTerm,
                 isRebuilding,
-                commitFloor);
+                commitFloor,
+                newAppointeeIncarnation);
     }
 
     public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
@@ -159,7 +168,8 @@ public record GroupRecord(
                 lastRequestId,
                 appointedTerm,
                 isRebuilding,
-                newCommitFloor);
+                newCommitFloor,
+                appointeeIncarnation);
     }
 
     public GroupRecord withRebuilding(boolean isNowRebuilding) {
@@ -174,6 +184,7 @@ public record GroupRecord(
                 lastRequestId,
                 appointedTerm,
                 isNowRebuilding,
-                commitFloor);
+                commitFloor,
+                appointeeIncarnation);
     }
 }

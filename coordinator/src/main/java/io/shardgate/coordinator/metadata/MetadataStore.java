@@ -70,7 +70,7 @@ public interface MetadataStore {
     /** Joins the election, and joins it again after each deposition. */
     void joinElection(Listener listener);
 
-    /** Fault injection: an elected process lets the next candidate take over. */
+    /** An elected process lets the next candidate take over. */
     default void resignElection() {}
 
     /**

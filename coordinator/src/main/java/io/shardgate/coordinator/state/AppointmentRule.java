@@ -3,7 +3,6 @@ package io.shardgate.coordinator.state;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
-import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import java.util.Comparator;
@@ -37,9 +36,8 @@ public final class AppointmentRule {
                 voters.stream().filter(FenceReply::isVerified).toList();
         boolean leadsTwoVerified = candidate.isVerified() && countNotAhead(verified, candidate) >= 2;
         boolean leadsAllThree = voters.size() == 3 && isMostAdvanced(candidate, voters);
-        boolean holdsLastTerm = isLastTermConfirmed(candidate, voters, group)
-                && (holdsCommitSet(candidate, voters, group)
-                        || (replies.size() == 3 && isLastPrimary(candidate, group)));
+        boolean holdsLastTerm = isLastTermConfirmed(voters, group)
+                && (holdsCommitSet(candidate, voters, group) || isLastAppointee(candidate, group));
         return !candidate.isBlank()
                 && reachesCommitFloor(candidate, group)
                 && (leadsTwoVerified || leadsAllThree || holdsLastTerm);
@@ -47,17 +45,23 @@ public final class AppointmentRule {
 
     /** Returns whether the running members would suffice if they were fenced now. */
     public static boolean canAppoint(Group group) {
+        return !predictEligible(group).isEmpty();
+    }
+
+    public static boolean canAppointOtherThan(Group group, String nodeId) {
+        return predictEligible(group).stream().anyMatch(reply -> !reply.nodeId().equals(nodeId));
+    }
+
+    private static List<FenceReply> predictEligible(Group group) {
         List<FenceReply> replies = group.listNodes(Node::isActive).stream()
                 .map(node -> predictReply(node.getHeartbeat()))
                 .toList();
-        return !group.isRebuilding() && !listEligible(replies, group).isEmpty();
+        return group.isRebuilding() ? List.of() : listEligible(replies, group);
     }
 
     /** The second voter protects against old metadata, whose {@code appointedTerm} may not be the last. */
-    private static boolean isLastTermConfirmed(FenceReply candidate, List<FenceReply> voters, GroupRecord group) {
-        return voters.size() >= 2
-                && candidate.lastTerm() == group.appointedTerm()
-                && voters.stream().allMatch(other -> other.lastTerm() <= candidate.lastTerm());
+    private static boolean isLastTermConfirmed(List<FenceReply> voters, GroupRecord group) {
+        return voters.size() >= 2 && voters.stream().allMatch(other -> other.lastTerm() <= group.appointedTerm());
     }
 
     /**
@@ -69,17 +73,14 @@ public final class AppointmentRule {
                 .filter(voter -> group.membership().findPosition(voter.nodeId()) != candidate.excludedPosition())
                 .toList();
         return candidate.excludedPosition() != Membership.NO_POSITION
+                && candidate.lastTerm() == group.appointedTerm()
                 && commitSet.contains(candidate)
                 && (candidate.isVerified() || countNotAhead(commitSet, candidate) == 2);
     }
 
-    /** Every commit of a term needed its primary. A process that replaces that one is verified only in a later term. */
-    private static boolean isLastPrimary(FenceReply candidate, GroupRecord group) {
-        GroupRoute route = group.route();
-        return route != null
-                && route.term() == candidate.lastTerm()
-                && route.primary().nodeId().equals(candidate.nodeId())
-                && candidate.isVerified();
+    /** That process had every earlier commit when it was chosen, and each later one needed it, even if its appointment was lost. */
+    private static boolean isLastAppointee(FenceReply candidate, GroupRecord group) {
+        return candidate.incarnation() == group.appointeeIncarnation();
     }
 
     private static boolean reachesCommitFloor(FenceReply candidate, GroupRecord group) {

@@ -209,11 +209,12 @@ public final class Group {
         return node.getRefusalReason().isEmpty() && hasJoinedOnDisk(node.getHeartbeat());
     }
 
-    /** Returns whether the listed incarnation is the last one that joined on the disk of {@code heartbeat}. */
+    /** Returns whether the listed incarnation has sent {@code heartbeat}, or is the last one that joined on its disk. */
     boolean hasJoinedOnDisk(Heartbeat heartbeat) {
         Membership reported = heartbeat.membership();
         long listedIncarnation = getMembership().getMember(heartbeat.nodeId()).incarnation();
-        return reported != null && reported.hasIncarnation(heartbeat.nodeId(), listedIncarnation);
+        return heartbeat.incarnation() == listedIncarnation
+                || (reported != null && reported.hasIncarnation(heartbeat.nodeId(), listedIncarnation));
     }
 
     /** Returns whether both members other than {@code nodeId} are verified and intact under a serving primary. */

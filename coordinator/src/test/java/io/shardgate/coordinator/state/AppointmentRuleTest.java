@@ -18,7 +18,7 @@ class AppointmentRuleTest {
                     0,
                     new Membership(
                             1, List.of(new Member("a", "a:1"), new Member("b", "b:1"), new Member("c", "c:1")), 1))
-            .withAppointedTerm(TERM);
+            .withAppointedTerm(TERM, 0);
 
     @Test
     void blankMemberIsNeverAppointed() {

@@ -93,9 +93,13 @@ public sealed interface ControlMessage extends Message {
      *
      * @param isStalled the process is running, but its event loop has not completed an iteration in time. If false, the
      *     message only keeps the connection open
+     * @param isUnanswered the sender is a coordinator that is not elected, and has received the node's heartbeats
      */
     @Tag(71)
-    record StallReport(@Tag(1) String nodeId, @Tag(2) boolean isStalled) implements ControlMessage {}
+    record StallReport(
+            @Tag(1) String nodeId,
+            @Tag(2) boolean isStalled,
+            @Tag(3) boolean isUnanswered) implements ControlMessage {}
 
     /**
      * Tells a node that this coordinator is elected. After 1 s without any message from it, the node sends to every

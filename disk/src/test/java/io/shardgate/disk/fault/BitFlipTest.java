@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Damages each file of a disk. Only the part that owns the file may fail, and no part may return wrong data. */
 class BitFlipTest {
-    private static final int FLIPS_PER_FILE = 8;
+    private static final int FLIPS_PER_FILE = 12;
     private static final Pattern FULLY_CHECKSUMMED_NAME =
             Pattern.compile(".*\\.sst|MANIFEST-.*|CURRENT|FORMAT|group|member");
 

@@ -24,6 +24,7 @@ public final class MetadataEnsemble {
     private long electionNumber;
 
     private long writtenBytes;
+
     private boolean isAvailable = true;
 
     MetadataEnsemble(SimulationContext context) {
@@ -138,6 +139,18 @@ public final class MetadataEnsemble {
             listener = newListener;
             runningClients.add(this);
             candidates.add(this);
+        }
+
+        @Override
+        public String getOwnAddress() {
+            return process.getAddress();
+        }
+
+        @Override
+        public void resignElection() {
+            if (equals(leader)) {
+                deposeLeader(0);
+            }
         }
 
         @Override

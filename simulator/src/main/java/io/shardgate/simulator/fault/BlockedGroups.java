@@ -2,6 +2,7 @@ package io.shardgate.simulator.fault;
 
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 
+import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.Membership;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * Detects the one double fault after which a group may wait for an operator: one member's disk is missing, and another member has
- * restarted before the current term excluded that one. A group that stops for any other reason fails the run.
+ * restarted without an exclusion of that one in the last appointed term. A group that stops for any other reason fails the run.
  */
 final class BlockedGroups {
     private static final long CHECK_INTERVAL_NANOS = 15 * SECOND;
@@ -65,10 +66,20 @@ final class BlockedGroups {
                 .filter(status -> membership.hasMember(status.nodeId()))
                 .toList();
         long term = survivors.stream().mapToLong(Heartbeat::term).max().orElse(0);
+        long appointedTerm = readAppointedTerm(missingHost.getGroupId());
         int position = membership.findPosition(missingHost.getNodeId());
         return survivors.stream().noneMatch(status -> status.isServing() && status.term() == term)
                 && !survivors.stream().allMatch(Heartbeat::isLogVerified)
                 && !survivors.stream()
-                        .allMatch(status -> status.lastTerm() == term && status.excludedPosition() == position);
+                        .allMatch(
+                                status -> status.lastTerm() == appointedTerm && status.excludedPosition() == position);
+    }
+
+    private long readAppointedTerm(int groupId) {
+        return StoredMetadata.decodeEntries(cluster.getMetadata().copyContents()).groups().stream()
+                .filter(group -> group.groupId() == groupId)
+                .findFirst()
+                .orElseThrow()
+                .appointedTerm();
     }
 }

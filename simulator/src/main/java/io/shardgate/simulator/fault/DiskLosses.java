@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The faults that lose durable state, kept within the design's limits: a group has at most one member that lost its
- * disk and is not verified again, and no disk is lost during or after a rollback of the coordinator's metadata.
+ * disk and is not verified again, and no old disk returns during or after a rollback of the coordinator's metadata.
  */
 final class DiskLosses implements NetworkObserver {
     private final SimulatedCluster cluster;
@@ -36,6 +36,9 @@ final class DiskLosses implements NetworkObserver {
     private final BlockedGroups blockedGroups;
     /** A new member is blank, and therefore counts as one that lost its disk. */
     private final Set<String> recoveringNodeIds = new HashSet<>();
+
+    /** The recovering nodes of which no earlier disk or process can return. */
+    private final Set<String> erasedNodeIds = new HashSet<>();
 
     /** The recovering nodes that lost nothing, because their disk is only unmounted. */
     private final Set<String> unmountedNodeIds = new HashSet<>();
@@ -81,6 +84,7 @@ final class DiskLosses implements NetworkObserver {
             replacementImagesByNodeId.remove(host.getNodeId());
             verifiedImagesByNodeId.put(host.getNodeId(), host.getImage());
             unmountedNodeIds.remove(host.getNodeId());
+            erasedNodeIds.remove(host.getNodeId());
             recoveringNodeIds.remove(host.getNodeId());
         }
     }
@@ -118,7 +122,11 @@ final class DiskLosses implements NetworkObserver {
     }
 
     boolean restoreEmptyDisk(StorageHost host) {
-        return replaceImage(host, new DiskImage());
+        boolean isAllowed = reserveErasure(host);
+        if (isAllowed) {
+            host.replaceImage(new DiskImage());
+        }
+        return isAllowed;
     }
 
     boolean restoreOldDisk(StorageHost host) {
@@ -161,7 +169,7 @@ final class DiskLosses implements NetworkObserver {
     }
 
     boolean corruptDisk(StorageHost host) {
-        if (!reserveLoss(host)) {
+        if (!reserveErasure(host)) {
             return false;
         }
         host.setCorrupt(true);
@@ -171,7 +179,10 @@ final class DiskLosses implements NetworkObserver {
 
     /** The old member may be stopped or running, and returns in either case. */
     boolean replaceMember(StorageHost oldHost) {
-        if (replacedHosts.contains(oldHost) || !canLoseDisk(oldHost) || !lostHostsBySpareId.isEmpty()) {
+        if (isMetadataRolledBack
+                || replacedHosts.contains(oldHost)
+                || !canLoseDisk(oldHost)
+                || !lostHostsBySpareId.isEmpty()) {
             return false;
         }
         StorageHost newHost = cluster.addStorageHost(oldHost.getGroupId());
@@ -218,7 +229,7 @@ final class DiskLosses implements NetworkObserver {
     }
 
     boolean rollBackMetadata() {
-        if (oldMetadata.isEmpty() || !recoveringNodeIds.isEmpty()) {
+        if (oldMetadata.isEmpty() || !erasedNodeIds.containsAll(recoveringNodeIds)) {
             return false;
         }
         isMetadataRolledBack = true;
@@ -235,7 +246,25 @@ final class DiskLosses implements NetworkObserver {
         return isAllowed;
     }
 
+    /** Reserves a loss after which the node may run on an old disk, or beside its former process. */
     boolean reserveLoss(StorageHost host) {
+        boolean isAllowed = !isMetadataRolledBack && markRecovering(host);
+        if (isAllowed) {
+            erasedNodeIds.remove(host.getNodeId());
+        }
+        return isAllowed;
+    }
+
+    private boolean reserveErasure(StorageHost host) {
+        boolean wasRecovering = recoveringNodeIds.contains(host.getNodeId());
+        boolean isAllowed = markRecovering(host);
+        if (isAllowed && !wasRecovering) {
+            erasedNodeIds.add(host.getNodeId());
+        }
+        return isAllowed;
+    }
+
+    private boolean markRecovering(StorageHost host) {
         boolean isAllowed = canLoseDisk(host) && !replacedHosts.contains(host);
         if (isAllowed) {
             recoveringNodeIds.add(host.getNodeId());
@@ -249,8 +278,7 @@ final class DiskLosses implements NetworkObserver {
     }
 
     private boolean canLoseDisk(StorageHost host) {
-        return !isMetadataRolledBack
-                && StoreFaults.listDamagedShardIdsOfPeers(cluster, host).isEmpty()
+        return StoreFaults.listDamagedShardIdsOfPeers(cluster, host).isEmpty()
                 && !suspendedNodeIds.contains(host.getNodeId())
                 && !unmountedNodeIds.contains(host.getNodeId())
                 && listOtherRecoveringNodeIds(host).findAny().isEmpty();

@@ -84,6 +84,10 @@ public final class SimulatedProcess implements Environment {
         return requireNonNull(stateMachine);
     }
 
+    public String getAddress() {
+        return host.getAddress();
+    }
+
     public boolean isStopped() {
         return isStopped;
     }

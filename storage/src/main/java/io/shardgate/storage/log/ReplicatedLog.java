@@ -254,6 +254,11 @@ public final class ReplicatedLog {
         context.runBlocking(WorkerLane.LOG, () -> store.resetLog(index + 1), () -> {});
     }
 
+    /** Returns the first index to keep for a follower that needs the log from {@code neededIndex}. */
+    public long limitFollowerPin(long neededIndex) {
+        return Math.max(neededIndex, findIndexBeforeEnd(getBudget().getFollowerPinBytes()));
+    }
+
     /** Keeps the entries from {@code index} in memory, within the configured bytes, for a follower that lacks them. */
     public void setNeededIndex(long index) {
         neededIndex = index;

@@ -32,6 +32,7 @@ public final class PeerReports {
 
     private final NodeContext context;
     private final MemberData data;
+    private final long initialFirstIndex;
     private final Map<String, ReceivedReport> reportsByNodeId = new HashMap<>();
     private long nextReportNanos;
     private long scrubIndex;
@@ -45,6 +46,7 @@ public final class PeerReports {
     PeerReports(NodeContext context, MemberData data) {
         this.context = context;
         this.data = data;
+        this.initialFirstIndex = data.log().getFirstIndex();
         this.nextReportNanos = context.getNanoTime();
     }
 
@@ -95,6 +97,20 @@ public final class PeerReports {
                 .map(StoreReport::commitIndex)
                 .toList();
         return indexes.size() < 2 ? -1 : Collections.min(indexes);
+    }
+
+    /** Returns the first log index that the other follower would need if this one became the primary, within the primary's limit. */
+    public long getRetainedIndex() {
+        List<StoreReport> reports = listReports(Long.MAX_VALUE);
+        // A peer that has not reported may need the whole log, until the limit has discarded its start.
+        long neededIndex = reports.size() < 2 && data.log().getFirstIndex() == initialFirstIndex
+                ? 0
+                : reports.stream()
+                        .filter(report -> !report.equals(findPrimaryReport()) && mayContinueLog(report))
+                        .mapToLong(report -> report.commitIndex() + 1)
+                        .min()
+                        .orElse(Long.MAX_VALUE);
+        return data.log().limitFollowerPin(neededIndex);
     }
 
     @Nullable
@@ -174,6 +190,12 @@ public final class PeerReports {
                 peer.sendMessage(report);
             }
         }
+    }
+
+    /** A peer that has just restarted reports less than its log holds, so only a silent one is given up. */
+    private boolean mayContinueLog(StoreReport report) {
+        return report.commitIndex() + 1 >= data.log().getFirstIndex()
+                || listRecentReports().contains(report);
     }
 
     private List<StoreSize> listRequestedSizes() {

@@ -7,6 +7,7 @@ import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.state.GroupState;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,10 @@ import org.slf4j.LoggerFactory;
 final class CommitSet {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommitSet.class);
     private static final long EXCLUSION_SILENCE_NANOS = 2 * SECOND;
+
+    /** Well above the lag of a busy follower, whose exclusion would delay commits if the other follower failed. */
+    private static final long EXCLUSION_LAG_NANOS = 10 * SECOND;
+
     private static final long MAX_READMISSION_LAG_NANOS = SECOND;
     private static final long NEW_TERM_STALL_NANOS = SECOND;
 
@@ -62,15 +67,12 @@ final class CommitSet {
                 appendChange(link, Membership.NO_POSITION);
             }
         } else if (excludedPosition == Membership.NO_POSITION
-                && (link.getSilenceNanos() >= EXCLUSION_SILENCE_NANOS || link.needsRebuild())
+                && findExclusionReason(link) != null
                 && other.isStreaming()
                 && other.isVerified()
                 // Without a coordinator, nothing could undo the exclusion if the other follower failed next.
                 && isCoordinatorReachable) {
-            LOGGER.info(
-                    "Excluding {} from the commit set: it is {}",
-                    link.getMember().nodeId(),
-                    link.needsRebuild() ? "blank" : "unreachable");
+            LOGGER.info("Excluding {} from the commit set: {}", link.getMember().nodeId(), findExclusionReason(link));
             appendChange(link, link.getPosition());
         }
     }
@@ -81,6 +83,19 @@ final class CommitSet {
                 && link.isStreaming()
                 && link.isVerified()
                 && (other.isUnreachable() || other.isBlank() || commitStallNanos >= NEW_TERM_STALL_NANOS);
+    }
+
+    private @Nullable String findExclusionReason(FollowerLink link) {
+        if (link.getSilenceNanos() >= EXCLUSION_SILENCE_NANOS) {
+            return "it is unreachable";
+        } else if (link.needsRebuild()) {
+            return "it is blank";
+        }
+        return link.getDurableIndex() < state.getCommitIndex()
+                        && link.hasUnacknowledgedBatch()
+                        && link.getLagNanos() >= EXCLUSION_LAG_NANOS
+                ? "it does not sync its log"
+                : null;
     }
 
     /** A follower is excluded from the append of its exclusion until the commit of its readmission. */

@@ -138,6 +138,10 @@ final class FollowerLink {
         return isDisconnected || getSilenceNanos() > SILENCE_NANOS;
     }
 
+    boolean hasUnacknowledgedBatch() {
+        return window.getByteCount() > 0;
+    }
+
     boolean hasTailSpace() {
         return isStreaming() && !isTailNearlyFull;
     }

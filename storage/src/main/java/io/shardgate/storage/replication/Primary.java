@@ -210,8 +210,7 @@ public final class Primary implements Role {
 
     /** Returns the first log index that a follower needs, as far as the limit on pinned log allows. */
     public long getRetainedIndex() {
-        long limitIndex = log.findIndexBeforeEnd(log.getBudget().getFollowerPinBytes());
-        return Math.max(Math.min(firstLink.getRetainedIndex(), secondLink.getRetainedIndex()), limitIndex);
+        return log.limitFollowerPin(Math.min(firstLink.getRetainedIndex(), secondLink.getRetainedIndex()));
     }
 
     public GroupClock getGroupClock() {

@@ -1,0 +1,14 @@
+# Slow syncs on both followers caused endless failovers
+
+**Found by** an independent model tester of replication, on real processes.
+
+**Symptom.** With syncs of 3 s on both followers, a group had 18 terms in a minute, and fresh reads failed for 51 s of it.
+
+**Cause.** Every commit stall of 2.5 s was blamed on the primary.
+
+**Fix.** A stall is ignored while both followers have received the next entry and have not synced it. Testing only for unsynced entries would hide a
+hung primary under load.
+
+**Cost.** None.
+
+**Test.** `FailoverLivenessTest.slowSyncsOfBothFollowersCauseNoFailover`.

@@ -1,0 +1,132 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.Scenario.hasReceiver;
+import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.ReplicationMessage.FollowReply;
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.cluster.StorageLimits;
+import io.shardgate.simulator.disk.DiskSettings;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.TimingSettings;
+import io.shardgate.storage.runtime.ScrubSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Faults after which two members could serve, and therefore must. */
+class FailoverLivenessTest {
+    /** Each member keeps the log of about ten writes for nobody in particular, and 1 MiB for a follower. */
+    private static final StorageLimits LIMITS =
+            new StorageLimits(3_600_000, 1 << 24, 1 << 20, 1_000, 2_000, 1 << 20, ScrubSettings.DEFAULT);
+
+    private final Scenario scenario = new Scenario(
+            1,
+            ClusterSettings.createDefault(1, 2, 1).withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, LIMITS));
+    private final StorageHost primary = scenario.getPrimary(0);
+    private final StorageHost syncFollower = scenario.getSyncFollower(0);
+    private final StorageHost asyncFollower = scenario.getAsyncFollower(0);
+
+    @Test
+    void successorHasKeptTheLogThatALaggingFollowerNeeds() {
+        Fault lag = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(asyncFollower)));
+        new DamageScenario(scenario).submitDeposits(100);
+        List<Envelope> snapshots = scenario.recordMessages(
+                envelope -> envelope.message() instanceof FollowReply reply && reply.snapshot() != null);
+
+        primary.killProcess();
+        lag.endFault();
+
+        scenario.submitDeposit();
+        assertThat(snapshots).isEmpty();
+    }
+
+    @Test
+    void isolatedPrimaryIsReplacedBesideARestartedFollower() {
+        excludeAsyncFollower();
+        cutFromStorageNodes(primary);
+
+        asyncFollower.startProcess();
+        scenario.runForMillis(2_000);
+
+        assertThat(scenario.cluster.findPrimary(0)).isEqualTo(syncFollower);
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    @Test
+    void slowSyncsOfBothFollowersCauseNoFailover() {
+        long term = primary.getStatus().term();
+        List.of(syncFollower, asyncFollower).forEach(follower -> follower.injectLag(0, 0, 3 * SECOND));
+
+        for (int index = 0; index < 5; index++) {
+            scenario.submitDeposit();
+        }
+
+        assertThat(primary.getStatus().term()).isEqualTo(term);
+    }
+
+    @Test
+    void lostAppointmentIsRepeatedBesideAnExcludedMember() {
+        excludeAsyncFollower();
+        Fault loss = scenario.network.dropMessages(hasType(Appoint.class));
+        primary.killProcess();
+        primary.startProcess();
+        scenario.runUntilSent(hasType(Appoint.class));
+
+        scenario.getElectedCoordinator().killProcess();
+        loss.endFault();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    @Test
+    void primaryRestartsBesideAFollowerWhoseDiskHangs() {
+        asyncFollower.getProcess().stallLane(WorkerLane.LOG);
+        scenario.submitDeposit();
+        scenario.runForMillis(11_000);
+
+        primary.killProcess();
+        primary.startProcess();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    @Test
+    void coordinatorThatNoStorageNodeReachesResigns() {
+        scenario.submitDeposit();
+        cutFromStorageNodes(scenario.getElectedCoordinator());
+
+        primary.killProcess();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    @Test
+    void coordinatorThatMostStorageNodesReachStaysElected() {
+        Host elected = scenario.getElectedCoordinator();
+        scenario.network.cutLinks((sender, receiver) -> sender.equals(asyncFollower) && receiver.equals(elected));
+
+        assertThat(scenario.context
+                        .scheduler()
+                        .runUntil(() -> !scenario.cluster.getMetadata().isLeader(elected.getProcess()), 20 * SECOND))
+                .isFalse();
+    }
+
+    private void excludeAsyncFollower() {
+        asyncFollower.killProcess();
+        scenario.runForMillis(3_000);
+        scenario.submitDeposit();
+    }
+
+    private void cutFromStorageNodes(Host host) {
+        scenario.network.cutLinks((sender, receiver) -> (sender.equals(host) && receiver instanceof StorageHost)
+                || (receiver.equals(host) && sender instanceof StorageHost));
+    }
+}
