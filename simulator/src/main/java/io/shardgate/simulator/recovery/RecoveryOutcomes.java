@@ -23,9 +23,8 @@ final class RecoveryOutcomes implements NetworkObserver, DiskObserver {
 
     @Override
     public void handleSend(Envelope envelope) {
-        if (envelope.message() instanceof Appoint appoint
-                && appoint.recovery() instanceof ForcedRecovery recovery
-                && envelope.receiver() instanceof StorageHost appointee) {
+        ForcedRecovery recovery = envelope.message() instanceof Appoint appoint ? appoint.recovery() : null;
+        if (recovery != null && envelope.receiver() instanceof StorageHost appointee) {
             keptIndexesByGroupId.put(appointee.getGroupId(), recovery.keptEnd().index());
             recovery.stores()
                     .forEach(store -> lostRangesByShardId
