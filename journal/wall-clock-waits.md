@@ -13,7 +13,7 @@ RocksDB 11.8.1 waits until absolute wall-clock times. These are all such waits i
 |---|---|---|
 | Rate limiter | Stops flushes and compactions | Woken |
 | Deletion of compacted files | Fills the volume | Bypassed; the files already queued wait |
-| Check for space after `ENOSPC` in a compaction, every 5 s | That store's compactions resume later | Unchanged: it needs a full volume at the same time, and only the destructor wakes it |
+| Check for space after `ENOSPC` in a compaction, every 5 s | Stops that store's compactions | Bypassed |
 | Periodic tasks | Delays compactions that are due by age | Harmless |
 | Automatic resumption after an I/O error | None | It is disabled |
 
@@ -22,12 +22,12 @@ RocksDB 11.8.1 waits until absolute wall-clock times. These are all such waits i
 The node compares the wall clock with the monotonic one at each measurement of its volume. After a step back it raises the rate for one refill,
 and makes a request, which grants all waiting ones. `RateLimiter.request` was the obvious call, but its JNI code passes `IO_TOTAL`, an index beyond the
 limiter's arrays. The request comes from reopening a tiny instance in memory instead. Compactions delete their own inputs until the deletion
-thread has caught up.
+thread has caught up. Unless space is low, they also run without the space limit, because that is what a pending `ENOSPC` turns into a stop.
 
 ## Cost
 
-Deletions are not paced for up to the length of the step.
+Deletions are not paced, and compactions not limited above the margin, for up to the length of the step.
 
 ## Test
 
-`BackgroundWorkTest`: the two clock cases
+`BackgroundWorkTest`: the three clock cases

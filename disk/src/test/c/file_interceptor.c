@@ -17,6 +17,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/uio.h>
@@ -245,6 +246,17 @@ int rmdir(const char *path) { INTERCEPT(unlinkat(AT_FDCWD, path, AT_REMOVEDIR), 
 int usleep(useconds_t micros) {
     FIND_NEXT(usleep);
     return next(is_active && micros == 1000000 ? 1000 : micros);
+}
+
+static atomic_bool is_free_space_hidden;
+
+void interceptor_hide_free_space(int is_hidden) { is_free_space_hidden = is_hidden; }
+
+int statvfs(const char *path, struct statvfs *status) {
+    FIND_NEXT(statvfs);
+    int result = next(path, status);
+    if (is_free_space_hidden) status->f_bfree = status->f_bavail = 0;
+    return result;
 }
 
 // Shifts the readings of the wall clock, but not the kernel's timers. A wait that begins with a positive offset therefore

@@ -22,6 +22,8 @@ final class BackgroundRates {
     private final AtomicLong maxClockOffsetMillis = new AtomicLong(readClockOffsetMillis());
     /** The wall-clock time until which RocksDB's deletion thread may be waiting. */
     private long deletionResumeMillis;
+    /** The wall-clock time from which the clock last stepped back. */
+    private volatile long timeBeforeStepMillis;
 
     BackgroundRates(RateLimiter rateLimiter, SstFileManager fileManager) {
         this.rateLimiter = rateLimiter;
@@ -33,15 +35,21 @@ final class BackgroundRates {
         return measureStepMillis() >= MIN_STEP_MILLIS;
     }
 
+    /** Returns whether a wait from before a step back may still last. Does not block. */
+    boolean isClockBehind() {
+        return System.currentTimeMillis() < timeBeforeStepMillis;
+    }
+
     /** Sets the limit on the writes of all flushes and compactions. Deletion must outpace them, or the disk fills. */
     synchronized void setWriteRate(long bytesPerSecond) throws IOException {
         long stepMillis = measureStepMillis();
         if (stepMillis >= MIN_STEP_MILLIS) {
+            timeBeforeStepMillis = Math.max(timeBeforeStepMillis, System.currentTimeMillis() + stepMillis);
             // Refills follow the monotonic clock, and any new request performs one that is due.
             rateLimiter.setBytesPerSecond(RELEASE_BYTES_PER_SECOND);
             InMemoryInstance.requestBytes(rateLimiter);
             maxClockOffsetMillis.addAndGet(-stepMillis);
-            deletionResumeMillis = Math.max(deletionResumeMillis, System.currentTimeMillis() + stepMillis);
+            deletionResumeMillis = timeBeforeStepMillis;
         }
         if (deletionResumeMillis != 0
                 && fileManager.getTrackedFiles().keySet().stream().noneMatch(name -> name.endsWith(".trash"))) {

@@ -78,14 +78,16 @@ final class StoreMaintenance implements AutoCloseable {
 
     void adaptToSpace(VolumeSpace space) {
         deletionReserveBytes = 2 * space.getMinAvailableBytes();
-        limitCompactions(space.freeBytes());
+        boolean isSpaceLow = space.freeBytes() < space.getMinFreeBytes() / 4 * 5;
+        // After ENOSPC, any limit blocks a store's compactions until a wall-clock timer has cleared that error.
+        limitCompactions(!isSpaceLow && resources.getRates().isClockBehind() ? Long.MAX_VALUE : space.freeBytes());
         if (resources.getRates().hasClockSteppedBack()) {
             clockThread.requestRun();
         }
         if (space.backlog() > 0) {
             backlogThread.requestDelayedRun(BACKLOG_CHECK_DELAY);
         }
-        if (space.freeBytes() < space.getMinFreeBytes() / 4 * 5) {
+        if (isSpaceLow) {
             reclaimThread.requestDelayedRun(LOW_SPACE_CLEANUP_DELAY);
             // The unflushed bytes count against the space, so a finished flush must be noticed at once.
             memoryThread.requestRun();

@@ -93,6 +93,11 @@ public final class FileInterceptor implements AutoCloseable {
         callFunction("set_clock_offset", FunctionDescriptor.ofVoid(JAVA_LONG), offsetSeconds);
     }
 
+    /** Makes every volume report no free space. */
+    public void hideFreeSpace(boolean isHidden) {
+        callFunction("hide_free_space", FunctionDescriptor.ofVoid(JAVA_INT), isHidden ? 1 : 0);
+    }
+
     void startTrace(Path tracePath) {
         configureLibrary(root.toString(), tracePath.toString());
     }
@@ -125,6 +130,7 @@ public final class FileInterceptor implements AutoCloseable {
     public void close() {
         clearFault();
         setClockOffset(0);
+        hideFreeSpace(false);
         configureLibrary("", "");
     }
 

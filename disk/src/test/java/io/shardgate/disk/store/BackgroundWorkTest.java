@@ -121,6 +121,28 @@ class BackgroundWorkTest extends InterceptorTestBase {
         }
     }
 
+    @Test
+    void compactionResumesAfterTheClockStepsBackOnAFullVolume() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            fixture.catalog().adaptToSpace(new VolumeSpace(1_000, 1_000));
+            causeCompaction(fixture.catalog().openStore(STORE_ID));
+            interceptor.hideFreeSpace(true);
+            interceptor.failLaterCalls(0, 1, FileInterceptor.ENOSPC, CallKind.WRITE);
+            long writtenBytes = fixture.catalog().getBackgroundWriteBytes();
+            advanceClock(fixture);
+            await().during(Duration.ofSeconds(1))
+                    .atMost(TIMEOUT)
+                    .until(() -> fixture.catalog().getBackgroundWriteBytes() > writtenBytes);
+
+            interceptor.hideFreeSpace(false);
+            stepClockBack(fixture);
+            fixture.catalog().adaptToSpace(AMPLE_SPACE);
+
+            waitForCompaction();
+            assertThat(interceptor.clearFault()).isOne();
+        }
+    }
+
     private static void causeCompaction(ShardStore store) {
         for (int index = 0; index < 4; index++) {
             writeRows(store, 100);
