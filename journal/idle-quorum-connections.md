@@ -13,7 +13,8 @@ ZooKeeper allocates a SASL token of the declared length, up to 2 MB, so `SaslPac
 Accepting only the members' addresses would break hosts whose outbound address differs from the advertised one.
 
 An independent model tester of this fix found that the first version read each waiting socket's address again at every eviction. ZooKeeper's TLS socket
-throws while it starts its handshake, which ended the accepting thread. The address is now read once, before any other thread has the socket.
+throws while it starts its handshake, which ended the accepting thread. The address is now read once, before any other thread has the socket. The same tester left 2,000
+threads in name lookups that a close does not end, so the threads have a limit too.
 
 **Risk.** `ConcurrentAuthLeader` relies on ZooKeeper calling `addLearnerHandler` before it reads a follower's first packet.
 `leaderClosesAFollowerThatSkipsTheAuthentication` fails if another version does not.

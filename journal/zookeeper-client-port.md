@@ -9,7 +9,8 @@
 **Fix.** With a cluster secret, that provider is off. An unauthenticated client could still hold sessions and buffers of 1 MB, and only the coordinator's own
 process uses the port, so the port is now bound to a loopback address.
 
-**What remains.** A process on the coordinator's own host can open 60 sessions from each loopback address. ZooKeeper's connection factories have no
+**What remains.** A process on the coordinator's own host can occupy the 60 connections that ZooKeeper allows from one address, and so keep
+the coordinator from reconnecting. ZooKeeper's connection factories have no
 hook between the accept and the first packet that works with TLS.
 
 **Tests.** `UnauthenticatedPeerTest.refusesDigestCredentials` and `clientPortIsNotBoundToTheWildcardAddress`.

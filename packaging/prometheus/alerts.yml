@@ -15,7 +15,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: '{{ $value }} groups have no serving primary.'
+          summary: '{{ $value }} groups cannot commit a write.'
 
       - alert: ShardgateGroupUnhealthy
         expr: max(shardgate_coordinator_unhealthy_groups) > 0

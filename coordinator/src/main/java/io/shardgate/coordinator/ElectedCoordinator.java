@@ -3,6 +3,7 @@ package io.shardgate.coordinator;
 import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
+import io.shardgate.coordinator.admin.CoordinatorStopCheck;
 import io.shardgate.coordinator.admin.ElectionCandidate;
 import io.shardgate.coordinator.admin.FormatLevelManager;
 import io.shardgate.coordinator.admin.LinkFaultService;
@@ -86,8 +87,6 @@ final class ElectedCoordinator {
             Supplier<List<ElectionCandidate>> candidates,
             MetadataStore store,
             RouterRegistry routers) {
-        Supplier<List<String>> coordinatorIds =
-                () -> candidates.get().stream().map(ElectionCandidate::nodeId).toList();
         this.context = context;
         publisher = new MapPublisher(context);
         state = new ClusterState(context, publisher, stored);
@@ -127,7 +126,11 @@ final class ElectedCoordinator {
                 state.requestLog,
                 coordinators,
                 topology,
-                new MaintenanceCommands(state, supervisors, coordinatorIds, context.quorumSize, new StopCheck(context)),
+                new MaintenanceCommands(
+                        state,
+                        supervisors,
+                        new CoordinatorStopCheck(context, store, coordinators),
+                        new StopCheck(context)),
                 new RecoveryCommands(context, state, supervisors, recoveries),
                 new MoveCommands(state, tracker, scheduler),
                 new BalancerCommands(state, tracker, balancer),

@@ -29,6 +29,17 @@ class ReadinessTest {
         assertReadiness(true);
     }
 
+    @Test
+    void groupThatCommitsIsReadyWithoutItsFollowersHeartbeats() {
+        cluster.killNode("b0");
+        cluster.killNode("c0");
+        for (int i = 0; i < 10; i++) {
+            cluster.getNode("a0").lastIndex++;
+            cluster.advanceTime(500);
+            assertThat(cluster.getStatus().isReady()).isTrue();
+        }
+    }
+
     private void assertReadiness(boolean expected) {
         cluster.advanceTime(3_000);
         assertThat(cluster.getStatus().isReady()).isEqualTo(expected);

@@ -9,6 +9,7 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.message.AdminMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.Message;
+import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.SecuritySettings;
 import io.shardgate.transport.security.TlsContext;
@@ -19,6 +20,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -55,8 +57,25 @@ class AuthenticationTest {
         }
     }
 
+    @Test
+    @ExpectedFailure("connection to the P-521 server")
+    void processWithAP256KeyConnectsToOneWithAP521Key() throws Exception {
+        TlsSettings serverTls = TestCertificates.createSettings(directory, "127.0.0.1", "EC -groupname secp521r1");
+        TlsSettings clientTls = TestCertificates.createSettings(directory, "127.0.0.1", "EC -groupname secp256r1");
+        try (TestNode server = new TestNode(createSecurity(null, "cluster", serverTls));
+                TestNode client = new TestNode(createSecurity(
+                        null,
+                        "cluster",
+                        new TlsSettings(clientTls.certificateFile(), clientTls.keyFile(), serverTls.caFile())))) {
+            client.sendMessage(server.startEchoServer(), createRequest(1, 1));
+            assertThat(client.messages.poll(5, TimeUnit.SECONDS))
+                    .as("connection to the P-521 server")
+                    .isNotNull();
+        }
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"EC", "RSA", "Ed25519"})
+    @ValueSource(strings = {"EC", "RSA", "Ed25519", "EC -groupname secp521r1"})
     void acceptsBothRolesWithSecretsOverTls(String keyAlgorithm) throws Exception {
         TlsSettings tls = TestCertificates.createSettings(directory, "127.0.0.1", keyAlgorithm);
         try (TestNode server = new TestNode(createSecurity("admin", "cluster", tls));

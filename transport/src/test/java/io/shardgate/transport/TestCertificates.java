@@ -27,7 +27,8 @@ public final class TestCertificates {
         Path storeFile = directory.resolve("store.p12");
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-        command.addAll(List.of("-genkeypair", "-alias", "node", "-keyalg", keyAlgorithm, "-dname", "CN=node"));
+        command.addAll(List.of("-genkeypair", "-alias", "node", "-dname", "CN=node", "-keyalg"));
+        command.addAll(List.of(keyAlgorithm.split(" ", -1)));
         command.addAll(List.of("-ext", "san=ip:" + host, "-storepass", PASSWORD, "-keystore", storeFile.toString()));
         Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = keytool.inputReader().readAllAsString();

@@ -7,9 +7,17 @@ import static org.awaitility.Awaitility.await;
 import io.shardgate.acceptance.fixture.ClusterFixture;
 import io.shardgate.acceptance.fixture.CommandResult;
 import io.shardgate.acceptance.fixture.RunningCommand;
+import io.shardgate.core.admin.AdminCommand.CheckStop;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.AdminMessage.AdminReply;
+import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.transport.AdminClient;
+import io.shardgate.transport.security.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -45,6 +53,32 @@ class MaintenanceTest {
                     .isTrue();
             assertThat(report.get("errorCount").asLong()).as(result.stdout()).isZero();
             assertThat(report.at("/phases/0/streams/0/writes/count").asLong()).isPositive();
+        }
+    }
+
+    @Test
+    void checkStopDoesNotCountACoordinatorThatHasJustDied() {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 1);
+                AdminClient admin = new AdminClient(SecuritySettings.NONE)) {
+            String electedId = cluster.waitForStatus(
+                            status -> status.get("problems").isEmpty())
+                    .get("coordinator")
+                    .asString();
+            String address = cluster.getProcess(electedId).get("address").asString();
+            LongFunction<AdminResult> checkStop = requestId -> await().atMost(WAIT_TIMEOUT)
+                    .pollDelay(Duration.ZERO)
+                    .until(
+                            () -> ((AdminReply) admin.sendRequest(
+                                            address,
+                                            new AdminRequest(requestId, new CheckStop(electedId)),
+                                            WAIT_TIMEOUT))
+                                    .result(),
+                            result -> !(result instanceof AdminResult.Pending));
+            await().atMost(WAIT_TIMEOUT).until(() -> checkStop.apply(System.nanoTime()) instanceof AdminResult.Done);
+
+            cluster.killNode(electedId.equals("coordinator-0") ? "coordinator-1" : "coordinator-0");
+
+            assertThat(checkStop.apply(1)).isNotInstanceOf(AdminResult.Done.class);
         }
     }
 

@@ -70,6 +70,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
         queue.setContext(context);
         queue.setQueueSize(QUEUE_CAPACITY);
         queue.setNeverBlock(true);
+        queue.addFilter(new ZooKeeperLogLimit());
         queue.addAppender(appender);
         queue.start();
 

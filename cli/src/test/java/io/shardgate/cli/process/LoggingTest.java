@@ -14,6 +14,18 @@ import org.slf4j.event.Level;
 
 class LoggingTest {
     @Test
+    void limitsTheErrorsOfZooKeeper(@TempDir Path directory) throws IOException {
+        Logging.configureServerLog(directory.resolve("node.log"), Level.INFO);
+        for (int index = 0; index < 1_000; index++) {
+            LoggerFactory.getLogger("org.apache.zookeeper.server.quorum.Leader").error("failed connection");
+        }
+        ((LoggerContext) LoggerFactory.getILoggerFactory()).reset();
+
+        assertThat(Files.readAllLines(directory.resolve("node.log")).size())
+                .isBetween(1, 2 * ZooKeeperLogLimit.MAX_ERRORS_PER_PERIOD);
+    }
+
+    @Test
     void boundsLogFilesAndEscapesControlCharacters(@TempDir Path parent) throws IOException {
         Path directory = parent.resolve("100% (full)");
         Logging.configureServerLog(directory.resolve("node.log"), Level.INFO);

@@ -18,31 +18,24 @@ import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.InjectLag;
 import java.util.List;
-import java.util.TreeSet;
-import java.util.function.Supplier;
 
 /** The commands that act on a running group or node. Each may be executed any number of times. */
 public final class MaintenanceCommands {
     private final ClusterState state;
     private final GroupSupervisors supervisors;
     private final StopCheck stopCheck;
-
-    private final Supplier<List<String>> coordinatorIds;
-    private final int quorumSize;
+    private final CoordinatorStopCheck coordinatorStopCheck;
 
     public MaintenanceCommands(
             ClusterState state,
             GroupSupervisors supervisors,
-            Supplier<List<String>> coordinatorIds,
-            int quorumSize,
+            CoordinatorStopCheck coordinatorStopCheck,
             StopCheck stopCheck) {
 
         this.state = state;
         this.supervisors = supervisors;
         this.stopCheck = stopCheck;
-
-        this.coordinatorIds = coordinatorIds;
-        this.quorumSize = quorumSize;
+        this.coordinatorStopCheck = coordinatorStopCheck;
     }
 
     AdminResult switchPrimary(long requestId, SwitchPrimary command) throws AdminCommandException {
@@ -83,10 +76,9 @@ public final class MaintenanceCommands {
             if (!stopCheck.confirmStop(requestId, group, nodeId)) {
                 return new Pending("the other members of groupId=" + group.id + " have not synced a new log entry yet");
             }
-        } else if (coordinatorIds.get().contains(nodeId)) {
-            if (new TreeSet<>(coordinatorIds.get()).size() <= quorumSize) {
-                throw new AdminCommandException("stopping " + nodeId + " would leave fewer than quorumSize="
-                        + quorumSize + " coordinators; the running ones are " + coordinatorIds.get());
+        } else if (coordinatorStopCheck.listRunningIds().contains(nodeId)) {
+            if (!coordinatorStopCheck.confirmStop(requestId, nodeId)) {
+                return new Pending("the other coordinators have not reported their disks yet");
             }
         } else if (!state.getNodes().containsKey(nodeId)) {
             throw new AdminCommandException("nodeId=" + nodeId + " is not a storage node or a running coordinator");

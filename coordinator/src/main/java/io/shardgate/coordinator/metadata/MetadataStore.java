@@ -52,6 +52,11 @@ public interface MetadataStore {
         return List.of();
     }
 
+    /** Returns whether a quorum without the coordinator at {@code address} has recently reported working disks. */
+    default boolean hasQuorumWithout(String address, long maxReportAgeMillis) {
+        return true;
+    }
+
     /** Returns whether {@code nodeId} is a coordinator with an empty directory that is not a member of the store yet. */
     default boolean isWaitingToJoin(String nodeId) {
         return false;

@@ -23,6 +23,7 @@ public final class Node {
     public final FollowerLag lag;
     Heartbeat heartbeat;
     long lastHeartbeatMillis;
+    long committedAtMillis = CoordinatorContext.NEVER;
     public final long registeredAtMillis;
 
     @Nullable
@@ -129,6 +130,10 @@ public final class Node {
 
     public boolean isRunning() {
         return peer != null && getSilenceMillis() < SILENCE_TIMEOUT_MILLIS;
+    }
+
+    boolean hasCommittedWithin(long periodMillis) {
+        return context.getMillis() - committedAtMillis < periodMillis;
     }
 
     public boolean hasStalledWithin(long periodMillis) {

@@ -57,6 +57,9 @@ public final class NodeRegistry {
             node.peer = sender;
             node.acknowledgedAtMillis = CoordinatorContext.NEVER;
         }
+        if (heartbeat.commitIndex() > node.heartbeat.commitIndex()) {
+            node.committedAtMillis = context.getMillis();
+        }
         node.heartbeat = heartbeat;
         if (heartbeat.pools() != null) {
             node.pools = heartbeat.pools();

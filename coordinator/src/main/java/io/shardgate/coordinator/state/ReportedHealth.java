@@ -14,7 +14,7 @@ public final class ReportedHealth {
     public static boolean isCommitting(Group group) {
         Node primary = group.findServingPrimary();
         return primary != null
-                && group.isLive()
+                && (group.isLive() || primary.hasCommittedWithin(MAX_COMMIT_STALL_MILLIS))
                 && primary.getHeartbeat().commitStallMillis() < MAX_COMMIT_STALL_MILLIS;
     }
 

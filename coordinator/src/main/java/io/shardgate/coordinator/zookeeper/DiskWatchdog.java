@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shardgate.core.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ final class DiskWatchdog implements AutoCloseable {
     /** No member relies on one with this delay. It is lower, so that nobody leaves when a shared disk stalls. */
     static final long SLOW_MILLIS = 1_000;
 
+    /** The delay of a disk that cannot write a new file, such as a full one. Its member stays, but nobody relies on it. */
+    static final long FAILED_MILLIS = Integer.MAX_VALUE;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskWatchdog.class);
     private static final long CHECK_INTERVAL_MILLIS = 500;
     private static final long HYSTERESIS_NANOS = SECONDS.toNanos(3);
@@ -28,6 +32,7 @@ final class DiskWatchdog implements AutoCloseable {
     private @Nullable Long checkStartNanos;
     private long slowCheckEndNanos;
     private long slowCheckMillis;
+    private volatile boolean hasFailed;
 
     /** {@code writeBarrier} returns once ZooKeeper's current write, if any, has ended. */
     DiskWatchdog(Path directory, Runnable writeBarrier) {
@@ -43,6 +48,10 @@ final class DiskWatchdog implements AutoCloseable {
 
     /** Returns the duration of the running check, or of a slow one that ended in the last 3 s. */
     synchronized long getDelayMillis() {
+        return hasFailed ? FAILED_MILLIS : measureDelayMillis();
+    }
+
+    private long measureDelayMillis() {
         long nowNanos = System.nanoTime();
         return Math.max(
                 checkStartNanos == null ? 0 : NANOSECONDS.toMillis(nowNanos - checkStartNanos),
@@ -65,8 +74,12 @@ final class DiskWatchdog implements AutoCloseable {
                 long startNanos = beginCheck();
                 try {
                     DurableFiles.syncFile(Files.write(file, new byte[1], StandardOpenOption.CREATE));
+                    // Overwriting the file would need no space.
+                    Files.delete(file);
+                    hasFailed = false;
                 } catch (IOException e) {
-                    // A disk that fails does not block, and ZooKeeper handles the errors of its own writes.
+                    // The directory is absent while the database moves to a quarantine.
+                    hasFailed = !(e instanceof NoSuchFileException);
                     LOGGER.debug("cannot write file={}", file, e);
                 }
                 writeBarrier.run();
@@ -86,7 +99,7 @@ final class DiskWatchdog implements AutoCloseable {
     private synchronized void endCheck(long startNanos) {
         long nowNanos = System.nanoTime();
         if (NANOSECONDS.toMillis(nowNanos - startNanos) >= SLOW_MILLIS) {
-            slowCheckMillis = getDelayMillis();
+            slowCheckMillis = measureDelayMillis();
             slowCheckEndNanos = nowNanos;
         }
         checkStartNanos = null;

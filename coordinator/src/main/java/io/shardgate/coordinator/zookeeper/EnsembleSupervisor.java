@@ -77,17 +77,25 @@ final class EnsembleSupervisor implements AutoCloseable {
     }
 
     List<MemberReport> listReports() {
+        return listReports(Long.MAX_VALUE);
+    }
+
+    private List<MemberReport> listReports(long maxAgeNanos) {
         MemberReports startedPeers = peers;
         return startedPeers == null
                 ? List.of()
-                : Stream.concat(Stream.of(getReport()), startedPeers.listReports().stream())
+                : Stream.concat(Stream.of(getReport()), startedPeers.listReports(maxAgeNanos).stream())
                         .toList();
     }
 
     /** Returns whether a quorum of members with intact data and working disks remains without the one at {@code address}. */
     boolean hasQuorumWithout(String address) {
+        return hasQuorumWithout(address, Long.MAX_VALUE);
+    }
+
+    boolean hasQuorumWithout(String address, long maxReportAgeNanos) {
         Ensemble current = ensemble;
-        return listReports().stream()
+        return listReports(maxReportAgeNanos).stream()
                         .filter(report -> !report.address().equals(address)
                                 && report.ensemble().equals(current))
                         .filter(report ->
@@ -224,7 +232,9 @@ final class EnsembleSupervisor implements AutoCloseable {
 
     /** ZooKeeper elects by the log alone, so the others would keep electing a member that cannot store its epoch. */
     private boolean mustWithdraw() {
-        return watchdog.getDelayMillis() >= DiskWatchdog.BLOCKED_MILLIS
+        long delayMillis = watchdog.getDelayMillis();
+        return delayMillis >= DiskWatchdog.BLOCKED_MILLIS
+                && delayMillis != DiskWatchdog.FAILED_MILLIS
                 && hasQuorumWithout(settings.advertisedAddress());
     }
 

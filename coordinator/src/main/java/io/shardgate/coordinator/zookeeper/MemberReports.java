@@ -46,9 +46,9 @@ final class MemberReports implements AutoCloseable {
         var _ = timer.scheduleWithFixedDelay(this::queryPeers, 0, PROBE_INTERVAL_MILLIS, MILLISECONDS);
     }
 
-    List<MemberReport> listReports() {
+    List<MemberReport> listReports(long maxAgeNanos) {
         return answersByAddress.values().stream()
-                .filter(answer -> !isExpired(answer.queryNanos()))
+                .filter(answer -> System.nanoTime() - answer.queryNanos() <= Math.min(maxAgeNanos, MAX_AGE_NANOS))
                 .map(Answer::report)
                 .filter(Objects::nonNull)
                 .toList();
@@ -56,7 +56,7 @@ final class MemberReports implements AutoCloseable {
 
     /** Returns the reports from the addresses of {@code ensemble}, except those of an unrelated ensemble. */
     List<MemberReport> listMemberReports(Ensemble ensemble) {
-        return listReports().stream()
+        return listReports(MAX_AGE_NANOS).stream()
                 .filter(report -> ensemble.findPosition(report.address()) != null
                         && report.ensemble().hasSameOrigin(ensemble))
                 .toList();

@@ -6,6 +6,7 @@ import java.net.Socket;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,11 +19,18 @@ final class UnauthenticatedSockets {
 
     private final ConnectionLimit<Socket> limit = new ConnectionLimit<>(MAX_SOCKET_COUNT);
 
+    /** ZooKeeper resolves a name of the peer before the authentication, and closing the socket does not end that lookup. */
+    private final Semaphore threadPermits = new Semaphore(2 * MAX_SOCKET_COUNT);
+
     /** An exceptional completion closes the socket. */
     private final Map<Socket, CompletableFuture<Void>> outcomesBySocket = new ConcurrentHashMap<>();
 
     /** Runs {@code authentication}, which reads from {@code socket}, on a new thread. */
     void startAuthentication(Socket socket, Runnable authentication) {
+        if (!threadPermits.tryAcquire()) {
+            closeSocket(socket);
+            return;
+        }
         addSocket(socket);
         // A name lookup would block the carrier of a virtual thread.
         Thread.ofPlatform().daemon().name("peer-authentication").start(() -> {
@@ -30,6 +38,7 @@ final class UnauthenticatedSockets {
                 authentication.run();
             } finally {
                 removeSocket(socket);
+                threadPermits.release();
             }
         });
     }

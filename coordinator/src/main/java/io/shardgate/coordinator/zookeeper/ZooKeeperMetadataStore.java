@@ -105,7 +105,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     public List<String> listProblems() {
         List<String> problems = new ArrayList<>();
         for (MemberReport report : supervisor == null ? List.<MemberReport>of() : supervisor.listReports()) {
-            if (report.diskDelayMillis() >= DiskWatchdog.BLOCKED_MILLIS) {
+            if (report.diskDelayMillis() == DiskWatchdog.FAILED_MILLIS) {
+                problems.add(
+                        "coordinator " + report.nodeId() + " cannot write a file; check the free space of its volume");
+            } else if (report.diskDelayMillis() >= DiskWatchdog.BLOCKED_MILLIS) {
                 problems.add("the disk of coordinator " + report.nodeId() + " is blocked: a sync has taken "
                         + report.diskDelayMillis() + " ms");
             } else if (report.isWaitingToJoin()) {
@@ -114,6 +117,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             }
         }
         return problems;
+    }
+
+    @Override
+    public boolean hasQuorumWithout(String address, long maxReportAgeMillis) {
+        return supervisor == null || supervisor.hasQuorumWithout(address, MILLISECONDS.toNanos(maxReportAgeMillis));
     }
 
     @Override

@@ -3,10 +3,16 @@ package io.shardgate.coordinator.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +24,7 @@ import javax.security.auth.login.Configuration;
 import org.apache.zookeeper.server.auth.DigestLoginModule;
 import org.apache.zookeeper.server.auth.ProviderRegistry;
 import org.apache.zookeeper.server.auth.SASLAuthenticationProvider;
+import org.apache.zookeeper.util.PemReader;
 import org.jspecify.annotations.Nullable;
 
 /** Configures ZooKeeper's authentication and TLS. ZooKeeper reads both from state that is global to the JVM. */
@@ -76,12 +83,13 @@ final class ZooKeeperSecurity {
         Path keyStore = getKeyStorePath(settings);
         Files.deleteIfExists(keyStore);
         Files.createFile(keyStore, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(keyStore, tls.privateKey() + "\n" + tls.certificateChain());
+        writeKeyStore(keyStore, tls);
         Path trustStore = settings.dataDirectory().resolve("zookeeper-truststore.pem");
         Files.writeString(trustStore, tls.trustedCertificates());
         for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
             System.setProperty(prefix + "keyStore.location", keyStore.toString());
-            System.setProperty(prefix + "keyStore.type", "PEM");
+            System.setProperty(prefix + "keyStore.type", "PKCS12");
+            System.setProperty(prefix + "keyStore.password", USER_NAME);
             System.setProperty(prefix + "trustStore.location", trustStore.toString());
             System.setProperty(prefix + "trustStore.type", "PEM");
             System.setProperty(prefix + "clientAuth", "none");
@@ -90,7 +98,27 @@ final class ZooKeeperSecurity {
 
     /** Returns the file that joins the key and the certificates, as ZooKeeper requires. It exists while the store runs. */
     static Path getKeyStorePath(ZooKeeperSettings settings) {
-        return settings.dataDirectory().resolve("zookeeper-keystore.pem");
+        return settings.dataDirectory().resolve("zookeeper-keystore.p12");
+    }
+
+    /** ZooKeeper's PEM reader knows no Ed25519 keys. The file's permissions protect the key, not its password. */
+    private static void writeKeyStore(Path file, ZooKeeperSettings.TlsKeys tls) throws IOException {
+        try (OutputStream output = Files.newOutputStream(file)) {
+            Certificate[] chain =
+                    PemReader.readCertificateChain(tls.certificateChain()).toArray(Certificate[]::new);
+            byte[] encodedKey = Base64.getMimeDecoder().decode(tls.privateKey().replaceAll("-----[^-]+ KEY-----", ""));
+            KeyStore store = KeyStore.getInstance("PKCS12");
+            store.load(null, null);
+            store.setKeyEntry(
+                    USER_NAME,
+                    KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
+                            .generatePrivate(new PKCS8EncodedKeySpec(encodedKey)),
+                    USER_NAME.toCharArray(),
+                    chain);
+            store.store(output, USER_NAME.toCharArray());
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot write the TLS key to file=" + file + ": " + e.getMessage(), e);
+        }
     }
 
     private static AppConfigurationEntry[] createLoginEntry(boolean isServer, String password) {

@@ -124,14 +124,18 @@ abstract class EnsembleTestBase {
     }
 
     TlsKeys createTlsKeys() throws Exception {
+        return createTlsKeys("EC");
+    }
+
+    TlsKeys createTlsKeys(String keyAlgorithm) throws Exception {
         Path keyStoreFile = directory.resolve("keys.p12");
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
                 "-keystore",
                 keyStoreFile.toString()));
-        command.addAll(
-                List.of(("-genkeypair -alias key -keyalg EC -dname CN=test -storepass password -ext san=ip:" + HOST)
-                        .split(" ", -1)));
+        command.addAll(List.of(("-genkeypair -alias key -keyalg " + keyAlgorithm
+                        + " -dname CN=test -storepass password -ext san=ip:" + HOST)
+                .split(" ", -1)));
         assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
         char[] password = "password".toCharArray();
         KeyStore keyStore = KeyStore.getInstance(keyStoreFile.toFile(), password);

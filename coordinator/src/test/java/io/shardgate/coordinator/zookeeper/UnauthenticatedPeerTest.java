@@ -3,7 +3,9 @@ package io.shardgate.coordinator.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.Ports;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -97,7 +99,7 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
         startMember(0, 1, SECRET, null);
         awaitElected(1);
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), basePort + CLIENT_PORT_OFFSET)) {
-            exchangeFrame(socket, ByteBuffer.allocate(45).putInt(12, 4_000).putInt(24, 16));
+            openSession(socket);
             ByteBuffer reply = exchangeFrame(
                     socket,
                     ByteBuffer.allocate(29)
@@ -120,6 +122,30 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
         awaitElected(1);
         assertThatThrownBy(() -> new Socket(InetAddress.ofLiteral("127.0.0.2"), basePort + CLIENT_PORT_OFFSET).close())
                 .isInstanceOf(ConnectException.class);
+    }
+
+    @Test
+    @ExpectedFailure("session beside idle local connections")
+    void idleLocalConnectionsDoNotBlockTheClientPort() throws IOException {
+        startMember(0, 1, SECRET, null);
+        awaitElected(1);
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int i = 0; i < 70; i++) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), basePort + CLIENT_PORT_OFFSET));
+            }
+            assertThat(catchThrowable(() -> openSession(sockets.getLast())))
+                    .as("failure of a session beside idle local connections")
+                    .isNull();
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private static void openSession(Socket socket) throws IOException {
+        exchangeFrame(socket, ByteBuffer.allocate(45).putInt(12, 4_000).putInt(24, 16));
     }
 
     private static boolean isLeader(TestCandidate member) {

@@ -3,10 +3,12 @@ package io.shardgate.coordinator.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -29,8 +31,26 @@ class UnauthenticatedSocketsTest {
         assertThat(member.isClosed()).isFalse();
     }
 
+    @Test
+    void boundsTheThreadsThatACloseDoesNotEnd() {
+        CompletableFuture<Void> lookup = new CompletableFuture<>();
+        int initialCount = ManagementFactory.getThreadMXBean().getThreadCount();
+        for (int i = 0; i < 1_000; i++) {
+            sockets.startAuthentication(createSocket("127.0.0.3"), lookup::join);
+        }
+        int addedCount = ManagementFactory.getThreadMXBean().getThreadCount() - initialCount;
+        lookup.complete(null);
+        assertThat(addedCount).isLessThan(3 * UnauthenticatedSockets.MAX_SOCKET_COUNT);
+    }
+
     private Socket addSocket(String host) {
-        Socket socket = new Socket() {
+        Socket socket = createSocket(host);
+        sockets.addSocket(socket);
+        return socket;
+    }
+
+    private static Socket createSocket(String host) {
+        return new Socket() {
             private boolean isHandshaking;
 
             @Override
@@ -41,7 +61,5 @@ class UnauthenticatedSocketsTest {
                 return InetAddress.ofLiteral(host);
             }
         };
-        sockets.addSocket(socket);
-        return socket;
     }
 }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings.TlsKeys;
+import io.shardgate.testing.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.curator.framework.CuratorFramework;
@@ -116,6 +118,59 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
             client.blockUntilConnected();
             assertThatThrownBy(() -> client.getZookeeperClient().getZooKeeper().getChildren("/shardgate", false))
                     .isInstanceOf(KeeperException.class);
+        }
+    }
+
+    @Test
+    void ensembleWorksWithEd25519Keys() throws Exception {
+        startEnsemble("the cluster secret", createTlsKeys("Ed25519"));
+        writeEntries(3, Map.of("a", "1"));
+    }
+
+    @Test
+    void reportsADiskThatCannotCreateAFile() throws Exception {
+        TestCandidate member = startMember(0, 1, null, null);
+        awaitElected(1);
+        var checkFile =
+                EnsembleFile.getDirectory(member.settings.dataDirectory()).resolve("disk-check");
+        createAwait().ignoreExceptions().until(() -> {
+            Files.deleteIfExists(checkFile);
+            return Files.exists(Files.createDirectories(checkFile.resolve("obstacle")));
+        });
+
+        createAwait()
+                .untilAsserted(() -> assertThat(member.store.listProblems())
+                        .singleElement()
+                        .asString()
+                        .contains("cannot write a file"));
+    }
+
+    @Test
+    @ExpectedFailure("election with the new secret")
+    void existingEnsembleSurvivesAChangeOfTheClusterSecret() throws Exception {
+        TestCandidate host = startMember(0, 1, null, null);
+        awaitElected(1);
+        try (CuratorFramework client = ZooKeeperClients.createClient(host.settings)) {
+            client.start();
+            client.create().forPath("/tenant");
+        }
+        ZooKeeperSettings former = createSettings(1, 3, HOST + ":" + (basePort + 2) + "/tenant", "former secret", null);
+        try (TestCandidate tenant = new TestCandidate(former)) {
+            createAwait().until(() -> tenant.writeEntries(Map.of("a", "1")));
+        }
+        try (TestCandidate tenant = new TestCandidate(new ZooKeeperSettings(
+                former.dataDirectory(),
+                HOST,
+                former.listenPort(),
+                former.advertisedAddress(),
+                former.coordinatorAddresses(),
+                former.externalConnectString(),
+                "new secret",
+                null))) {
+            createAwait()
+                    .alias("election with the new secret")
+                    .atMost(Duration.ofSeconds(10))
+                    .until(() -> tenant.contentsAtElection != null);
         }
     }
 

@@ -8,7 +8,9 @@ import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -27,8 +29,7 @@ public final class TlsContext {
             serverContext = null;
         } else {
             List<X509Certificate> chain = PemFiles.readCertificates(settings.certificateFile());
-            SslProvider provider =
-                    selectProvider(chain.getFirst().getPublicKey().getAlgorithm());
+            SslProvider provider = selectProvider(chain.getFirst().getPublicKey());
             clientContext = buildClientContext(provider);
             serverContext = buildContext(
                     SslContextBuilder.forServer(PemFiles.readKey(settings.keyFile(), chain.getFirst()), chain),
@@ -40,8 +41,10 @@ public final class TlsContext {
      * Prefers BoringSSL. The JDK's TLS is slow until the JIT compiler has reached it, so that a new process under load
      * misses its request timeouts; but only the JDK's accepts other kinds of key.
      */
-    private static SslProvider selectProvider(String keyAlgorithm) {
-        boolean isSupportedKey = keyAlgorithm.equals("RSA") || keyAlgorithm.equals("EC");
+    private static SslProvider selectProvider(PublicKey key) {
+        boolean isSupportedKey = key.getAlgorithm().equals("RSA")
+                || (key instanceof ECPublicKey curveKey
+                        && curveKey.getParams().getCurve().getField().getFieldSize() <= 384);
         return isSupportedKey && OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
     }
 
