@@ -114,9 +114,8 @@ public final class Coordinator implements StateMachine {
     }
 
     private List<String> listPeerAddresses() {
-        return candidates.stream()
-                .map(ElectionCandidate::address)
-                .filter(address -> !address.isEmpty() && !address.equals(store.getOwnAddress()))
+        return store.listCoordinatorAddresses().stream()
+                .filter(address -> !address.equals(store.getOwnAddress()))
                 .toList();
     }
 

@@ -176,7 +176,7 @@ class IdentityTest {
         scenario.runUntilSent(hasType(FollowReply.class));
         scenario.runForMillis(500);
 
-        assertThat(asyncFollower.isVerified()).isFalse();
+        assertThat(asyncFollower.getStatus().isLogVerified()).isFalse();
         loss.endFault();
         scenario.checkRecovery();
     }

@@ -245,12 +245,14 @@ class RebuildTest {
     }
 
     @Test
-    void laggingMemberWithTheOnlyIntactStoreSuppliesTheRebuiltMember() {
+    void laggingMemberWithTheOnlyIntactStoreCatchesUpFromTheDamagedMember() {
+        submitDeposits(101);
         Fault copyStall = member.stallCopies();
-        startRebuild(false);
-        scenario.runUntil(() -> member.getStatus().isLogVerified());
+        damage.damageShard(member, 2);
+        Fault lag = damage.holdReplication(follower);
         submitDeposits(100);
         follower.killProcess();
+        lag.endFault();
         damage.damageShard(primary, 2);
 
         follower.startProcess();

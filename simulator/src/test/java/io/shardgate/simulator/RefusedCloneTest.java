@@ -48,6 +48,17 @@ class RefusedCloneTest {
     }
 
     @Test
+    void blankCloneDoesNotDisplaceAMemberThatThePrimaryReaches() {
+        scenario.submitDeposit();
+        startRefusedClones();
+
+        scenario.cutFromCoordinators(members.get(2));
+        scenario.runForMillis(10_000);
+
+        assertThat(clones.get(2).getStatus().hasJoined()).isFalse();
+    }
+
+    @Test
     void blankCloneWaitsWhileAnotherMemberIsBlank() {
         scenario.submitDeposit();
         startRefusedClones();

@@ -92,7 +92,7 @@ class RepairTest {
     @Test
     void discardedEntriesOfARestartedFollowerAreNoSecondCopy() {
         damage.submitDeposits(1);
-        asyncFollower.killProcess();
+        Fault lag = damage.holdReplication(asyncFollower);
         Map<Long, LogEntry> entriesByIndex = new HashMap<>();
         DiskImage image = syncFollower.getImage();
         scenario.network.addObserver(_ -> LongStream.rangeClosed(image.getFirstLogIndex(), image.getLastLogIndex())
@@ -118,6 +118,7 @@ class RepairTest {
         assertRefusedAsDamaged(
                 scenario.probeWrite(primary, 1, primary.getStatus().term()));
         repairHold.endFault();
+        lag.endFault();
         scenario.checkRecovery();
     }
 

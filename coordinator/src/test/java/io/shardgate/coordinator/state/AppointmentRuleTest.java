@@ -26,6 +26,8 @@ class AppointmentRuleTest {
 
         assertThat(listEligibleIds(blank, createUnverified("b", TERM), createUnverified("c", TERM - 1)))
                 .isEmpty();
+        assertThat(listEligibleIds(blank, createExcludingC("b", TERM, true), createExcludingC("c", TERM, true)))
+                .containsExactly("b", "c");
     }
 
     @Test

@@ -147,6 +147,14 @@ public final class MetadataEnsemble {
         }
 
         @Override
+        public List<String> listCoordinatorAddresses() {
+            return runningClients.stream()
+                    .filter(client -> !client.process.isStopped())
+                    .map(Client::getOwnAddress)
+                    .toList();
+        }
+
+        @Override
         public void resignElection() {
             if (equals(leader)) {
                 deposeLeader(0);
