@@ -123,7 +123,8 @@ final class FollowerSession {
         long commitIndex = data.state().getCommitIndex();
         return state == State.STREAMING
                 && (data.member().isBlank()
-                        || (knownCommitIndex > 0
+                        ? commitIndex == data.state().getKnownCommitIndex()
+                        : (knownCommitIndex > 0
                                 && commitIndex >= Math.min(knownCommitIndex, verificationIndex)
                                 && log.getTerms().getTerm(commitIndex) == term));
     }
@@ -376,9 +377,7 @@ final class FollowerSession {
         if (data.member().isLogVerified() || state != State.STREAMING) {
             return;
         }
-        // Listing a blank member's disk retires the former one, which may hold the only intact copy of a shard.
-        boolean lacksStore = data.member().isBlank() && !data.state().hasEveryStore();
-        if (getDurableMatchIndex() >= verificationIndex && !lacksStore) {
+        if (getDurableMatchIndex() >= verificationIndex) {
             data.member().markLogVerified();
             listener.handleRoleChange();
         }

@@ -51,6 +51,7 @@ final class StoreVerifier {
         if (role instanceof Primary) {
             return lackingNodeIds.size() == 2;
         }
+        // Listing a blank member's disk retires the former one, which may hold the only intact copy of the shard.
         return !data.member().isBlank()
                 && lackingNodeIds.contains(role.getRoute().primary().nodeId());
     }

@@ -121,11 +121,6 @@ public final class GroupState {
         return shards.stream().filter(ShardState::isDamaged).toList();
     }
 
-    /** Returns false also while a committed entry, which may need a further store, has yet to take effect. */
-    public boolean hasEveryStore() {
-        return commitIndex == knownCommitIndex && !hasDamagedShard();
-    }
-
     public boolean hasDamagedShard() {
         return shards.stream().anyMatch(ShardState::isDamaged);
     }
