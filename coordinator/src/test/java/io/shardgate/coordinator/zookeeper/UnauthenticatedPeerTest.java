@@ -131,10 +131,13 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
         awaitElected(1);
         List<Socket> sockets = new ArrayList<>();
         try {
-            for (int i = 0; i < 70; i++) {
-                sockets.add(new Socket(InetAddress.getLoopbackAddress(), basePort + CLIENT_PORT_OFFSET));
-            }
-            assertThat(catchThrowable(() -> openSession(sockets.getLast())))
+            assertThat(catchThrowable(() -> {
+                        for (int i = 0; i < 200; i++) {
+                            sockets.add(new Socket(InetAddress.getLoopbackAddress(), basePort + CLIENT_PORT_OFFSET));
+                            Thread.sleep(5);
+                        }
+                        openSession(sockets.getLast());
+                    }))
                     .as("failure of a session beside idle local connections")
                     .isNull();
         } finally {
