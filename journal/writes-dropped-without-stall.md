@@ -9,6 +9,6 @@ ordinary wait in the pipeline.
 **Fix.** That test is gone. A [stall](stall-covers-connection.md) is measured from the start of a request. This has no cost.
 
 A model tester of client histories showed that the handler also discarded the unparsed `CALL`s of a closed multiplexed connection.
-Their writes now run, 64 at a time.
+Their writes now run, 64 at a time, unless the router has no memory left for input.
 
 **Test.** `StalledConnectionTest.runsLongPipelineOfClosedConnectionWithoutStall`.

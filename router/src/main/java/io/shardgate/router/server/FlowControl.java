@@ -113,7 +113,11 @@ final class FlowControl {
 
     /** Handles input that arrives although reading is paused: epoll delivers the whole rest of a closed connection. */
     void handleExcessInput() {
-        if (budget.isInputExhausted()) {
+        if (budget.isInputExhausted() && connection.isMultiplexed()) {
+            // An error would need the ID of each call.
+            input.releaseInput();
+            connection.endInput();
+        } else if (budget.isInputExhausted()) {
             refusePipeline();
         }
     }

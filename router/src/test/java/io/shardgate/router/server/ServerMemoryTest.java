@@ -37,11 +37,7 @@ class ServerMemoryTest {
         startServer(10, null);
         fixture.publishReplyingGroup(
                 new RespWriter().writeBulkString(new byte[BUDGET_BYTES]).takeBytes());
-        for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
-            NettyEnvironment environment =
-                    fixture.server.selectLoop(loopIndex, false).environment();
-            environment.execute(() -> environment.runBlocking(WorkerLane.CODEC, decoderRelease::join, _ -> {}));
-        }
+        blockDecoders();
         Socket client = fixture.connectClient();
         assertThat(sendText(client, "GET key\r\n").readLine())
                 .startsWith("-TRYAGAIN the router has no free memory for a reply");
@@ -88,6 +84,20 @@ class ServerMemoryTest {
         } while (fixture.server.getBudget().getUsedBytes() > 16 << 10);
     }
 
+    /** A worker parses the first request, so the later input waits. */
+    @Test
+    void dropsTheRestOfAClosedMultiplexedConnectionWithoutMemory() throws IOException {
+        startServer(10, null);
+        fixture.publishSilentGroup();
+        blockDecoders();
+        Socket client = fixture.connectClient();
+        assertThat(sendText(client, "MULTIPLEX\r\n").lines().limit(3)).startsWith("*2");
+        fixture.server.getBudget().addInputBytes(2L * BUDGET_BYTES);
+        BufferedReader replies = sendText(client, "INFO" + " x".repeat(8_200) + "\r\n" + "PING\r\n".repeat(2_000));
+        client.shutdownOutput();
+        assertThat(replies.lines()).isEmpty();
+    }
+
     @Test
     void closesAnUnauthenticatedPipeline() throws IOException {
         startServer(10, PASSWORD);
@@ -122,6 +132,14 @@ class ServerMemoryTest {
         }
         String input = "AUTH " + PASSWORD + "\r\n*2\r\n$4\r\nECHO\r\n$500000\r\n" + "x".repeat(500_000) + "\r\n";
         assertThat(sendText(fixture.connectClient(), input).lines().limit(2)).containsExactly("+OK", "$500000");
+    }
+
+    private void blockDecoders() {
+        for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
+            NettyEnvironment environment =
+                    fixture.server.selectLoop(loopIndex, false).environment();
+            environment.execute(() -> environment.runBlocking(WorkerLane.CODEC, decoderRelease::join, _ -> {}));
+        }
     }
 
     private void startServer(int maxConnectionCount, String password) throws IOException {
