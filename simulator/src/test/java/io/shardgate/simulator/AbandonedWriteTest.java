@@ -13,6 +13,7 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +136,36 @@ class AbandonedWriteTest {
         scenario.runForMillis(20);
         commitDelay.endFault();
         assertThat(readSettledValue()).isEqualTo("0");
+    }
+
+    @Test
+    void runsAWriteBeforeACloseShortlyAfterAPauseOfThePrimary() {
+        Host primary = scenario.getPrimary(0);
+        primary.setPaused(true);
+        scenario.runForMillis(500);
+        primary.setPaused(false);
+        scenario.runForMillis(40);
+        sendWrite();
+        connection.closeConnection();
+        assertThat(readSettledValue()).isEqualTo("1");
+    }
+
+    /** No message about the close can arrive before the write, and the writes of connected clients must run on this link. */
+    @Test
+    @ExpectedFailure("the value after the close")
+    void dropsAWriteOnAStorageLinkThatStaysSlow() {
+        scenario.network.delayLinks(
+                (sender, receiver) -> sender.equals(firstRouter)
+                        && scenario.cluster.listStorageHosts().contains(receiver),
+                TimeUnit.MILLISECONDS.toNanos(700));
+        for (int index = 0; index < 10; index++) {
+            RouterConnection.sendSingleCommand(firstRouter, List.of("SET", "other", "1"), _ -> {});
+            scenario.runForMillis(100);
+        }
+        sendWrite();
+        scenario.runForMillis(550);
+        connection.closeConnection();
+        assertThat(readSettledValue()).as("the value after the close").isEqualTo("0");
     }
 
     /** The router must run this write: it sees the same input as from a client that writes and closes without waiting. */

@@ -16,6 +16,8 @@ final class RequestAges {
     /** A write that has waited through a stall may wait this long again, before its router has to check for a close. */
     private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long MAX_PROMPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final Environment environment;
     private final StallDetector stallDetector;
     private final Map<Peer, TransitDelay> transitDelaysByRouter = new HashMap<>();
@@ -37,10 +39,13 @@ final class RequestAges {
 
     void recordWrite(StorageRequest call) {
         long routerTimeMillis = call.request.routerTimeMillis();
-        call.hasStalledInTransit = routerTimeMillis != 0
-                && transitDelaysByRouter
-                        .computeIfAbsent(call.router, _ -> new TransitDelay())
-                        .recordArrival(routerTimeMillis, call.readNanos);
+        if (routerTimeMillis != 0) {
+            TransitDelay delay = transitDelaysByRouter.computeIfAbsent(call.router, _ -> new TransitDelay());
+            call.hasStalledInTransit = delay.recordArrival(routerTimeMillis, call.readNanos);
+            // A connection's first write may itself have waited through the stall, unless it came before that.
+            call.hasArrivedPromptly = delay.getLastDelayNanos() < MAX_PROMPT_DELAY_NANOS
+                    && stallDetector.hasStalledSince(delay.getFirstArrivalNanos(), call.readNanos);
+        }
     }
 
     /** Returns whether the client of the write {@code call} may have left since its router last checked. */
@@ -49,7 +54,7 @@ final class RequestAges {
         long maxIdleNanos = Math.max(MIN_IDLE_NANOS, StallDetector.MIN_STALL_NANOS - waitedNanos);
         return call.hasStalledInTransit
                 || call.measureIdleNanos(nowNanos) >= maxIdleNanos
-                || stallDetector.mayPrecedeStall(call.readNanos, nowNanos);
+                || (!call.hasArrivedPromptly && stallDetector.mayPrecedeStall(call.readNanos, nowNanos));
     }
 
     /**

@@ -22,6 +22,9 @@ public final class StorageRequest {
     /** When the request arrived, or a write last finished a step. */
     private long progressNanos;
 
+    /** Whether the write is known to have been sent just before the node read it. */
+    boolean hasArrivedPromptly;
+
     /** Whether the write has finished a step. */
     boolean hasBegun;
 

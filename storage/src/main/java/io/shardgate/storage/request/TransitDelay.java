@@ -20,6 +20,8 @@ final class TransitDelay {
 
     private long lastArrivalNanos;
     private long firstStalledArrivalNanos;
+    private long firstArrivalNanos;
+    private long lastDelayNanos;
     private boolean hasArrival;
     private boolean isStalled;
 
@@ -36,9 +38,20 @@ final class TransitDelay {
         }
         baseOffsetNanos +=
                 Math.min(offsetNanos - baseOffsetNanos, Math.clamp(idleNanos / DRIFT_DIVISOR, 0, MAX_DRIFT_NANOS));
+        firstArrivalNanos = hasArrival ? firstArrivalNanos : nowNanos;
         hasArrival = true;
         lastArrivalNanos = nowNanos;
-        isStalled = offsetNanos - baseOffsetNanos >= MIN_STALL_NANOS;
+        lastDelayNanos = offsetNanos - baseOffsetNanos;
+        isStalled = lastDelayNanos >= MIN_STALL_NANOS;
         return isStalled;
+    }
+
+    /** Returns the time of the first write, whose delay is unknown. */
+    long getFirstArrivalNanos() {
+        return firstArrivalNanos;
+    }
+
+    long getLastDelayNanos() {
+        return lastDelayNanos;
     }
 }
