@@ -60,26 +60,19 @@ class AbandonedHistoryTest extends BackupFixture {
 
     @Test
     void forcedRecoveryTakesNoCopyFromALaterMember() {
-        for (int index = 0; index < 10; index++) {
-            writeValue("undone");
-        }
         StorageHost laterMember = replaceMember();
-        moveShard(1);
-        moveShard(0);
-        runForSeconds(1);
         runUndeclaredRestore();
         assertHostsChangeNothing(List.of(laterMember));
-        for (StorageHost host : cluster.getGroupHosts(0).subList(0, 2)) {
+
+        for (StorageHost host : cluster.getGroupHosts(0).subList(0, 3)) {
             host.replaceImage(new DiskImage());
             host.startProcess();
         }
-        cluster.getGroupHosts(0).get(2).killProcess();
-        cluster.getGroupHosts(0).get(2).startProcess();
         runForSeconds(3);
 
-        cluster.runCommand(new AdminCommand.RecoverGroup(0), AdminResult.Done.class);
-
-        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+        assertThat(cluster.runCommand(new AdminCommand.RecoverGroup(0), AdminResult.Failed.class)
+                        .reason())
+                .endsWith("--abandon-shard 0");
     }
 
     @Test
