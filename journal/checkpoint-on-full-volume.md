@@ -19,4 +19,4 @@ One directory listing for each checkpoint.
 
 ## Test
 
-`SmallVolumeTest.shardWithALargeManifestMovesOffFullVolumes`
+`StoreFaultTest.checkpointOnAFullVolumeReleasesTheSpaceOfTheManifest`. A first test on real processes passed without the fix too, and was dropped.

@@ -259,6 +259,8 @@ int statvfs(const char *path, struct statvfs *status) {
     return result;
 }
 
+int statvfs64(const char *path, struct statvfs64 *status) { return statvfs(path, (struct statvfs *)status); }
+
 // Shifts the readings of the wall clock, but not the kernel's timers. A wait that begins with a positive offset therefore
 // lasts that much longer, as it does when the clock steps back.
 static atomic_long clock_offset_seconds;

@@ -17,8 +17,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,7 +84,7 @@ class SmallVolumeTest {
         cluster.killNode("storage-1-1");
         HostLimitsTest.startNodeAfter(cluster, "ulimit -n 300", "storage-1-1").assertSuccess();
         cluster.waitUntilHealthy();
-        writeUntil(index -> "{b}:" + index, 50_000, "*.sst", files -> files.size() > 300);
+        writeTableFiles(300);
 
         cluster.runCommand("move", "--shard", 0, "--to-group", 1)
                 .assertFailure("storage-1-1 needs", "file descriptors, but its limit is 300");
@@ -94,24 +92,6 @@ class SmallVolumeTest {
         assertThat(ClusterFixture.isProcessRunning(cluster.getPid("storage-1-1")))
                 .isTrue();
         cluster.waitUntilHealthy();
-    }
-
-    @Test
-    void shardWithALargeManifestMovesOffFullVolumes() {
-        writeUntil(
-                index -> "{b}:" + index % 400 + "k".repeat(4_000),
-                20_000,
-                "MANIFEST-*",
-                files -> files.getLast().toFile().length() > 1 << 20);
-        // The other program also takes the space that the members free.
-        await().during(Duration.ofSeconds(10))
-                .atMost(ClusterFixture.WAIT_TIMEOUT)
-                .pollInterval(Duration.ofSeconds(1))
-                .untilAsserted(() -> mountPoints.forEach(SmallVolumes::fillVolume));
-
-        cluster.moveShard(0, 1);
-
-        assertThat(jedis.get("{b}:item")).isEqualTo("sword");
     }
 
     @Test
@@ -189,9 +169,8 @@ class SmallVolumeTest {
         cluster.waitUntilHealthy();
     }
 
-    /** Writes until {@code condition} holds for each member's store files that match {@code glob}. */
-    private void writeUntil(
-            IntFunction<String> keyByIndex, int valueBytes, String glob, Predicate<List<Path>> condition) {
+    /** Writes until each member has more than {@code fileCount} table files. */
+    private void writeTableFiles(int fileCount) {
         AtomicInteger nextIndex = new AtomicInteger();
         for (Path mountPoint : mountPoints) {
             // A compaction may delete a file while it is listed.
@@ -199,10 +178,12 @@ class SmallVolumeTest {
                     .ignoreException(UncheckedIOException.class)
                     .until(() -> {
                         for (int count = 0; count < 100; count++) {
-                            writeValue(keyByIndex.apply(nextIndex.getAndIncrement()), valueBytes);
+                            writeValue("{b}:" + nextIndex.getAndIncrement(), 50_000);
                         }
-                        return condition.test(new DataDirectory(mountPoint.resolve("data"))
-                                .listFiles("live/stores/*/{FORMAT," + glob + "}"));
+                        return new DataDirectory(mountPoint.resolve("data"))
+                                        .listFiles("live/stores/*/{FORMAT,*.sst}")
+                                        .size()
+                                > fileCount;
                     });
         }
     }

@@ -1,5 +1,7 @@
 package io.shardgate.disk.store;
 
+import static io.shardgate.disk.DiskFixtures.createPut;
+import static io.shardgate.disk.DiskFixtures.encodeText;
 import static io.shardgate.disk.DiskFixtures.findFile;
 import static io.shardgate.disk.DiskFixtures.flipBits;
 import static io.shardgate.disk.DiskFixtures.listKeys;
@@ -16,9 +18,11 @@ import io.shardgate.disk.fault.FileInterceptor;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
 import io.shardgate.disk.fault.InterceptorTestBase;
 import io.shardgate.disk.file.DirectIo;
+import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StoreFaultTest extends InterceptorTestBase {
@@ -42,6 +46,27 @@ class StoreFaultTest extends InterceptorTestBase {
             writeRows(store, 300);
             store.flushStore();
             assertThat(listKeys(store)).hasSize(300);
+        }
+    }
+
+    @Test
+    void checkpointOnAFullVolumeReleasesTheSpaceOfTheManifest() throws IOException {
+        try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
+            ShardStore store = fixture.catalog().openStore(STORE_ID);
+            // The manifest records the first key of each table file.
+            for (int sequence = 1; sequence <= 50; sequence++) {
+                store.applyBatch(List.of(createPut(encodeText("k".repeat(30_000) + sequence), new byte[1])), sequence);
+                store.flushStore();
+            }
+            long manifestBytes = Files.size(findFile(directory, "MANIFEST"));
+            SpaceReserve reserve = fixture.deleter().getReserve();
+            long reserveBytes = 16 << 20;
+            reserve.resizeReserve(reserveBytes, 0);
+            interceptor.hideFreeSpace(true);
+
+            store.createCheckpoint();
+
+            assertThat(reserveBytes - reserve.getSizeBytes()).isGreaterThan(manifestBytes);
         }
     }
 
