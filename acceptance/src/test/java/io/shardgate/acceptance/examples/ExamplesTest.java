@@ -3,6 +3,7 @@ package io.shardgate.acceptance.examples;
 import static io.shardgate.examples.SessionLock.LEASE_DURATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
@@ -79,10 +80,13 @@ class ExamplesTest {
     void repetitionWithAnIdFromAFastClockNeverDeniesADelayedPurchase() throws IOException {
         Player player = createPlayer(0, 500, 0);
         long idMillis =
-                System.currentTimeMillis() + Duration.ofHours(1).plusSeconds(5).toMillis();
+                System.currentTimeMillis() + Duration.ofHours(1).plusSeconds(20).toMillis();
         String orderId = new String(RequestIds.generateUuidV7(idMillis, new Random()), UTF_8);
         try (RequestDelayProxy proxy =
                 new RequestDelayProxy(session -> Purchases.buyItem(session, player, ITEM, 100, orderId))) {
+            assertThatThrownBy(() -> Purchases.buyItem(client.createSession(), player, ITEM, 100, orderId))
+                    .isInstanceOf(OutcomeUnknownException.class)
+                    .hasMessageContaining("too far in the future");
             await().atMost(ClusterFixture.WAIT_TIMEOUT)
                     .ignoreException(OutcomeUnknownException.class)
                     .until(() -> Purchases.buyItem(client.createSession(), player, ITEM, 100, orderId)

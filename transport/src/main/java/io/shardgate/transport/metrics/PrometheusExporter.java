@@ -27,6 +27,7 @@ public final class PrometheusExporter implements AutoCloseable {
     private final MetricRegistry registry;
     private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
+    private CompletableFuture<byte[]> lastScrape = CompletableFuture.completedFuture(new byte[0]);
 
     public PrometheusExporter(MetricRegistry registry) {
         this.registry = registry;
@@ -40,10 +41,13 @@ public final class PrometheusExporter implements AutoCloseable {
         meterRegistry.getPrometheusRegistry().register((MultiCollector) this::collectSnapshots);
     }
 
-    /** Evaluates the gauges on their own threads, and then renders the text on {@code executor}. */
-    public CompletableFuture<byte[]> scrapeMetrics(Executor executor) {
-        return registry.refreshGauges()
-                .thenApplyAsync(_ -> meterRegistry.scrape().getBytes(StandardCharsets.UTF_8), executor);
+    /** Evaluates the gauges on their own threads, and then renders the text on {@code executor}. Concurrent calls share one result. */
+    public synchronized CompletableFuture<byte[]> scrapeMetrics(Executor executor) {
+        if (lastScrape.isDone()) {
+            lastScrape = registry.refreshGauges()
+                    .thenApplyAsync(_ -> meterRegistry.scrape().getBytes(StandardCharsets.UTF_8), executor);
+        }
+        return lastScrape;
     }
 
     private MetricSnapshots collectSnapshots() {

@@ -10,6 +10,7 @@ import io.shardgate.transport.LeakCheck;
 import io.shardgate.transport.TestCertificates;
 import io.shardgate.transport.TransportSettings;
 import io.shardgate.transport.metrics.MetricRegistry;
+import io.shardgate.transport.metrics.PrometheusExporter;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.SecuritySettings;
 import io.shardgate.transport.security.TlsContext;
@@ -20,7 +21,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,17 @@ class HttpServerTest {
                     .endsWith("\r\n\r\n");
             server.setReadinessCheck(CompletableFuture::new);
             assertThat(sendRequest(server, "GET /ready")).startsWith("HTTP/1.1 503");
+        }
+    }
+
+    @Test
+    void concurrentScrapesShareOneRendering() {
+        List<Runnable> renderings = new ArrayList<>();
+        try (PrometheusExporter exporter = new PrometheusExporter(registry)) {
+            var scrapes = List.of(exporter.scrapeMetrics(renderings::add), exporter.scrapeMetrics(renderings::add));
+            renderings.removeFirst().run();
+            assertThat(scrapes).allMatch(CompletableFuture::isDone);
+            assertThat(exporter.scrapeMetrics(renderings::add)).isNotDone();
         }
     }
 
