@@ -29,6 +29,17 @@ class RequestMemoryLimitTest {
         assertThat(limit.reserveMemory(createCall(16_000))).isFalse();
     }
 
+    @Test
+    void hugeRequestLeavesMemoryForTheSavesOfOtherPlayers() {
+        assertThat(limit.reserveMemory(createCall(16 << 20))).isTrue();
+
+        assertThat(Stream.generate(() -> createCall(300_000))
+                        .limit(10)
+                        .filter(limit::reserveMemory)
+                        .count())
+                .isEqualTo(6);
+    }
+
     private StorageRequest createCall(int argumentBytes) {
         return new StorageRequest(router, new DataRequest(0, 0, 0, 0, 0, 0, false, null, new byte[1][argumentBytes]));
     }
