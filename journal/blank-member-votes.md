@@ -12,10 +12,14 @@
 **Fix.** A blank member counts in no appointment. The coordinator also keeps a commit floor, and appoints no log that ends before it, so several old
 disks stop the group too. Four rules keep a restart during a rebuild from needing an operator:
 
-- The primary excludes a blank follower at once.
+- The primary excludes a blank follower at once, and in a new term together with its first entry. The first version waited for the other follower, and
+  an independent model tester showed that a clean stop during a rebuild then needed `group recover`.
 - A primary that has not restarted can be appointed again beside a restarted follower.
 - Two restarted members suffice if they had excluded the third; see `restart-beside-an-excluded-member.md`.
 - A replaced member that still runs gets its position back if no primary can be appointed without it.
+
+That tester also showed that a primary of the previous release never excludes a blank follower. The former rule for all three members therefore applies,
+with the commit floor, until the other two run this release.
 
 **Rejected.** Distrusting only a member that has erased a torn batch would keep more availability, but a damaged salt or a zeroed block leaves no trace.
 

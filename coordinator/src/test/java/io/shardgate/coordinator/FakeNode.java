@@ -61,6 +61,7 @@ final class FakeNode extends RecordingPeer {
     Membership membership;
     boolean hasJoined;
     boolean isVerified;
+    boolean isEarlierRelease;
     boolean isBlank = true;
     boolean isPrimaryDisconnected;
     private final FakeCluster cluster;
@@ -151,7 +152,8 @@ final class FakeNode extends RecordingPeer {
                 lastIndex,
                 false,
                 PoolCatalog.EMPTY,
-                isVerified));
+                isVerified,
+                !isEarlierRelease));
     }
 
     @Override

@@ -184,6 +184,28 @@ class LostDiskTest extends RecoveryFixture {
         scenario.checkRecovery();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildContinuesAfterAHandoverWhosePrimaryExits(boolean isGroupRestarted) {
+        scenario.submitDeposit();
+        Fault loss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(asyncFollower)));
+        asyncFollower.replaceImage(new DiskImage());
+        asyncFollower.startProcess();
+        scenario.runForMillis(1_000);
+        primary.beginShutdown();
+        scenario.runUntilSent(hasType(Appoint.class));
+        primary.killProcess();
+        scenario.runForMillis(1_000);
+
+        if (isGroupRestarted) {
+            members.forEach(Host::killProcess);
+            members.forEach(Host::startProcess);
+        }
+        loss.endFault();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
     /** With 100 deposits, the log has discarded the exclusion. */
     @ParameterizedTest
     @ValueSource(ints = {1, 100})

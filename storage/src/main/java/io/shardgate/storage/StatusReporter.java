@@ -114,7 +114,8 @@ final class StatusReporter {
                 Math.min(data.state().getCommitIndex(), data.replicas().getFirstUnappliedIndex() - 1),
                 isLagging,
                 includesShards ? data.state().getPools() : null,
-                member.isLogVerified());
+                member.isLogVerified(),
+                true);
     }
 
     void reportReadLoad() {

@@ -197,7 +197,8 @@ final class FenceAttempt {
                 syncFollowerId,
                 state.listInitialShardIds(group),
                 forced,
-                state.getPoolCatalog().withoutProposal());
+                state.getPoolCatalog().withoutProposal(),
+                forced == null ? findBlankNodeId() : "");
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);
@@ -211,6 +212,16 @@ final class FenceAttempt {
                 appointee.lastTerm(),
                 appointee.lastIndex(),
                 syncFollowerId);
+    }
+
+    private String findBlankNodeId() {
+        return group.listMemberIds().stream().filter(this::isBlank).findFirst().orElse("");
+    }
+
+    private boolean isBlank(String nodeId) {
+        Node node = state.getNodes().get(nodeId);
+        return node != null
+                && !group.getMembership().hasDisk(nodeId, node.getHeartbeat().diskId());
     }
 
     private @Nullable FenceReply findReply(Node node) {

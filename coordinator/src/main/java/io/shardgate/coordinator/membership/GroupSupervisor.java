@@ -290,11 +290,12 @@ public final class GroupSupervisor {
                 allocateTerm(
                         primaryId + " " + failure.description, new Preference("", primaryId, FAILOVER_WAIT_MILLIS));
             }
+        } else if (needsNewTerm() && canAllocateTerm()) {
+            allocateTerm("the primary needs its excluded follower", createPlannedPreference());
         } else if (primary != null) {
             if (!hasCurrentMemberIds(primary) && canAllocateTerm()) {
                 allocateTerm("the primary has an outdated membership", createPlannedPreference());
-            } else if (primary.getHeartbeat().needsNewTerm() && canAllocateTerm()) {
-                allocateTerm("the primary needs its excluded follower", createPlannedPreference());
+
             } else if (primary.getHeartbeat().isShuttingDown() && !isSwitching()) {
                 listSuccessorIds().stream()
                         .findFirst()
@@ -335,6 +336,14 @@ public final class GroupSupervisor {
         return !group.listNodes(node -> node.getId().equals(nodeId)
                         && node.getHeartbeat().commitIndex()
                                 >= primary.getHeartbeat().commitIndex())
+                .isEmpty();
+    }
+
+    /** A primary that began its term with an exclusion can ask before it serves. */
+    private boolean needsNewTerm() {
+        return !group.listNodes(node -> node.isActive()
+                        && node.isPrimaryOf(group.getAllocatedTerm())
+                        && node.getHeartbeat().needsNewTerm())
                 .isEmpty();
     }
 

@@ -25,13 +25,13 @@ public final class AppointmentRule {
                     .toList();
         }
         return replies.stream()
-                .filter(reply -> isEligible(reply, replies, group.getRecord()))
+                .filter(reply ->
+                        isEligible(reply, replies, group.getRecord()) || isEligibleDuringUpgrade(reply, replies, group))
                 .toList();
     }
 
     static boolean isEligible(FenceReply candidate, List<FenceReply> replies, GroupRecord group) {
-        List<FenceReply> voters =
-                replies.stream().filter(reply -> !reply.isBlank()).toList();
+        List<FenceReply> voters = listVoters(replies);
         List<FenceReply> verified =
                 voters.stream().filter(FenceReply::isVerified).toList();
         boolean leadsTwoVerified = candidate.isVerified() && countNotAhead(verified, candidate) >= 2;
@@ -41,6 +41,19 @@ public final class AppointmentRule {
         return !candidate.isBlank()
                 && reachesCommitFloor(candidate, group)
                 && (leadsTwoVerified || leadsAllThree || holdsLastTerm);
+    }
+
+    /** An earlier release excludes no blank follower, so one restart during a rebuild would otherwise stop its group. */
+    private static boolean isEligibleDuringUpgrade(FenceReply candidate, List<FenceReply> replies, Group group) {
+        List<FenceReply> voters = listVoters(replies);
+        return replies.size() == 3
+                && voters.size() == 2
+                && voters.contains(candidate)
+                && isMostAdvanced(candidate, voters)
+                && reachesCommitFloor(candidate, group.getRecord())
+                && !group.listNodes(node -> !node.getHeartbeat().isBlank()
+                                && !node.getHeartbeat().excludesBlankFollowers())
+                        .isEmpty();
     }
 
     /** Returns whether the running members would suffice if they were fenced now. */
@@ -86,6 +99,10 @@ public final class AppointmentRule {
     private static boolean reachesCommitFloor(FenceReply candidate, GroupRecord group) {
         LogPosition floor = group.commitFloor();
         return floor == null || new LogPosition(candidate.lastTerm(), candidate.lastIndex()).compareTo(floor) >= 0;
+    }
+
+    private static List<FenceReply> listVoters(List<FenceReply> replies) {
+        return replies.stream().filter(reply -> !reply.isBlank()).toList();
     }
 
     private static FenceReply predictReply(Heartbeat heartbeat) {

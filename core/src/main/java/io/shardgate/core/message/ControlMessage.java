@@ -46,6 +46,7 @@ public sealed interface ControlMessage extends Message {
      * @param location the zone and region of the process
      * @param pools the member's committed catalog; present once a second
      * @param isLogVerified as {@link FenceReply#isVerified}. {@code isVerified} implies it, and also needs every store
+     * @param excludesBlankFollowers false only for an earlier release
      */
     @Tag(70)
     record Heartbeat(
@@ -85,7 +86,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(81) long appliedIndex,
             @Tag(82) boolean isLagging,
             @Tag(130) @Nullable PoolCatalog pools,
-            @Tag(28) boolean isLogVerified)
+            @Tag(28) boolean isLogVerified,
+            @Tag(29) boolean excludesBlankFollowers)
             implements ControlMessage {}
 
     /**
@@ -199,6 +201,7 @@ public sealed interface ControlMessage extends Message {
      * @param initialShardIds the shards that the group creates if the appointee's log is empty
      * @param recovery present only for a forced recovery
      * @param pools logged with the first entry of the term, so that a new or recovered group never serves without them
+     * @param blankNodeId a follower to exclude together with that entry, or an empty string
      */
     @Tag(79)
     record Appoint(
@@ -208,7 +211,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(4) String syncFollowerId,
             @Tag(5) List<Integer> initialShardIds,
             @Tag(6) @Nullable ForcedRecovery recovery,
-            @Tag(7) PoolCatalog pools)
+            @Tag(7) PoolCatalog pools,
+            @Tag(8) String blankNodeId)
             implements ControlMessage {}
 
     /**

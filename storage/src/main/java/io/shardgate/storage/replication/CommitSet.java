@@ -59,6 +59,7 @@ final class CommitSet {
         if (!isChangeCommitted()) {
             return;
         }
+        String reason = findExclusionReason(link);
         if (link.getPosition() == excludedPosition) {
             if (link.isStreaming() && link.isVerified() && link.getLagNanos() < MAX_READMISSION_LAG_NANOS) {
                 LOGGER.info(
@@ -67,21 +68,25 @@ final class CommitSet {
                 appendChange(link, Membership.NO_POSITION);
             }
         } else if (excludedPosition == Membership.NO_POSITION
-                && findExclusionReason(link) != null
+                && reason != null
                 && other.isStreaming()
                 && other.isVerified()
                 // Without a coordinator, nothing could undo the exclusion if the other follower failed next.
                 && isCoordinatorReachable) {
-            LOGGER.info("Excluding {} from the commit set: {}", link.getMember().nodeId(), findExclusionReason(link));
-            appendChange(link, link.getPosition());
+            excludeFollower(link, reason);
         }
     }
 
+    void excludeFollower(FollowerLink link, String reason) {
+        LOGGER.info("Excluding {} from the commit set: {}", link.getMember().nodeId(), reason);
+        appendChange(link, link.getPosition());
+    }
+
     /** Returns whether only the excluded follower of {@code link} can acknowledge, so that its readmission cannot commit. */
-    boolean needsNewTerm(FollowerLink link, FollowerLink other, long commitStallNanos) {
+    boolean needsNewTerm(FollowerLink link, FollowerLink other, long commitStallNanos, boolean isServing) {
         return isExcluded(link)
                 && link.isStreaming()
-                && link.isVerified()
+                && (isServing ? link.isVerified() : !link.isBlank())
                 && (other.isUnreachable() || other.isBlank() || commitStallNanos >= NEW_TERM_STALL_NANOS);
     }
 

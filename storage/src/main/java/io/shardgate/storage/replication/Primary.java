@@ -53,6 +53,7 @@ public final class Primary implements Role {
     private final long term;
     private final List<Integer> initialShardIds;
     private final PoolCatalog initialPools;
+    private final String blankNodeId;
     private final TaskScope tasks;
     private final CoalescedTask flushTask;
     private final CoalescedTask lagCheckTask;
@@ -89,6 +90,7 @@ public final class Primary implements Role {
         this.term = appointment.term();
         this.initialShardIds = appointment.initialShardIds();
         this.initialPools = appointment.pools();
+        this.blankNodeId = appointment.blankNodeId();
         ForcedRecovery recovery = appointment.recovery();
         this.recoveredLog = recovery == null ? null : new RecoveredLog(data, recovery);
 
@@ -136,8 +138,8 @@ public final class Primary implements Role {
 
     /** Returns whether this primary can commit only in a new term, which starts without an exclusion. */
     public boolean needsNewTerm() {
-        return commitSet.needsNewTerm(firstLink, secondLink, getCommitStallNanos())
-                || commitSet.needsNewTerm(secondLink, firstLink, getCommitStallNanos());
+        return commitSet.needsNewTerm(firstLink, secondLink, getCommitStallNanos(), isServing())
+                || commitSet.needsNewTerm(secondLink, firstLink, getCommitStallNanos(), isServing());
     }
 
     /** Returns whether neither follower answers, which is also how a replaced member sees its former group. */
@@ -339,6 +341,9 @@ public final class Primary implements Role {
         accountedIndex = log.getLastIndex();
         termBeginIndex =
                 appendControlEntry(new TermBegin(accountedIndex == 0 ? initialShardIds : List.of(), initialPools));
+        links.stream()
+                .filter(link -> link.getMember().nodeId().equals(blankNodeId))
+                .forEach(link -> commitSet.excludeFollower(link, "it is blank"));
     }
 
     private void flushBatch() {
