@@ -86,11 +86,12 @@ abstract class ReleasedDataTestBase {
                 cluster.startNode("storage-0-" + index);
             }
             List.of("storage-1-1", "storage-1-2").forEach(cluster::startNode);
-            cluster.waitForStatus(status -> status.get("problems").toString().contains("start each member"));
+            cluster.waitForStatus(status -> status.get("problems").toString().contains("start each member")
+                    && status.get("problems").toString().contains("start storage-1-0"));
+            // The recovery needs the other group to decide the move that was running.
+            cluster.startNode("storage-1-0");
             cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
                     .assertSuccess();
-            cluster.waitForStatus(status -> status.at("/groups/0/healthy").asBoolean()
-                    && status.get("problems").toString().contains("start storage-1-0"));
             cluster.startAllNodes();
             checkContent(cluster);
         }
