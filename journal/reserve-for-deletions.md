@@ -23,3 +23,9 @@ On a volume without a free byte, level 0 may grow to 12 files before its compact
 
 `BackgroundWorkTest.waitingCompactionLeavesTheReserveThatDeletionsNeed`. The simulator now rejects `NOSPACE` from a group without a volume fault, and
 `SmallVolumeTest` fills one volume, then two, and requires writes to resume without a restart.
+
+## A second cause
+
+`FullDiskTest` then refused a deletion once more. It enlarges its volumes and fills them at once, and one member's log shows a reserve of 3 MB
+instead of 20. The reserve did not grow for 5 s after a release, even with ample space. It now does, as `SpaceReserveTest` shows. A volume that
+is filled before the next measurement still leaves the smaller reserve.

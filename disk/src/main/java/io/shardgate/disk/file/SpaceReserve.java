@@ -35,6 +35,7 @@ public final class SpaceReserve {
     private volatile long sizeBytes;
     private volatile Runnable releaseListener = () -> {};
     private boolean mayBeSparse = true;
+    private boolean hasGrowthFailed;
     private long nextGrowthNanos = System.nanoTime();
 
     /** Adopts the reserve in {@code dataDirectory} if it exists. {@link #resizeReserve} creates it. */
@@ -87,17 +88,24 @@ public final class SpaceReserve {
         }
         if (sizeBytes > 2 * targetBytes) {
             truncateFile(targetBytes);
-        } else if (IS_SUPPORTED && sizeBytes < targetBytes / 8 * 7 && System.nanoTime() - nextGrowthNanos >= 0) {
+        } else if (IS_SUPPORTED && sizeBytes < targetBytes / 8 * 7 && isGrowthDue(targetBytes, minFreeBytes)) {
             long newSizeBytes = Math.min(targetBytes, sizeBytes + fileStore.getUsableSpace() - minFreeBytes);
             if (newSizeBytes > sizeBytes) {
                 boolean _ = path.toFile().createNewFile();
-                if (!FileAllocator.allocateBlocks(path, newSizeBytes)) {
+                hasGrowthFailed = !FileAllocator.allocateBlocks(path, newSizeBytes);
+                if (hasGrowthFailed) {
                     LOGGER.warn("Cannot extend reserve={} to sizeBytes={}", path, newSizeBytes);
                     nextGrowthNanos = System.nanoTime() + GROWTH_DELAY_NANOS;
                 }
                 sizeBytes = Files.size(path);
             }
         }
+    }
+
+    /** With ample space, growth takes nothing from the writer that caused the last release. */
+    private boolean isGrowthDue(long targetBytes, long minFreeBytes) throws IOException {
+        return System.nanoTime() - nextGrowthNanos >= 0
+                || (!hasGrowthFailed && fileStore.getUsableSpace() > minFreeBytes + 3 * targetBytes);
     }
 
     /** A failure is only logged, because the caller's write then reports whether it matters. */
