@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 import signal
-import subprocess
 from pathlib import Path
 
 from .cluster import Cluster, wait_until
@@ -149,11 +148,13 @@ async def kill_while_converting(cluster: Cluster, content: Content, launcher: Pa
         logs = [path.read_text() for path in (cluster.directory / "logs").glob("storage-*.log")]
         return any(log.count("Converting the rows") == 2 and log.count("Converted the last rows") == 1 for log in logs)
 
-    with subprocess.Popen([launcher, "cluster", "up", "--detach", "--dir", cluster.directory]) as start:
-        await wait_until(is_second_shard_converting)
-        await asyncio.sleep(0.1)
-        await cluster.stop_nodes("")
+    start = await asyncio.create_subprocess_exec(launcher, "cluster", "up", "--detach", "--dir", cluster.directory)
+    await wait_until(is_second_shard_converting)
+    await asyncio.sleep(0.1)
+    await cluster.stop_nodes("")
+    if start.returncode is None:
         start.kill()
+    await start.wait()
     if not is_second_shard_converting():
         raise ValueError("every conversion ended before the nodes were killed")
 
