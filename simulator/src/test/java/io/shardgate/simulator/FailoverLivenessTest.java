@@ -6,19 +6,25 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.Message;
+import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.cluster.StorageLimits;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.TimingSettings;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Faults after which two members could serve, and therefore must. */
@@ -117,6 +123,41 @@ class FailoverLivenessTest {
                         .scheduler()
                         .runUntil(() -> !scenario.cluster.getMetadata().isLeader(elected.getProcess()), 20 * SECOND))
                 .isFalse();
+    }
+
+    @Test
+    void freshReadWaitsForASlowRoundTripToTheOnlyFollower() {
+        excludeAsyncFollower();
+        Fault delay =
+                scenario.network.holdMessages(envelope -> envelope.message() instanceof Ack ack && ack.probeId() != 0);
+        List<Message> answers = scenario.probeFreshRead(primary);
+        scenario.runForMillis(600);
+
+        delay.endFault();
+
+        assertThat(scenario.awaitFirst(answers)).isInstanceOf(DataReply.class);
+    }
+
+    /** A write may have been only on the lost primary and on the restarted follower, whose disk may be old. */
+    @Test
+    @ExpectedFailure("Liveness")
+    void followersResumeIfOneRestartsWhenThePrimaryIsLost() {
+        primary.killProcess();
+        syncFollower.killProcess();
+        syncFollower.startProcess();
+
+        scenario.submitDeposit();
+    }
+
+    /** Two members cannot rule out a later member list. */
+    @Test
+    @ExpectedFailure("Liveness")
+    void emptyCoordinatorsRebuildAGroupThatHasLostADisk() {
+        asyncFollower.replaceImage(new DiskImage());
+        scenario.cluster.getMetadata().restoreContents(Map.of());
+        scenario.runForMillis(1_000);
+
+        scenario.checkRecovery();
     }
 
     private void excludeAsyncFollower() {

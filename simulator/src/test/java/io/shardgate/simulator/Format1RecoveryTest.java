@@ -18,6 +18,7 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -83,6 +84,20 @@ class Format1RecoveryTest extends RecoveryFixture {
         assertThat(scenario.fetchShard(0).isServed()).isFalse();
         runRecovery(new RecoverGroup(1));
         assertThat(readValue(token)).isEqualTo("1");
+        scenario.checkRecovery();
+    }
+
+    @Test
+    @ExpectedFailure("Liveness")
+    void moveOfAShardThatTheSourceDoesNotKnowEndsWithoutASecondRecovery() throws IOException {
+        List<DiskImage> images = copyImages(1);
+        scenario.completeMove(0, 1);
+        waitUntilStoresAreDeleted(0);
+        Fault noticeLoss = handOffWithoutActivation(0);
+
+        restartAfterRecovery(1, images, encodeRecoveryBegin(0, 0));
+        noticeLoss.endFault();
+
         scenario.checkRecovery();
     }
 

@@ -161,9 +161,8 @@ class SpareTest extends PlacementScenario {
         scenario.getPrimary(0).cutPower();
         getHost(0, 2).startProcess();
 
-        cluster.getAdmin().sendCommand(new ReplaceNode(spare.getNodeId(), "storage-0-2", false), 2 * SECOND, _ -> {});
-
         assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
+        assertThat(isMember(spare)).isFalse();
     }
 
     @Test

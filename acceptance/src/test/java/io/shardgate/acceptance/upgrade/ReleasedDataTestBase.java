@@ -88,7 +88,7 @@ abstract class ReleasedDataTestBase {
             List.of("storage-1-1", "storage-1-2").forEach(cluster::startNode);
             cluster.waitForStatus(status -> status.get("problems").toString().contains("start each member")
                     && status.get("problems").toString().contains("start storage-1-0"));
-            // The recovery needs the other group to decide the move that was running.
+            // Format 1 recorded no appointments, so a recovery waits for every other group's primary.
             cluster.startNode("storage-1-0");
             cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
                     .assertSuccess();

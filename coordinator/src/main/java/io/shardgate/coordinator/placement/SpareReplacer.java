@@ -137,7 +137,8 @@ final class SpareReplacer {
 
     /**
      * Gives a position back to its former member, whose disk is listed until the spare is verified, if the spare has
-     * failed or no primary can be appointed. The other two members must be running: the return needs a new term, in which the former member is not verified.
+     * failed or no primary can be appointed. A group that has a primary also needs its other follower, because the return
+     * needs a new term.
      */
     private void returnFormerMembers() {
         Map<String, Long> neededSinceMillis = new HashMap<>();
@@ -170,8 +171,9 @@ final class SpareReplacer {
         return group.getMembership().members().stream()
                 .filter(member -> member.diskId() == former.getHeartbeat().diskId())
                 .map(Member::nodeId)
-                .filter(nodeId ->
-                        (outages.isDown(nodeId) || group.isAppointmentBlocked()) && group.countActivePeers(nodeId) == 2)
+                .filter(nodeId -> group.isAppointmentBlocked()
+                        ? group.countActivePeers(nodeId) > 0
+                        : outages.isDown(nodeId) && group.countActivePeers(nodeId) == 2)
                 .filter(nodeId -> group.isExcluded(nodeId) || !group.isServing())
                 .findFirst();
     }

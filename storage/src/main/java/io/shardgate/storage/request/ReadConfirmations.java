@@ -5,6 +5,7 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.NodeContext;
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
 final class ReadConfirmations {
     private static final long RESEND_INTERVAL_NANOS = 50 * MILLISECOND;
     private static final long TIMEOUT_NANOS = 300 * MILLISECOND;
+    private static final long CONNECTED_PRIMARY_TIMEOUT_NANOS = 3_000 * MILLISECOND;
     private static final int MAX_CALL_COUNT = AdmissionLimits.MAX_QUEUE_LENGTH;
 
     private final NodeContext context;
@@ -77,7 +79,7 @@ final class ReadConfirmations {
         if (confirmingCalls.isEmpty() || elapsedNanos < RESEND_INTERVAL_NANOS) {
             return;
         }
-        if (role == null || elapsedNanos > TIMEOUT_NANOS) {
+        if (role == null || elapsedNanos > getTimeoutNanos(role)) {
             removeUnconfirmedCalls().forEach(call -> responder.sendRefusal(call, RefusalReason.UNAVAILABLE));
         } else {
             role.requestReadIndex(batchId);
@@ -91,6 +93,13 @@ final class ReadConfirmations {
         confirmingCalls = List.of();
         waitingCalls = new ArrayList<>();
         return calls;
+    }
+
+    /** An early refusal lets the router try another member, but none confirms faster than a primary that hears a follower. */
+    private static long getTimeoutNanos(Role role) {
+        return role instanceof Primary primary && !primary.isIsolated()
+                ? CONNECTED_PRIMARY_TIMEOUT_NANOS
+                : TIMEOUT_NANOS;
     }
 
     private void startExchange() {
