@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,17 @@ class BulkReadTest {
         roundTripMillis = newRoundTripMillis;
         runLoad(1_200, 10_000);
         assertThat(runLoad(1_200, 2_000)).isGreaterThan(1_900);
+    }
+
+    @Test
+    @ExpectedFailure("the completed logins beside a backlog")
+    void backlogUsesTheSpareCapacityAfterABurst() {
+        runLoad(600, 2_000);
+        runLoad(3_500, 3_000);
+
+        assertThat(runLoad(600, 2_000))
+                .as("the completed logins beside a backlog")
+                .isGreaterThan(1_900);
     }
 
     /** Returns the number of completed logins. */

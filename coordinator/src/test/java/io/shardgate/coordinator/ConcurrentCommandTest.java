@@ -17,6 +17,7 @@ import io.shardgate.core.admin.AdminResult.Failed;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.ControlMessage.InjectLag;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +194,21 @@ class ConcurrentCommandTest {
 
         assertFailed(repeatRequest(drain, true), "was canceled");
         assertThat(cluster.store.contents.values()).hasSizeLessThan(300).allMatch(value -> value.length < 1_000);
+    }
+
+    @Test
+    @ExpectedFailure("the balancer after the repetition")
+    void repeatedSettingKeepsLaterSettingAfterManyCommands() {
+        AdminRequest enabling = startRequest(new SetBalancer(true));
+        for (int index = 0; index < 300; index++) {
+            cluster.executeCommand(new SetBalancer(false));
+        }
+
+        repeatRequest(enabling, false);
+
+        assertThat(cluster.getStatus().balancer().isEnabled())
+                .as("the balancer after the repetition")
+                .isFalse();
     }
 
     /** The first attempt only starts the survey. */

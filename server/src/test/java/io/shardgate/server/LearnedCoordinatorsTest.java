@@ -2,6 +2,7 @@ package io.shardgate.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,23 @@ class LearnedCoordinatorsTest {
         new RecordedCoordinators(directory, List.of("d", "e", "f"), null).checkAddresses();
 
         assertThat(directory.resolve("coordinators")).hasContent("a\nb\nc\nd\ne\nf\n");
+    }
+
+    @Test
+    @ExpectedFailure("the member addresses from a damaged file")
+    void flippedBitInTheMemberAddressesIsDetected() throws IOException {
+        // These starts make the node rewrite the file in its current format.
+        startNode("node", true, "a", "b", "c");
+        storeLearnedAddresses();
+        startNode("node", false, "a", "b", "c");
+        Path file = directory.resolve("learned-coordinators");
+        assertThat(file).content().contains("members=d,e,f");
+
+        Files.writeString(file, Files.readString(file).replace("members=d,e,f", "members=d,e,g"));
+
+        assertThat(LearnedCoordinators.readAddresses(directory))
+                .as("the member addresses from a damaged file")
+                .doesNotContain("g");
     }
 
     private List<String> startNode(String ownAddress, boolean isAdopting, String... configuredAddresses) {

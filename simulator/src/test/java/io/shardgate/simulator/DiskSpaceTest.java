@@ -2,9 +2,12 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -136,6 +139,51 @@ class DiskSpaceTest {
 
         assertNoSpace(scenario.runCommand("SET", getKey(1), VALUE));
         assertThat(scenario.runCommand("DEL", getKey(0)).getText()).isEqualTo("1");
+    }
+
+    @Test
+    @ExpectedFailure("a write beside two followers with space")
+    void fullPrimaryHandsOverAlthoughEachFollowerHadADiskStall() {
+        StorageHost primary = scenario.getPrimary(0);
+        HotShardLoad load = new HotShardLoad(scenario, 0, 50);
+        for (StorageHost follower : List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0))) {
+            scenario.runForMillis(5_000);
+            Fault stall = follower.getProcess().stallLane(WorkerLane.LOG);
+            scenario.runForMillis(2_000);
+            stall.endFault();
+        }
+        scenario.runForMillis(15_000);
+        load.stopLoad();
+        assertThat(scenario.getPrimary(0)).isEqualTo(primary);
+
+        fillByOtherProgram(primary);
+
+        for (int index = 0; index < 200; index++) {
+            assertThat(scenario.runCommand("SET", getKey(index), VALUE).getText())
+                    .as("a write beside two followers with space")
+                    .isEqualTo("OK");
+        }
+    }
+
+    @Test
+    @ExpectedFailure("the stores of the full follower")
+    void moveFreesSpaceOnAFollowerThatHasStoppedFollowing() {
+        StorageHost follower = scenario.getAsyncFollower(0);
+        for (int index = 0; index < 300; index++) {
+            if (index == 100) {
+                fillByOtherProgram(follower);
+            }
+            writeUntilSuccess("SET", getKey(index), VALUE);
+            scenario.runForMillis(20);
+        }
+
+        scenario.completeMove(0, 1);
+        scenario.runForMillis(60_000);
+
+        assertThat(scenario.getPrimary(0).getImage().listStores()).isEmpty();
+        assertThat(follower.getImage().listStores())
+                .as("the stores of the full follower")
+                .isEmpty();
     }
 
     /** Returns the number of keys that fitted. */

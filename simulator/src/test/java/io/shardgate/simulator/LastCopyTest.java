@@ -14,6 +14,7 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -143,6 +144,23 @@ class LastCopyTest extends RecoveryFixture {
         scenario.runForMillis(3_000);
 
         assertThat(damage.listProblems()).anyMatch(problem -> problem.contains(holder.getNodeId() + ARCHIVE_VERDICT));
+    }
+
+    @Test
+    @ExpectedFailure("the flushed sequence")
+    void snapshotKeepsTheLoggedWritesOfAMemberThatMissedManyTerms() {
+        moveShardWithoutHolder();
+        for (int index = 0; index < 70; index++) {
+            scenario.cluster.runCommand(
+                    new AdminCommand.SwitchPrimary(
+                            0, scenario.getSyncFollower(0).getNodeId()),
+                    AdminResult.Done.class);
+            scenario.runForMillis(500);
+        }
+        deleteStores(1);
+        startHolderBehindTheLog();
+
+        checkShardIsRecoveredAfterRestart();
     }
 
     private void moveShardWithoutHolder() {

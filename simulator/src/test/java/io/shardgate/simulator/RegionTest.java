@@ -19,6 +19,7 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -195,6 +196,34 @@ class RegionTest extends PoolScenario {
         partition.endFault();
         scenario.checkRecovery();
         assertThat(cluster.fetchStatus().termChanges()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("the moves during an export")
+    void exportFromAnotherRegionMovesNothing() {
+        createCluster(2, new PoolSpecification("roaming", 1, ODD_REGION));
+        completeCommand(new BindPool("roaming", ""));
+        for (int index = 0; index < 4_000; index++) {
+            scenario.runCommand("SET", "{@roaming:" + index + "}", "value");
+        }
+        scenario.runForMillis(120_000);
+        enableBalancer();
+        scenario.runForMillis(30_000);
+        assertThat(cluster.fetchStatus().moves()).isEmpty();
+
+        String cursor = "0";
+        do {
+            Reply page = scenario.runCommand("SCAN", cursor, "COUNT", "100");
+            cursor = page.getElement(0).getText();
+            for (Reply key : page.getElement(1).getElements()) {
+                assertThat(scenario.runCommand("GET", key.getText()).getText()).isEqualTo("value");
+                scenario.runForMillis(10);
+            }
+        } while (!cursor.equals("0"));
+
+        assertThat(cluster.fetchStatus().moves())
+                .as("the moves during an export")
+                .isEmpty();
     }
 
     private void enableBalancer() {

@@ -4,6 +4,7 @@ import static io.shardgate.simulator.DamageScenario.findStoreId;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -12,6 +13,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.SimulatedMetrics;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +131,20 @@ class ScrubTest {
 
         assertThat(readGauge(follower, "shardgate_scrub_age_seconds")).isGreaterThan(20);
         scenario.runUntil(() -> readGauge(follower, "shardgate_scrub_age_seconds") < 1);
+    }
+
+    @Test
+    @ExpectedFailure("the answer from an altered store")
+    void disputedStoreWithWrongRowsAnswersNoRead() {
+        copyAlteredStore();
+
+        for (StorageHost member : scenario.cluster.getGroupHosts(0)) {
+            if (!member.getImage().listAlteredStores().isEmpty()) {
+                assertThat(scenario.awaitFirst(scenario.probeRead(member, scenario.getTokenSequence())))
+                        .as("the answer from an altered store")
+                        .isNotInstanceOf(DataMessage.DataReply.class);
+            }
+        }
     }
 
     /** Repairs one follower from the altered store of the other, and restarts it before the next scrub. Returns the third member. */

@@ -3,14 +3,20 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.protocol.Slots;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.SimulatedProcess;
+import io.shardgate.testing.ExpectedFailure;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SlowWriteTest {
@@ -63,5 +69,59 @@ class SlowWriteTest {
         assertThat(replies.getLast().isError()).as("replies=%s", replies).isFalse();
         assertThat(scenario.runCommand("GET", "save").getText()).hasSameSizeAs(value);
         scenario.checkRecovery();
+    }
+
+    @Test
+    @ExpectedFailure("a write 30 s after the primary's tail filled")
+    void primaryWhoseStoreAppliesNothingIsReplaced() {
+        Scenario scenario = new Scenario(1, 1);
+        scenario.getPrimary(0).injectLag(600 * Durations.SECOND, 0, 0);
+        String value = "x".repeat(20_000);
+        for (int index = 0; index < 2_000; index++) {
+            if (scenario.runCommand("SET", "save:" + index, value).isError()) {
+                break;
+            }
+        }
+
+        for (int index = 0; index < 300; index++) {
+            RouterConnection.sendSingleCommand(scenario.router, List.of("SET", "later:" + index, value), _ -> {});
+            scenario.runForMillis(100);
+        }
+
+        assertThat(scenario.runCommand("SET", "save", value).getText())
+                .as("a write 30 s after the primary's tail filled")
+                .isEqualTo("OK");
+    }
+
+    /** The two hash tags share a slot, and the transaction locks only the first. A stalled worker makes its execution long. */
+    @Test
+    @ExpectedFailure("another player's write")
+    void repeatedExecutionOfALongWriteBlocksNoOtherPlayer() {
+        Scenario scenario = new Scenario(1, 1);
+        int slot = Slots.computeSlot("save".getBytes(StandardCharsets.UTF_8));
+        String counterKey = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "counter:" + index)
+                .filter(key -> Slots.computeSlot(key.getBytes(StandardCharsets.UTF_8)) == slot)
+                .findFirst()
+                .orElseThrow();
+        scenario.runCommand("INCR", counterKey);
+        scenario.runCommand("INCR", "other");
+        List<String> transaction = new ArrayList<>(List.of("TXN", "4002", "HSET", "save"));
+        IntStream.range(0, 2_000).forEach(index -> transaction.addAll(List.of("field:" + index, "value")));
+        transaction.addAll(List.of("2", "INCR", counterKey));
+        SimulatedProcess process = scenario.getPrimary(0).getProcess();
+        Fault firstStall = process.stallLane(WorkerLane.WRITE);
+        RouterConnection.sendSingleCommand(scenario.router, transaction, _ -> {});
+        scenario.runForMillis(100);
+        assertThat(scenario.runCommand("INCR", counterKey).getText()).isEqualTo("2");
+
+        firstStall.endFault();
+        scenario.runUntil(
+                () -> scenario.context.coverage().getCounts().getOrDefault("shardgate_exclusive_writes_total", 0L) > 0);
+        process.stallLane(WorkerLane.WRITE);
+
+        assertThat(scenario.runCommand("INCR", "other").getText())
+                .as("another player's write")
+                .isEqualTo("2");
     }
 }

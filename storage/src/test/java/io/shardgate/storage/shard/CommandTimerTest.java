@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.shardgate.core.row.TimeLimitExceededException;
 import io.shardgate.core.runtime.Environment;
+import io.shardgate.testing.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,22 @@ class CommandTimerTest {
                 .isInstanceOf(ReadLimitExceededException.class);
 
         assertThat(timer.isExpired()).isFalse();
+    }
+
+    /** Other writes fill the tail during each attempt. An expired attempt tells the client to retry. */
+    @Test
+    @ExpectedFailure("an attempt with a final outcome")
+    void longWriteBesideOtherWritesGetsAFinalOutcome() {
+        isDelayingWrites = true;
+        boolean hasOutcome = false;
+        for (int attemptIndex = 0; attemptIndex < 10 && !hasOutcome; attemptIndex++) {
+            nowNanos = 0;
+            CommandTimer timer = createTimer(Long.MAX_VALUE);
+            Throwable _ = timer.callTask(() -> catchThrowable(() -> runSteps(timer, 10)));
+            hasOutcome = !timer.isExpired();
+        }
+
+        assertThat(hasOutcome).as("an attempt with a final outcome").isTrue();
     }
 
     /** Each step takes 10 ms. Returns the time at the end. */
