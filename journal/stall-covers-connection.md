@@ -28,6 +28,9 @@ time already waited, in a field that earlier releases skip, and after a stall a 
 
 A write's own age was rejected as the test, because it would drop the end of a long pipeline without any stall.
 
+A model tester then showed that bursts of 1 MiB writes were transferred again and again, and that 215 of 768 ended in `TIMEOUT` instead of 17. A write above
+256 KiB now gets `TRYAGAIN` at its second `STALLED`.
+
 ## Cost
 
 Overload or one slow command counts as a stall. A connection with unread input then delays its plain writes by 50 to 500 ms, and buffers up

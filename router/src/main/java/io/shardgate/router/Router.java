@@ -182,6 +182,10 @@ public final class Router implements StateMachine {
         monitor.scheduleTimeoutCheck();
     }
 
+    public void countRefusalWithoutMap() {
+        dispatcher.countError(CallResult.Status.TRYAGAIN);
+    }
+
     /** Runs {@code task}, which would occupy the event loop for too long, on a worker thread. */
     public <T> void runOnWorker(Callable<T> task, Consumer<T> callback) {
         environment.runBlocking(WorkerLane.CODEC, task, callback);

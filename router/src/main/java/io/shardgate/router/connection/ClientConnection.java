@@ -219,6 +219,7 @@ public final class ClientConnection {
             // EXEC has already ended its transaction. It meets an unknown pool only if it was queued before the first
             // map.
             if (refreshOutcome == PoolRefresher.Outcome.NOT_REFRESHED
+                    && !pipeline.isRefusingAllSlots()
                     && RouterCommand.findCommand(arguments[0]) != RouterCommand.EXEC) {
                 executeAfterPoolRefresh(arguments, parser);
             } else {

@@ -191,11 +191,8 @@ final class CommandPipeline {
         if (command.hasFailed) {
             failures.refuseSlots(command.slots);
         }
-        if (isRetryable
-                && command.isSubmitted
-                && command.slots.length == 1
-                && router.isDeadlineNear(command.deadlineNanos)) {
-            failures.refuseGroup(command.slots[0]);
+        if (command.isSubmitted && command.slots.length == 1) {
+            recordGroupReply(command, command.slots[0], reply);
         }
         for (PendingCommand successor : command.getSuccessors()) {
             successor.hasFailed |= command.hasFailed;
@@ -210,6 +207,17 @@ final class CommandPipeline {
             }
         }
         advancePipeline();
+    }
+
+    /** Refuses further commands for the group of {@code slot} if its {@code reply} shows that it let {@code command} time out. */
+    void recordGroupReply(PendingCommand command, int slot, byte[] reply) {
+        if (PipelineFailures.isRetryableError(reply) && router.isDeadlineNear(command.deadlineNanos)) {
+            failures.refuseGroup(slot);
+        }
+    }
+
+    boolean isRefusingAllSlots() {
+        return failures.isRefusingAllSlots();
     }
 
     /**
@@ -258,7 +266,7 @@ final class CommandPipeline {
         unfinishedCount += delta;
         unfinishedBytes += deltaBytes;
         congestionWindow.addRequests(delta, command.bufferedBytes);
-        router.getPipelineWindow().addCommands(delta, deltaBytes);
+        router.getPipelineWindow().addCommands(delta * command.partCount, deltaBytes);
     }
 
     private void storeReply(PendingCommand command, byte @Nullable [] replyPrefix, byte[] reply) {

@@ -50,6 +50,7 @@ final class DataCommands {
     /** Throws {@code TRYAGAIN} unless the router has a shard map. */
     static void checkReady(Router router) {
         if (!router.isReady()) {
+            router.countRefusalWithoutMap();
             throw new CommandException("TRYAGAIN the router has not received the shard map yet");
         }
     }
@@ -123,6 +124,8 @@ final class DataCommands {
                 }
                 if (slots.length == 0) {
                     floors.raiseShardFloor(part.shardId(), result.sequence());
+                } else if (pending.slots.length > 1) {
+                    pipeline.recordGroupReply(pending, slots[0], result.reply());
                 }
                 collector.addResult(partIndex, result);
             });
@@ -145,6 +148,7 @@ final class DataCommands {
         long requestBytes = Arguments.estimateHeapBytes(command.arguments());
         PendingCommand added =
                 new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
+        added.partCount = parts.size();
         added.batchableCommand =
                 (session == null || command.isWrite()) && CommandBatcher.isBatchable(command) ? command : null;
         if (session != null) {

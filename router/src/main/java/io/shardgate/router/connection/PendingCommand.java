@@ -47,6 +47,9 @@ final class PendingCommand {
     long deadlineNanos;
     long bufferedBytes;
 
+    /** The number of shards that get a request for the command. */
+    int partCount = 1;
+
     /** The size of the request and its expected reply. */
     long windowBytes;
 

@@ -73,6 +73,10 @@ final class PipelineFailures {
         groupRefusalEndNanos = nowNanos + GROUP_REFUSAL_NANOS;
     }
 
+    boolean isRefusingAllSlots() {
+        return areAllSlotsRefused;
+    }
+
     void refuseAllSlots() {
         areAllSlotsRefused = true;
     }

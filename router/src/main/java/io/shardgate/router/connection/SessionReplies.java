@@ -2,6 +2,7 @@ package io.shardgate.router.connection;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
+import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.dispatch.CallResult;
@@ -30,6 +31,9 @@ final class SessionReplies {
     static byte[] appendToken(@Nullable SessionOptions session, int shardId, CallResult result, byte[] error) {
         long entry = session == null ? NO_SEQUENCE : session.token().getSequence(shardId);
         if (session == null || entry == NO_SEQUENCE || result.computeTokenEntry(entry) <= entry) {
+            return error;
+        } else if (RequestIds.findTimeRefusal(error) != null) {
+            // It reveals no data, and must end in the suggested time.
             return error;
         }
         SessionToken token = session.token().raiseEntry(shardId, result.computeTokenEntry(entry));

@@ -106,6 +106,11 @@ public final class CallDispatcher {
         }
     }
 
+    /** Counts the error of a request that was not submitted. */
+    public void countError(Status status) {
+        metrics.countError(status);
+    }
+
     public boolean hasSparseTraffic() {
         return callsSinceSparseCall < AdmissionLimits.MAX_QUEUE_LENGTH;
     }

@@ -10,6 +10,9 @@ import io.shardgate.router.routing.RoutingTable;
 
 /** Decides whether a storage node's reply or refusal completes its call, or where the call goes next. */
 public final class ResponseHandler {
+    /** A larger write is sent again only once after a stall, because its transfers would add to the overload that delays it. */
+    private static final int MAX_REPEATEDLY_STALLED_BYTES = 256 << 10;
+
     private final RoutingTable routes;
     private final CallDispatcher dispatcher;
     private final CallTable calls;
@@ -101,12 +104,15 @@ public final class ResponseHandler {
         call.isOutcomeUnknown |= call.isWrite && reason == RefusalReason.OUTCOME_UNKNOWN;
         if (reason == RefusalReason.STALLED) {
             call.recordStall();
+            call.stalledSendCount++;
         }
         // A node has a separate limit for large requests, so their refusal says nothing about small ones.
         if (reason == RefusalReason.OVERLOADED && !call.isLarge()) {
             node.recordOverload(call.isWrite);
         }
-        CallResult finalError = CallErrors.findFinalError(reason);
+        CallResult finalError = call.stalledSendCount > 1 && call.requestBytes > MAX_REPEATEDLY_STALLED_BYTES
+                ? CallErrors.GROUP_OVERLOADED
+                : CallErrors.findFinalError(reason);
         if (!call.isOutcomeUnknown && finalError != null) {
             dispatcher.completeCall(call, finalError, nowNanos);
         } else if (reason == RefusalReason.DISK_BUSY && !call.isOutcomeUnknown && !hasOtherDisk(call, node)) {

@@ -75,6 +75,8 @@ final class RoutedRequest {
     /** The number of sends that were refused, or whose reply was discarded. */
     int failedSendCount;
 
+    int stalledSendCount;
+
     /** Present exactly in {@link State#IN_FLIGHT}. */
     private @Nullable Node node;
 

@@ -44,7 +44,7 @@ final class RouterMetrics {
                     metrics.createCounter("shardgate_router_refusals_total", help, "reason", formatLabel(reason)));
         }
         for (Status status : List.of(Status.TRYAGAIN, Status.TIMEOUT, Status.BADTOKEN, Status.NOSPACE)) {
-            String help = "Routed requests that ended in an error of the router.";
+            String help = "Requests that ended in an error of the router.";
             errorsByStatus.put(
                     status, metrics.createCounter("shardgate_router_errors_total", help, "error", formatLabel(status)));
         }
@@ -73,6 +73,10 @@ final class RouterMetrics {
 
     void recordResult(boolean isWrite, Status status, long durationNanos) {
         (isWrite ? writeLatency : readLatency).accept(durationNanos);
+        countError(status);
+    }
+
+    void countError(Status status) {
         incrementCounter(errorsByStatus, status);
     }
 

@@ -3,6 +3,7 @@ package io.shardgate.router.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class RespChannelHandler extends ChannelInboundHandlerAdapter implements ClientChannel {
     private static final Logger LOGGER = LoggerFactory.getLogger(RespChannelHandler.class);
     private static final long LINGER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long CLOSE_EVENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** The phases of a connection. It may skip some, but never returns to an earlier one. */
@@ -61,6 +63,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private final Runnable readTask = this::handleInput;
     private final Predicate<RouterLoop> migrator = this::migrateConnection;
     private final Runnable serviceTask = this::serviceConnection;
+    private final ChannelFutureListener closeListener = _ -> handleCloseWithoutEvent();
     private Phase phase = Phase.OPEN;
     private boolean isAwaitingPassword;
     private boolean isWaitingForOutput;
@@ -89,6 +92,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         flowControl = new FlowControl(server, environment, channel, connection, input, output, this::deferService);
         authenticationTimer = new ConnectionTimer(environment, this::deferService);
         closeTimer = new ConnectionTimer(environment, this::deferService);
+        var _ = channel.closeFuture().addListener(closeListener);
     }
 
     @Override
@@ -138,6 +142,16 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        handleClosedSocket();
+    }
+
+    /** A channel that closes while it is deregistered for a migration may get no {@link #channelInactive}. */
+    private void handleCloseWithoutEvent() {
+        // The timer lets that event come first, with the last input that TLS has buffered.
+        environment.execute(() -> environment.scheduleTask(CLOSE_EVENT_DELAY_NANOS, this::handleClosedSocket));
+    }
+
+    private void handleClosedSocket() {
         isPeerOutputShutDown = true;
         closeOutput();
         advancePhase(Phase.INPUT_ENDED);
@@ -372,6 +386,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         closeTimer.cancelTask();
         flowControl.releaseResources();
         channel.pipeline().remove(this);
+        var _ = channel.closeFuture().removeListener(closeListener);
         var connectionFactory = connection.prepareSuccessor();
         target.environment().execute(() -> {
             if (!target.environment().getEventLoop().register(channel).isSuccess()) {

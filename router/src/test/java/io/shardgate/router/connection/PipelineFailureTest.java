@@ -76,6 +76,19 @@ class PipelineFailureTest {
     }
 
     @Test
+    void waitsOnlyOnceForAnUnavailableGroupWithReadsOfSeveralSlots() {
+        RouterFixture singleGroup = RouterFixture.createWithShardCount(16);
+        RecordingClient pipeliningClient = new RecordingClient(singleGroup.router);
+        pipeliningClient.queueCommands(IntStream.range(0, 400)
+                .mapToObj(index -> "MGET a" + index + " b" + index)
+                .toArray(String[]::new));
+        pipeliningClient.parseQueuedCommands();
+        singleGroup.environment.advanceMillis(1_500);
+        pipeliningClient.parseQueuedCommands();
+        assertThat(pipeliningClient.takeOutput().lines()).hasSize(400);
+    }
+
+    @Test
     void doesNotBeginWithTryAgainWhileInputIsUnread() {
         client.sendCommands("HGET b gold");
         client.isInputPaused = true;

@@ -141,6 +141,16 @@ class StalledConnectionTest {
         assertThat(client.isClosed).isTrue();
     }
 
+    @Test
+    void stopsResendingLargeWriteThatKeepsWaitingOnThePrimary() {
+        client.sendCommands("SET b " + "x".repeat(300_000));
+        for (long waitMillis : new long[] {800, 60}) {
+            fixture.environment.advanceMillis(waitMillis);
+            fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.STALLED);
+        }
+        assertThat(client.takeOutput()).startsWith("-TRYAGAIN the shard's replicas are overloaded");
+    }
+
     private void closeAfterMillis(long delayMillis) {
         fixture.environment.advanceMillis(delayMillis);
         client.connection.handleClientShutdown();

@@ -1,0 +1,87 @@
+package io.shardgate.router.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.protocol.SessionToken;
+import io.shardgate.router.Router;
+import io.shardgate.router.RouterFixture;
+import io.shardgate.testing.ExpectedFailure;
+import io.shardgate.testing.FakeEnvironment;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** When a router refuses a command that it could serve, and how it reports a refusal. */
+class RefusalTest {
+    private final RouterFixture fixture = new RouterFixture();
+    private final RecordingClient client = new RecordingClient(fixture.router);
+
+    @Test
+    void slowsDownPipelinesOfReadsThatSpanManyShards() {
+        RouterFixture manyShards = RouterFixture.createWithShardCount(128);
+        for (int clientIndex = 0; clientIndex < 50; clientIndex++) {
+            RecordingClient reader = new RecordingClient(manyShards.router);
+            reader.queueCommands(IntStream.range(0, 20)
+                    .mapToObj(index -> IntStream.range(100 * index, 100 * index + 100)
+                            .mapToObj(Integer::toString)
+                            .collect(Collectors.joining(" ", "MGET ", "")))
+                    .toArray(String[]::new));
+            reader.parseQueuedCommands();
+        }
+        assertThat(manyShards.environment.getCounter("shardgate_router_errors_total", "error", "tryagain"))
+                .isZero();
+    }
+
+    @Test
+    void countsRefusalsWithoutAShardMap() {
+        FakeEnvironment environment = new FakeEnvironment(1);
+        new RecordingClient(new Router(environment, fixture.router.getSettings())).sendCommands("GET b");
+        environment.advanceMillis(1_500);
+        assertThat(environment.getCounter("shardgate_router_errors_total", "error", "tryagain"))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void keepsTheSuggestedTimeAtTheEndOfASessionError() {
+        SessionToken token = SessionToken.createEmpty(RouterFixture.CLUSTER_ID).raiseEntry(0, 3);
+        String error = "-REQIDEXPIRED the request ID is too old; generate new IDs with time=1800000000000\r\n";
+        client.sendCommands("SESSION " + token + " REQID order-1 SET b 1");
+        fixture.sendReply(fixture.takeOnlyRequest(), error, 40);
+        assertThat(client.takeOutput()).isEqualTo(error);
+    }
+
+    @Test
+    @ExpectedFailure("the reply before the first map")
+    void holdsACommandUntilTheFirstShardMap() {
+        Router startingRouter = new Router(new FakeEnvironment(1), fixture.router.getSettings());
+        assertThat(new RecordingClient(startingRouter).sendCommands("GET b"))
+                .as("the reply before the first map")
+                .isEmpty();
+    }
+
+    /** While input is unparsed, the router cannot tell a retry from the rest of the failed pipeline. */
+    @Test
+    @ExpectedFailure("the sends of the retry")
+    void runsARetryOnAConnectionThatAlwaysHasUnparsedInput() {
+        client.sendCommands("SESSION NEW REQID order-1 SET b 1");
+        client.queueCommands("PING");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
+        fixture.environment.advanceMillis(10_000);
+        client.sendCommands("SESSION NEW REQID order-1 SET b 1");
+        assertThat(fixture.takeRequests()).as("the sends of the retry").hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure("the requests to other groups")
+    void asksOtherGroupsForAShardWhoseGroupAndCoordinatorsAreGone() {
+        Stream.of("c0", "c1", "c2", "a0", "a1", "a2").forEach(fixture::disconnectPeer);
+        client.sendCommands("SET b 1");
+        fixture.environment.advanceMillis(1_500);
+        assertThat(fixture.environment.takeMessages(DataRequest.class))
+                .as("the requests to other groups")
+                .anyMatch(request -> request.address().startsWith("b"));
+    }
+}
