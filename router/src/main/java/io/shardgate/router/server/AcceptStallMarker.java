@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.AttributeKey;
+import io.shardgate.router.Router;
 
 /** Marks the connections that may have waited in the accept queue through a stall. Any event loop may serve them. */
 final class AcceptStallMarker extends ChannelInboundHandlerAdapter {
@@ -13,10 +14,10 @@ final class AcceptStallMarker extends ChannelInboundHandlerAdapter {
     /** Linux's default length of the accept queue. The polls that follow a stall therefore empty even a much longer one. */
     private static final int MAX_ACCEPTS_PER_POLL = 4_096;
 
-    private final RouterLoop acceptingLoop;
+    private final Router acceptingRouter;
 
-    AcceptStallMarker(RouterLoop acceptingLoop) {
-        this.acceptingLoop = acceptingLoop;
+    AcceptStallMarker(Router acceptingRouter) {
+        this.acceptingRouter = acceptingRouter;
     }
 
     static boolean isMarked(Channel channel) {
@@ -25,8 +26,11 @@ final class AcceptStallMarker extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
-        long nowNanos = acceptingLoop.environment().getNanoTime();
-        if (acceptingLoop.router().getStallDetector().mayPrecedeStall(nowNanos, nowNanos)) {
+        long nowNanos = acceptingRouter.getEnvironment().getNanoTime();
+        boolean isAfterStall = acceptingRouter.getStallDetector().mayPrecedeStall(nowNanos, nowNanos);
+        // At other times, one accept in each poll makes new connections wait for those of a busy router.
+        getAllocator(context).maxMessagesPerRead(isAfterStall ? MAX_ACCEPTS_PER_POLL : 1);
+        if (isAfterStall) {
             ((Channel) accepted).attr(MARK).set(true);
         }
         context.fireChannelRead(accepted);
@@ -34,10 +38,11 @@ final class AcceptStallMarker extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        DefaultMaxMessagesRecvByteBufAllocator allocator =
-                context.channel().config().getRecvByteBufAllocator();
-        allocator.maxMessagesPerRead(MAX_ACCEPTS_PER_POLL);
         // Otherwise epoll accepts only one connection in each poll.
-        allocator.respectMaybeMoreData(false);
+        getAllocator(context).respectMaybeMoreData(false);
+    }
+
+    private static DefaultMaxMessagesRecvByteBufAllocator getAllocator(ChannelHandlerContext context) {
+        return context.channel().config().getRecvByteBufAllocator();
     }
 }

@@ -63,7 +63,9 @@ public final class RespServer implements AutoCloseable {
         }
         serverChannel = Listeners.bindAddress(
                 address, createLoopGroup(loops), firstEnvironment.getSettings(), this::initializeChannel);
-        serverChannel.pipeline().addFirst(new AcceptStallMarker(getOwner(serverChannel)));
+        serverChannel
+                .pipeline()
+                .addFirst(new AcceptStallMarker(getOwner(serverChannel).router()));
         this.address = new HostPort(address.host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
     }
 

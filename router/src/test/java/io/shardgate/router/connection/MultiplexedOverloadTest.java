@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,6 +87,23 @@ class MultiplexedOverloadTest {
         assertThat(findFlowId("CLIENT SETNAME job", "GET a")).isEqualTo(flowId);
         assertThat(findFlowId("CLIENT SETNAME game", "GET a")).isNotEqualTo(flowId);
         assertThat(findFlowId("CLIENT SETNAME job", "SCAN 0")).isNotEqualTo(flowId);
+    }
+
+    @Test
+    @ExpectedFailure("the logins that were sent")
+    void runsALoginOfAHealthyGroupBehindThoseOfAPausedGroup() {
+        client.sendCommands("MULTIPLEX", "CALL 0 -1 0  GET {a}:inventory");
+        fixture.sendReply(fixture.takeOnlyRequest(), "$300000\r\n" + "x".repeat(300_000) + "\r\n", 1);
+        for (int callId = 1; callId <= 100; callId++) {
+            client.sendCommands("CALL " + callId + " -1 0  GET {b}:inventory");
+        }
+        client.sendCommands("CALL 101 -1 0  GET {a}:inventory");
+        fixture.environment.advanceMillis(500);
+        assertThat(fixture.takeRequests().stream()
+                        .map(RouterFixture::formatCommand)
+                        .distinct())
+                .as("the logins that were sent")
+                .contains("GET {a}:inventory");
     }
 
     private int findFlowId(String handshake, String command) {

@@ -3,6 +3,9 @@ package io.shardgate.router.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.shardgate.router.RouterFixture;
 import io.shardgate.transport.NettyEnvironment;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -47,6 +50,14 @@ class StalledAcceptTest {
                         .startsWith("-TRYAGAIN not executed, because the client closed the connection");
             }
         }
+    }
+
+    @Test
+    void acceptsOneConnectionInEachPollWithoutAStall() {
+        EmbeddedChannel listener = new EmbeddedChannel(new AcceptStallMarker(new RouterFixture().router));
+        listener.writeInbound(new EmbeddedChannel());
+        MaxMessagesRecvByteBufAllocator allocator = listener.config().getRecvByteBufAllocator();
+        assertThat(allocator.maxMessagesPerRead()).isEqualTo(1);
     }
 
     /** With one accept in each iteration, the queue would then outlast the time for which a stall is remembered. */
