@@ -19,7 +19,7 @@ disks stop the group too. Four rules keep a restart during a rebuild from needin
 - A replaced member that still runs gets its position back if no primary can be appointed without it.
 
 That tester also showed that a primary of the previous release never excludes a blank follower. The former rule for all three members therefore applies,
-with the commit floor, until the other two run this release.
+with the commit floor, until the other two have served on this release. Testing only the running release missed a power loss that completes the upgrade.
 
 **Rejected.** Distrusting only a member that has erased a torn batch would keep more availability, but a damaged salt or a zeroed block leaves no trace.
 

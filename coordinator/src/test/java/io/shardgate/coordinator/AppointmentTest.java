@@ -81,6 +81,19 @@ class AppointmentTest {
     }
 
     @Test
+    void blankMemberCompletesThreeAfterATermOfAnEarlierRelease() {
+        cluster.getNode("a0").isEarlierRelease = true;
+        cluster.advanceTime(500);
+
+        cluster.restartNode("a0");
+        cluster.restartNode("b0");
+        cluster.wipeNode("c0");
+        cluster.advanceTime(1_000);
+
+        assertThat(cluster.getGroup(0).isServing()).isTrue();
+    }
+
+    @Test
     void mostAdvancedOfThreeUnverifiedMembersIsAppointed() {
         cluster.restartNode("a0").lastIndex = 9;
         cluster.restartNode("b0");

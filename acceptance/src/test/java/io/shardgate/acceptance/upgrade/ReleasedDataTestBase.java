@@ -76,6 +76,10 @@ abstract class ReleasedDataTestBase {
         }
     }
 
+    void resumeGroupWithBlankMember(ClusterFixture cluster) {
+        cluster.waitForStatus(status -> status.at("/groups/0/healthy").asBoolean());
+    }
+
     @Test
     void keepsWritesWithOneMemberBlankAndOneAbsent() throws IOException {
         try (ClusterFixture cluster = openFixture("killed-under-load")) {
@@ -86,12 +90,8 @@ abstract class ReleasedDataTestBase {
                 cluster.startNode("storage-0-" + index);
             }
             List.of("storage-1-1", "storage-1-2").forEach(cluster::startNode);
-            cluster.waitForStatus(status -> status.get("problems").toString().contains("start each member")
-                    && status.get("problems").toString().contains("start storage-1-0"));
-            // Format 1 recorded no appointments, so a recovery waits for every other group's primary.
-            cluster.startNode("storage-1-0");
-            cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
-                    .assertSuccess();
+            cluster.waitForStatus(status -> status.get("problems").toString().contains("start storage-1-0"));
+            resumeGroupWithBlankMember(cluster);
             cluster.startAllNodes();
             checkContent(cluster);
         }

@@ -202,6 +202,7 @@ final class FenceAttempt {
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);
+        group.recordMemberReleases();
         group.updateRecord(stored -> stored.withAppointedTerm(fence.term(), appointee.incarnation()));
         awaitMetadata();
         LOGGER.info(

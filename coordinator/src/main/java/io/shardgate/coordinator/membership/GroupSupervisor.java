@@ -111,6 +111,7 @@ public final class GroupSupervisor {
         memberList.handleHeartbeat(node);
         if (node.equals(group.findServingPrimary())) {
             commits.recordCommit(node.getHeartbeat().commitIndex(), context.getMillis());
+            group.recordMemberReleases();
             group.raiseCommitFloor(
                     new LogPosition(
                             node.getHeartbeat().term(), node.getHeartbeat().commitIndex()),

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param isRebuilding the metadata had lost the group, and its members have not confirmed {@code membership} yet
  * @param commitFloor a recent entry that has committed. Only a forced recovery appoints a log that ends before it
  * @param appointeeIncarnation the process that was chosen for {@code appointedTerm}, or 0 if that is unknown
+ * @param excludesBlankFollowers no member ran an earlier release when the group last had a primary
  */
 @Tag(2)
 public record GroupRecord(
@@ -33,10 +34,11 @@ public record GroupRecord(
         @Tag(9) long appointedTerm,
         @Tag(10) boolean isRebuilding,
         @Tag(20) @Nullable LogPosition commitFloor,
-        @Tag(21) long appointeeIncarnation)
+        @Tag(21) long appointeeIncarnation,
+        @Tag(22) boolean excludesBlankFollowers)
         implements StoredMetadata.Entry {
     public static GroupRecord createInitial(int groupId, Membership membership) {
-        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0);
+        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false);
     }
 
     @Override
@@ -57,7 +59,8 @@ public record GroupRecord(
                 appointedTerm,
                 isRebuilding,
                 commitFloor,
-                appointeeIncarnation);
+                appointeeIncarnation,
+                excludesBlankFollowers);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -73,7 +76,8 @@ public record GroupRecord(
                 appointedTerm,
                 isRebuilding,
                 commitFloor,
-                appointeeIncarnation);
+                appointeeIncarnation,
+                excludesBlankFollowers);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -89,7 +93,8 @@ public record GroupRecord(
                 appointedTerm,
                 isRebuilding,
                 commitFloor,
-                appointeeIncarnation);
+                appointeeIncarnation,
+                excludesBlankFollowers);
     }
 
     public GroupRecord withCreated(boolean isNowCreated) {
@@ -105,7 +110,8 @@ public record GroupRecord(
                 appointedTerm,
                 isRebuilding,
                 commitFloor,
-                appointeeIncarnation);
+                appointeeIncarnation,
+                excludesBlankFollowers);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -121,7 +127,8 @@ public record GroupRecord(
                 appointedTerm,
                 isRebuilding,
                 commitFloor,
-                appointeeIncarnation);
+                appointeeIncarnation,
+                excludesBlankFollowers);
     }
 
     public GroupRecord withRecovering(boolean isNowRecovering) {
@@ -137,7 +144,8 @@ public record GroupRecord(
                 appointedTerm,
                 isRebuilding,
                 commitFloor,
-                appointeeIncarnation);
+                appointeeIncarnation,
+                excludesBlankFollowers);
     }
 
     public GroupRecord withAppointedTerm(long newAppointedTerm, long newAppointeeIncarnation) {
@@ -153,7 +161,8 @@ public record GroupRecord(
                 newAppointedTerm,
                 isRebuilding,
                 commitFloor,
-                newAppointeeIncarnation);
+                newAppointeeIncarnation,
+                excludesBlankFollowers);
     }
 
     public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
@@ -169,7 +178,25 @@ public record GroupRecord(
                 appointedTerm,
                 isRebuilding,
                 newCommitFloor,
-                appointeeIncarnation);
+                appointeeIncarnation,
+                excludesBlankFollowers);
+    }
+
+    public GroupRecord withBlankFollowerExclusion(boolean isSupported) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding,
+                commitFloor,
+                appointeeIncarnation,
+                isSupported);
     }
 
     public GroupRecord withRebuilding(boolean isNowRebuilding) {
@@ -185,6 +212,7 @@ public record GroupRecord(
                 appointedTerm,
                 isNowRebuilding,
                 commitFloor,
-                appointeeIncarnation);
+                appointeeIncarnation,
+                excludesBlankFollowers);
     }
 }

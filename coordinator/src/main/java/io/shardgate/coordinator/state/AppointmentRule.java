@@ -51,9 +51,7 @@ public final class AppointmentRule {
                 && voters.contains(candidate)
                 && isMostAdvanced(candidate, voters)
                 && reachesCommitFloor(candidate, group.getRecord())
-                && !group.listNodes(node -> !node.getHeartbeat().isBlank()
-                                && !node.getHeartbeat().excludesBlankFollowers())
-                        .isEmpty();
+                && group.isBeingUpgraded();
     }
 
     /** Returns whether the running members would suffice if they were fenced now. */

@@ -89,6 +89,21 @@ public final class Group {
         }
     }
 
+    public void recordMemberReleases() {
+        updateRecord(current -> current.withBlankFollowerExclusion(!hasMemberOfEarlierRelease()));
+    }
+
+    /** Returns whether a release that excludes no blank follower runs on a member, or ran in the last appointed term. */
+    boolean isBeingUpgraded() {
+        return hasMemberOfEarlierRelease() || (stored.appointedTerm() > 0 && !stored.excludesBlankFollowers());
+    }
+
+    private boolean hasMemberOfEarlierRelease() {
+        return !listNodes(node ->
+                        !node.getHeartbeat().isBlank() && !node.getHeartbeat().excludesBlankFollowers())
+                .isEmpty();
+    }
+
     /** The floor applies at once, and is written at intervals. */
     public void raiseCommitFloor(LogPosition committed, long nowMillis) {
         LogPosition floor = stored.commitFloor();
