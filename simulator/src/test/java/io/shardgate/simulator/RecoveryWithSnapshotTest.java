@@ -59,8 +59,9 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
     }
 
     /** No follower has the checkpoint of the primary's MoveInBegin, and only the primary is eligible. */
-    @Test
-    void targetWhoseFollowersBothLostTheirCheckpointsNeedsNoForcedRecovery() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void targetWhoseFollowersBothLostTheirCheckpointsEndsTheMove(boolean isDiskLost) {
         String token = incrementCounter();
         StorageHost wipedHost = scenario.getSyncFollower(1);
         StorageHost damagedHost = scenario.getAsyncFollower(1);
@@ -70,6 +71,9 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         Host targetPrimary = scenario.awaitFirst(entries).sender();
         wipedHost.killProcess();
         wipedHost.getImage().deleteStore(DamageScenario.findStoreId(wipedHost, 0));
+        if (isDiskLost) {
+            wipedHost.replaceImage(new DiskImage());
+        }
         damage.damageShard(damagedHost, 0);
         targetPrimary.killProcess();
         loss.endFault();
@@ -77,8 +81,12 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         wipedHost.startProcess();
         scenario.runForMillis(10_000);
 
+        if (isDiskLost) {
+            recoverStoppedGroup(1);
+        }
         assertThat(scenario.fetchGroup(1).isServing()).isTrue();
-        assertThat(scenario.awaitMove(1).phase()).isEqualTo(Phase.COMPLETED);
+        // A forced recovery ends the unfinished moves of its group.
+        assertThat(scenario.awaitMove(1).phase()).isEqualTo(isDiskLost ? Phase.ABORTED : Phase.COMPLETED);
         assertThat(readValue(token)).isEqualTo("1");
         scenario.checkRecovery();
     }
@@ -157,8 +165,9 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
     }
 
     /** The lagging member has lost the checkpoint of a move, but a snapshot would need its own copy of shard 0. */
-    @Test
-    void memberWithTheOnlyIntactCopyFollowsTheLogInsteadOfASnapshot() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWithTheOnlyIntactCopyFollowsTheLogInsteadOfASnapshot(boolean isDiskLost) {
         incrementCounter();
         Fault lag = scenario.network.dropMessages(
                 Scenario.hasReceiver(asyncFollower).and(Scenario.hasType(MoveInBegin.class)));
@@ -169,10 +178,21 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         primary.getImage().deleteStore(new StoreId(0, 0));
         syncFollower.getImage().listStores().forEach(syncFollower.getImage()::deleteStore);
         lag.endFault();
+        if (isDiskLost) {
+            syncFollower.replaceImage(new DiskImage());
+            recoverStoppedGroup(0);
+        }
 
         scenario.checkRecovery();
 
         assertThat(readValue(token)).isEqualTo("2");
+    }
+
+    private void recoverStoppedGroup(int groupId) {
+        scenario.cluster.getGroupHosts(groupId).forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+        assertThat(scenario.cluster.findPrimary(groupId)).isNull();
+        runRecovery(new RecoverGroup(groupId));
     }
 
     /** A member that restarts then has the write in its log, and does not know that it has committed. */

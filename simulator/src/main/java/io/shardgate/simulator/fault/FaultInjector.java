@@ -60,6 +60,7 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
         profile = profileFactory.apply(random);
         cluster.getHosts().forEach(activeFaults::superviseHost);
         cluster.getNetwork().addObserver(diskLosses);
+        cluster.getNetwork().addObserver(blockedGroups);
     }
 
     public static FaultInjector createWithoutDataLoss(SimulatedCluster cluster) {
