@@ -171,9 +171,14 @@ public final class NodeAdmission {
             return "";
         }
         // The metadata may be the older one, which only another member's list can show.
-        return diskGroup.countActivePeers(heartbeat.nodeId()) == 0
+        boolean isAheadOfMetadata = heartbeat
+                        .membership()
+                        .getMember(heartbeat.nodeId())
+                        .listVersion()
+                > diskGroup.getMembership().getMember(heartbeat.nodeId()).listVersion();
+        return diskGroup.countActivePeers(heartbeat.nodeId()) == 0 || (isAheadOfMetadata && !diskGroup.isServing())
                 ? "but its diskId=" + heartbeat.diskId()
-                        + " is not listed, and no other member has reported its list yet"
+                        + " is not listed, and no other member has confirmed the list yet"
                 : "but its diskId=" + heartbeat.diskId() + " was replaced by diskId=" + listedDiskId
                         + ", so start the node on that disk or on a new --data-dir";
     }
