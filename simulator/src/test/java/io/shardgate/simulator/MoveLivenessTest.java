@@ -22,7 +22,6 @@ class MoveLivenessTest {
     private final Scenario scenario = new Scenario(2, 2);
 
     @Test
-    @ExpectedFailure("the drain's phase after 45 s")
     void drainSwitchesDespiteBurstsOfWrites() {
         delayTargetSyncs(70);
         HotShardLoad load = new HotShardLoad(scenario, 0, 100);
@@ -55,7 +54,6 @@ class MoveLivenessTest {
     }
 
     @Test
-    @ExpectedFailure("no progress for 20 s")
     void copyCompletesAfterALateFailureOfItsSender() {
         scenario.runCommand("SET", scenario.player.getProfileKey() + ":save", "x".repeat(240_000));
         scenario.runForMillis(2_000);
@@ -68,7 +66,6 @@ class MoveLivenessTest {
     }
 
     @Test
-    @ExpectedFailure("no progress for 20 s")
     void senderThatTheTargetCannotReachIsReplaced() {
         scenario.submitDeposit();
         StorageHost sender = startCopy(MoveShard.DEFAULT_COPY_RATE);

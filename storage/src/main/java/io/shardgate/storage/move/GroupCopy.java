@@ -66,6 +66,10 @@ final class GroupCopy {
         if (reply.state() == CopyState.RECEIVING) {
             checkSenderSpeed(copy, reply);
         } else if (isStateChanged && reply.state() == CopyState.FAILED) {
+            if (copy.recordFailure(context.getNanoTime()) && reply.checkpoint().equals(checkpoint)) {
+                source.sendMessage(new SlowSenderReport(
+                        plan.getIdentity(), reply.checkpoint().checkpointId(), 0));
+            }
             copy.bypassSender(context.getNanoTime());
         } else if (isStateChanged && reply.state() == CopyState.VERIFIED && !isRelayNeeded()) {
             requestCopies();

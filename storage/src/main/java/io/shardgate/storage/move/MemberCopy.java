@@ -28,6 +28,8 @@ final class MemberCopy {
     private @Nullable CopyReply sampleStart;
     private long sampleStartNanos;
     private long slowNanos;
+    private @Nullable CopyReply firstFailure;
+    private long firstFailureNanos;
 
     /** The number of preferred senders that the member skips until {@link #bypassEndNanos}. */
     private int bypassCount;
@@ -78,6 +80,21 @@ final class MemberCopy {
             bypassCount = 0;
         }
         return senders.get(bypassCount % senders.size());
+    }
+
+    /** Records the last reply as a failure. Returns whether its checkpoint's copy has failed for a whole sample without advancing. */
+    boolean recordFailure(long nowNanos) {
+        CopyReply failure = requireNonNull(reply);
+        if (firstFailure == null
+                || !firstFailure
+                        .checkpoint()
+                        .checkpointId()
+                        .equals(failure.checkpoint().checkpointId())
+                || failure.copiedBytes() > firstFailure.copiedBytes()) {
+            firstFailure = failure;
+            firstFailureNanos = nowNanos;
+        }
+        return nowNanos - firstFailureNanos >= SAMPLE_NANOS;
     }
 
     /** Changes to the next sender, for four times as long each time. */

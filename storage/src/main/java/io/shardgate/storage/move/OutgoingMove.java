@@ -172,6 +172,7 @@ final class OutgoingMove {
 
     void handleExportMessage(MoveMessage message) {
         if (checkpointSelector.handleMessage(message) && isUndecided()) {
+            progress.recordCheckpointChange();
             sendOffer();
         }
         String reason = checkpointSelector.findFailure();
@@ -216,8 +217,7 @@ final class OutgoingMove {
         if (freezePolicy.recordProgress(context.getNanoTime(), shard.getSequence(), importedSequence, latencies)
                 && isUndecided()
                 && !context.requests().isHoldingWrites()
-                && newStatus.blockingReason().isEmpty()
-                && !newStatus.isPreloading()) {
+                && isTargetReady(newStatus)) {
             if (freezePolicy.shouldFreeze(context.getNanoTime())) {
                 appendHandoff(stream, "the remaining writes fit the freeze budget");
             } else if (isSwitchOverdue()) {
@@ -294,6 +294,10 @@ final class OutgoingMove {
         }
     }
 
+    private static boolean isTargetReady(ImportStatus importStatus) {
+        return importStatus.blockingReason().isEmpty() && !importStatus.isPreloading();
+    }
+
     private boolean isSwitchOverdue() {
         return plan.isMandatory() && progress.getIdleNanos(context.getNanoTime()) > ProgressTimer.TIMEOUT_NANOS;
     }
@@ -306,6 +310,7 @@ final class OutgoingMove {
     private void recordProgress(ImportStatus newStatus) {
         long nowNanos = context.getNanoTime();
         progress.recordCopiedBytes(nowNanos, newStatus.copiedBytes());
+        progress.recordStatus(nowNanos, stream != null && !stream.isSaturated() && isTargetReady(newStatus));
         if (newStatus.isPreloading() || (stream == null && importedSequence >= 0)) {
             progress.recordProgress(nowNanos);
         } else if (stream != null && stream.isSaturated()) {

@@ -6,12 +6,20 @@ import static io.shardgate.storage.runtime.NodeContext.SECOND;
 final class ProgressTimer {
     static final long TIMEOUT_NANOS = 20 * SECOND;
 
+    /** A longer interval between two statuses of the target is an outage. */
+    private static final long MAX_STATUS_INTERVAL_NANOS = SECOND;
+
     private long maxCopiedBytes;
     private long minBacklogWriteCount = Long.MAX_VALUE;
     private long progressNanos;
+    private boolean isCheckpointReplaced;
+    private long lastStatusNanos;
+    /** The total time in which only the freeze budget delayed the switch. A later burst of writes does not reset it. */
+    private long caughtUpNanos;
 
     ProgressTimer(long nowNanos) {
         this.progressNanos = nowNanos;
+        this.lastStatusNanos = nowNanos;
     }
 
     long getCopiedBytes() {
@@ -19,15 +27,30 @@ final class ProgressTimer {
     }
 
     long getIdleNanos(long nowNanos) {
-        return nowNanos - progressNanos;
+        return Math.max(nowNanos - progressNanos, caughtUpNanos);
     }
 
     void recordProgress(long nowNanos) {
         progressNanos = nowNanos;
     }
 
+    void recordStatus(long nowNanos, boolean isCaughtUp) {
+        if (isCaughtUp && nowNanos - lastStatusNanos <= MAX_STATUS_INTERVAL_NANOS) {
+            caughtUpNanos += nowNanos - lastStatusNanos;
+        }
+        lastStatusNanos = nowNanos;
+    }
+
+    /** Lets the copied bytes start again once, because the new checkpoint may have none of the copied files. */
+    void recordCheckpointChange() {
+        isCheckpointReplaced = maxCopiedBytes > 0;
+    }
+
     void recordCopiedBytes(long nowNanos, long copiedBytes) {
-        if (copiedBytes > maxCopiedBytes) {
+        if (isCheckpointReplaced && copiedBytes < maxCopiedBytes) {
+            isCheckpointReplaced = false;
+            maxCopiedBytes = copiedBytes;
+        } else if (copiedBytes > maxCopiedBytes) {
             maxCopiedBytes = copiedBytes;
             progressNanos = nowNanos;
         }
