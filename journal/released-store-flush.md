@@ -14,11 +14,12 @@ returned behind the primary's log installed a snapshot, which discarded the only
 
 No state is saved while a store that it releases has unflushed writes. Before a snapshot that releases a store or follows a forced recovery,
 the member applies the part of its log that has the snapshot's terms, and flushes. That needs the terms of discarded entries, so a log now keeps
-at least 64. A member that has missed more terms cannot tell its committed entries from replaced ones, and keeps only what its saved state covers.
+all of them. A first fix kept only 64, and a member that had missed 70 switchovers still lost its write in the simulator.
 
 ## Cost
 
 One more flush on each source member at the end of a move, after the freeze.
+The state file, snapshots and follow requests grow by about 10 bytes for each term. Terms that an earlier release has discarded stay unknown.
 
 ## Test
 

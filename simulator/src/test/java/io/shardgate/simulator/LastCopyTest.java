@@ -14,7 +14,6 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.runtime.ScrubSettings;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -147,7 +146,6 @@ class LastCopyTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the flushed sequence")
     void snapshotKeepsTheLoggedWritesOfAMemberThatMissedManyTerms() {
         moveShardWithoutHolder();
         for (int index = 0; index < 70; index++) {

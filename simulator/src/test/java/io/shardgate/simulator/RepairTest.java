@@ -20,10 +20,12 @@ import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.StateFileEditor;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.workload.Player;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.storage.state.GroupSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,14 +100,14 @@ class RepairTest {
         scenario.network.addObserver(_ -> LongStream.rangeClosed(image.getFirstLogIndex(), image.getLastLogIndex())
                 .forEach(index -> entriesByIndex.put(index, image.findLogEntry(index))));
         scenario.runForMillis(3_000);
-        // A log remembers its last 64 terms.
-        for (int index = 0; index < 66; index++) {
+        for (int index = 0; index < 2; index++) {
             StorageHost successor = index % 2 == 0 ? syncFollower : primary;
             scenario.cluster.runCommand(
                     new AdminCommand.SwitchPrimary(0, successor.getNodeId()), AdminResult.Done.class);
         }
         damage.submitDeposits(60);
         syncFollower.killProcess();
+        StateFileEditor.updateStateFile(image, GroupSnapshot.FILE_NAME, RepairTest::removeFirstTerm);
         while (entriesByIndex.containsKey(image.getFirstLogIndex() - 1)) {
             image.prependLogEntry(entriesByIndex.get(image.getFirstLogIndex() - 1));
         }
@@ -375,5 +377,21 @@ class RepairTest {
                 .isInstanceOfSatisfying(
                         DataRefusal.class,
                         refusal -> assertThat(refusal.reason()).isEqualTo(RefusalReason.DAMAGED));
+    }
+
+    /** Returns the state as earlier releases saved it, without the term of the discarded entries. */
+    private static byte[] removeFirstTerm(byte[] content) {
+        GroupSnapshot state = GroupSnapshot.decodeSnapshot(content, Integer.MAX_VALUE);
+        return new GroupSnapshot(
+                        state.index(),
+                        state.termStarts().stream().skip(1).toList(),
+                        state.replayIndex(),
+                        state.recoveryTerm(),
+                        state.shards(),
+                        state.recoveries(),
+                        state.formatLevel(),
+                        state.pools(),
+                        state.exclusion())
+                .encodeSnapshot();
     }
 }

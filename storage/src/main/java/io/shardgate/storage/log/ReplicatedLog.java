@@ -25,8 +25,6 @@ public final class ReplicatedLog {
     private static final int ENTRY_OVERHEAD_BYTES = 48;
     private static final int MIN_CACHED_BYTES = 256 << 10;
     private static final int MAX_MARK_INTERVAL_BYTES = 1 << 20;
-    /** The terms of discarded entries tell the receiver of a snapshot which entries of its own log have committed. */
-    private static final int MIN_KEPT_TERM_COUNT = 64;
 
     /** A submitted batch. A truncation lowers {@code lastIndex}. */
     private static final class Batch {
@@ -297,9 +295,9 @@ public final class ReplicatedLog {
         store.reclaimSpace();
     }
 
+    /** Keeps the terms, which tell the receiver of a snapshot which entries of its own log have committed. */
     private void advanceFirstIndex(long index) {
         firstIndex = index;
-        terms.discardBefore(Math.min(index - 1, terms.findStartOfNewestTerms(MIN_KEPT_TERM_COUNT)));
         positions.discardBefore(index);
     }
 

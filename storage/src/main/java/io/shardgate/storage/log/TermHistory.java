@@ -45,13 +45,6 @@ public final class TermHistory {
         return 0;
     }
 
-    /** Returns the first index of the newest {@code termCount} terms, or 0 if fewer are known. */
-    long findStartOfNewestTerms(int termCount) {
-        return starts.size() < termCount
-                ? 0
-                : starts.get(starts.size() - termCount).index();
-    }
-
     private long findTermStart(long index) {
         return listStarts(index).getLast().index();
     }
@@ -64,12 +57,5 @@ public final class TermHistory {
 
     void truncateAfter(long index) {
         starts.removeIf(start -> start.index() > index);
-    }
-
-    /** Removes the terms that end before {@code index}. */
-    void discardBefore(long index) {
-        while (starts.size() > 1 && starts.get(1).index() <= index) {
-            starts.removeFirst();
-        }
     }
 }

@@ -2,6 +2,7 @@ package io.shardgate.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.ReplicationMessage.TermStart;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,8 +20,7 @@ class TermHistoryTest {
 
     @Test
     void findsNoMatchInTheDiscardedPart() {
-        TermHistory primary = createHistory(1, 1, 2, 2, 5, 5, 5);
-        primary.discardBefore(6);
+        TermHistory primary = new TermHistory(List.of(new TermStart(5, 5)));
 
         assertThat(primary.getTerm(4)).isEqualTo(TermHistory.UNKNOWN);
         assertThat(primary.findMatchIndex(createHistory(1, 1, 2), 3)).isZero();
