@@ -35,7 +35,6 @@ class MoveLivenessTest {
     }
 
     @Test
-    @ExpectedFailure("the backlog of the throttled move")
     void throttleLimitsLargeValues() {
         Fault copyDelay = scenario.network.holdMessages(Scenario.hasType(MoveMessage.CopyReply.class));
         scenario.runMoveCommand(new MoveShard(0, 1, 0, MoveShard.DEFAULT_COPY_RATE, 2_000_000));

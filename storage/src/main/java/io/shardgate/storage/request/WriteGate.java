@@ -81,6 +81,10 @@ public final class WriteGate {
         }
         if (state != State.FROZEN && (call.isAdmitted || (queuedCalls.isEmpty() && takeAdmission(nowNanos)))) {
             call.isAdmitted = true;
+            if (intervalNanos > 0 && call.getWriteRequest().findIncompleteValue() != null) {
+                // The limit counts log entries. Later writes wait for this chunk, so that no write is refused halfway.
+                chargeEntry(nowNanos);
+            }
             return true;
         }
         long waitNanos = nextAdmissionNanos - nowNanos + queuedCalls.size() * intervalNanos;
@@ -108,9 +112,13 @@ public final class WriteGate {
         } else if (nowNanos - nextAdmissionNanos < 0) {
             return false;
         }
+        chargeEntry(nowNanos);
+        return true;
+    }
+
+    private void chargeEntry(long nowNanos) {
         // Unused time of up to one timer delay is kept, so that late timers do not lower the rate.
         nextAdmissionNanos = Math.max(nextAdmissionNanos, nowNanos - 2 * NodeContext.MILLISECOND) + intervalNanos;
-        return true;
     }
 
     private void releaseCalls() {
