@@ -294,8 +294,8 @@ final class OutgoingMove {
         }
     }
 
-    private static boolean isTargetReady(ImportStatus importStatus) {
-        return importStatus.blockingReason().isEmpty() && !importStatus.isPreloading();
+    private static boolean isTargetReady(ImportStatus newStatus) {
+        return !newStatus.isPreloading() && newStatus.blockingReason().isEmpty();
     }
 
     private boolean isSwitchOverdue() {
