@@ -79,6 +79,46 @@ class FailoverLivenessTest {
     }
 
     @Test
+    @ExpectedFailure("the term after one restart")
+    void slowSyncsOfTwoMembersDoNotEndEveryNewTerm() {
+        scenario.submitDeposit();
+        List.of(syncFollower, asyncFollower).forEach(follower -> follower.injectLag(0, 0, 3 * SECOND));
+        long term = primary.getStatus().term();
+        scenario.workload.startLoad(SECOND / 10, 300);
+        scenario.runForMillis(1_000);
+        primary.killProcess();
+        primary.startProcess();
+
+        scenario.runForMillis(30_000);
+
+        assertThat(primary.getStatus().term()).as("the term after one restart").isLessThanOrEqualTo(term + 3);
+    }
+
+    @Test
+    void slowFollowerIsNotExcludedBesideAnotherSlowOne() {
+        long term = primary.getStatus().term();
+        syncFollower.injectLag(0, 0, 3 * SECOND / 2);
+        asyncFollower.injectLag(0, 0, 12 * SECOND);
+
+        new DamageScenario(scenario).submitDeposits(15);
+
+        assertThat(primary.getStatus().term()).isEqualTo(term);
+    }
+
+    @Test
+    @ExpectedFailure("Liveness")
+    void cleanStopKeepsTheExclusionOfADeadFollower() {
+        excludeAsyncFollower();
+        primary.beginShutdown();
+        scenario.awaitFailover(primary);
+
+        List.of(primary, syncFollower).forEach(Host::killProcess);
+        List.of(primary, syncFollower).forEach(Host::startProcess);
+
+        scenario.submitDeposit();
+    }
+
+    @Test
     void lostAppointmentIsRepeatedBesideAnExcludedMember() {
         excludeAsyncFollower();
         Fault loss = scenario.network.dropMessages(hasType(Appoint.class));

@@ -122,9 +122,11 @@ final class FailureDetector {
 
     /** A stall that both followers' disks cause would continue under any primary. */
     private static boolean isSyncingNextCommit(Node follower, Node primary) {
-        long commitIndex = primary.getHeartbeat().commitIndex();
-        return follower.getHeartbeat().lastIndex() > commitIndex
-                && follower.getHeartbeat().durableIndex() <= commitIndex;
+        // The first commit of a term needs the entry that begins it, which ends the log.
+        Heartbeat status = primary.getHeartbeat();
+        long neededIndex = status.isServing() ? status.commitIndex() + 1 : status.lastIndex();
+        return follower.getHeartbeat().lastIndex() >= neededIndex
+                && follower.getHeartbeat().durableIndex() < neededIndex;
     }
 
     /** Returns the weakest evidence among {@code followers}, or null if one of them receives from the primary. */

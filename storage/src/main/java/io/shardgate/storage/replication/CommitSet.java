@@ -59,7 +59,7 @@ final class CommitSet {
         if (!isChangeCommitted()) {
             return;
         }
-        String reason = findExclusionReason(link);
+        String reason = findExclusionReason(link, other);
         if (link.getPosition() == excludedPosition) {
             if (link.isStreaming() && link.isVerified() && link.getLagNanos() < MAX_READMISSION_LAG_NANOS) {
                 LOGGER.info(
@@ -90,13 +90,15 @@ final class CommitSet {
                 && (other.isUnreachable() || other.isBlank() || commitStallNanos >= NEW_TERM_STALL_NANOS);
     }
 
-    private @Nullable String findExclusionReason(FollowerLink link) {
+    private @Nullable String findExclusionReason(FollowerLink link, FollowerLink other) {
         if (link.getSilenceNanos() >= EXCLUSION_SILENCE_NANOS) {
             return "it is unreachable";
         } else if (link.needsRebuild()) {
             return "it is blank";
         }
-        return link.getDurableIndex() < state.getCommitIndex()
+        // A slow remaining follower would make the primary ask for a new term, which ends the exclusion again.
+        return other.getLastBatchLagNanos() < NEW_TERM_STALL_NANOS / 2
+                        && link.getDurableIndex() < state.getCommitIndex()
                         && link.hasUnacknowledgedBatch()
                         && link.getLagNanos() >= EXCLUSION_LAG_NANOS
                 ? "it does not sync its log"

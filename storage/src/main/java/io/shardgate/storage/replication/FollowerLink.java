@@ -160,6 +160,10 @@ final class FollowerLink {
         return durableIndex >= log.getSubmittedIndex() ? 0 : window.getLastLagNanos();
     }
 
+    long getLastBatchLagNanos() {
+        return window.getLastLagNanos();
+    }
+
     void requestProbe(long probeId) {
         pendingProbeId = probeId;
     }
