@@ -8,4 +8,7 @@
 
 **Fix.** Both keep each call where the watchdog finds it until its own turn.
 
+An independent model tester of this fix found that each blocked callback still delayed the other calls by one interval of the watchdog: 60 s for 200. A blocked check
+now gets a successor after 5 ms.
+
 **Test.** `ClientRecoveryTest.blockedCallbackDoesNotHideOtherExpiredCalls`.

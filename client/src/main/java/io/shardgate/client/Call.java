@@ -32,8 +32,7 @@ final class Call<T extends @Nullable Object> {
     private static final byte[] NO_REQUEST_ID = {};
     private static final int ENVELOPE_ARGUMENT_COUNT = 6;
     private static final ThreadLocal<Boolean> IS_REFUSING = ThreadLocal.withInitial(() -> false);
-    private static final Executor NESTED_REFUSAL_EXECUTOR =
-            CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
+    private static final Executor NESTED_REFUSAL_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS);
 
     /** {@link ClusterIdentity#UNKNOWN_SHARD_ID} if the client did not know the pool when the call began. */
     final int shardId;
@@ -176,11 +175,11 @@ final class Call<T extends @Nullable Object> {
     }
 
     /**
-     * Fails a call on the thread that submits it. If that is inside the callback of another refusal, the new callback runs
-     * later, because a callback that repeats its call would otherwise recurse until the stack overflows.
+     * Fails a call on the thread that submits it. A future, or a callback inside that of another refusal, gets the failure
+     * later, because code that repeats its call would otherwise recurse until the stack overflows.
      */
     void refuseCall(String errorText) {
-        if (IS_REFUSING.get()) {
+        if (IS_REFUSING.get() || callback instanceof CallFuture) {
             failCall(errorText, NO_SEQUENCE, NESTED_REFUSAL_EXECUTOR);
             return;
         }

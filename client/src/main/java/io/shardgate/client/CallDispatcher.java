@@ -384,7 +384,9 @@ final class CallDispatcher {
         nextConnectionIndex = nextConnectionIndex >= connectionCount - 1 ? 0 : nextConnectionIndex + 1;
         for (int offset = 0; offset < connectionCount && bestCost > 0; offset++) {
             RouterConnection connection = connections.get((nextConnectionIndex + offset) % connectionCount);
-            long cost = connection.equals(avoidedConnection) ? Integer.MAX_VALUE : connection.getPendingCount();
+            long cost = connection.equals(avoidedConnection) || connection.isAvoided()
+                    ? Integer.MAX_VALUE
+                    : connection.getPendingCount();
             if (cost < bestCost && connection.canSendCall()) {
                 bestConnection = connection;
                 bestCost = cost;
@@ -400,7 +402,7 @@ final class CallDispatcher {
         long nowNanos = System.nanoTime();
         lastTimerNanos = nowNanos;
         for (RouterConnection connection : connections) {
-            connection.checkTimeouts(nowNanos, settings.getRouterTimeout().toNanos());
+            connection.checkTimeouts(nowNanos);
         }
         drainRefusingConnection();
         if (nowNanos - nextConnectionNanos >= 0) {
@@ -413,9 +415,7 @@ final class CallDispatcher {
     /** Only one drains at a time, because during an outage of the cluster every router refuses. */
     private void drainRefusingConnection() {
         for (RouterConnection connection : connections) {
-            if (connection.getRefusalNanos() > settings.getRouterTimeout().toNanos()
-                    && !unusedRouters.isEmpty()
-                    && !hasDrainingConnection()) {
+            if (connection.isRefusing() && !unusedRouters.isEmpty() && !hasDrainingConnection()) {
                 connection.startDrain();
                 if (affinity != null) {
                     affinity.removeConnection(connection);

@@ -9,13 +9,16 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A multiplexed connection. A call's ID is its index in a table, and is reused only after its reply. */
 final class RouterConnection extends RespConnection {
     private static final int POOL_PUSH_ELEMENT_COUNT = 2;
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final CallDispatcher dispatcher;
+    private final long routerTimeoutNanos;
     private final byte[] digits = new byte[20];
 
     /** The {@link TimeoutWatchdog} reads it too. */
@@ -43,15 +46,21 @@ final class RouterConnection extends RespConnection {
     RouterConnection(ClientSettings settings, InetSocketAddress address, CallDispatcher dispatcher) {
         super(settings, address);
         this.dispatcher = dispatcher;
+        routerTimeoutNanos = settings.getRouterTimeout().toNanos();
     }
 
     boolean canSendCall() {
         return isReady && !isDraining && isWritable();
     }
 
-    /** Returns for how long every reply has been {@code TRYAGAIN} or {@code TIMEOUT}, as from a router that reaches no node. */
-    long getRefusalNanos() {
-        return wasLastCallRefused ? lastRefusalNanos - firstRefusalNanos : 0;
+    /** Returns whether every reply for a router timeout has been {@code TRYAGAIN} or {@code TIMEOUT}, as if no node is reachable. */
+    boolean isRefusing() {
+        return wasLastCallRefused && lastRefusalNanos - firstRefusalNanos > routerTimeoutNanos;
+    }
+
+    /** A refusing router gets an occasional single call, which shows whether it has recovered. */
+    boolean isAvoided() {
+        return isRefusing() && (pendingCount > 0 || System.nanoTime() - lastRefusalNanos < PROBE_INTERVAL_NANOS);
     }
 
     /** Takes no further call, and disconnects after the last reply, so that no outcome becomes unknown. */
@@ -86,7 +95,7 @@ final class RouterConnection extends RespConnection {
     }
 
     /** Fails the calls that are past their deadline, and disconnects a router that has been silent for too long. */
-    void checkTimeouts(long nowNanos, long routerTimeoutNanos) {
+    void checkTimeouts(long nowNanos) {
         if (isDraining && pendingCount == 0) {
             disconnectRouter("the router refused every call");
         } else if (hasProgressed || (isReady && pendingCount == 0)) {

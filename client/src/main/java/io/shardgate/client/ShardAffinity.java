@@ -29,7 +29,10 @@ final class ShardAffinity {
     @Nullable
     RouterConnection findConnection(int shardId) {
         RouterConnection connection = connectionsByPartition[Math.floorMod(shardId, connectionsByPartition.length)];
-        return connection != null && connection.canSendCall() && connection.getPendingCount() < MAX_PENDING_COUNT
+        return connection != null
+                        && connection.canSendCall()
+                        && !connection.isAvoided()
+                        && connection.getPendingCount() < MAX_PENDING_COUNT
                 ? connection
                 : null;
     }

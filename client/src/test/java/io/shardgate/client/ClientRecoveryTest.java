@@ -39,7 +39,7 @@ class ClientRecoveryTest extends FakeRouterFixture {
         Session session = connectClient(createSettings(router).setCallTimeout(Duration.ofSeconds(3)))
                 .createSession();
         router.close();
-        CountDownLatch outcomes = new CountDownLatch(5);
+        CountDownLatch outcomes = new CountDownLatch(200);
         CompletableFuture<Long> testEnd = new CompletableFuture<>();
         try {
             for (long i = outcomes.getCount(); i > 0; i--) {
@@ -101,6 +101,40 @@ class ClientRecoveryTest extends FakeRouterFixture {
         assertThat(write).isNotNull();
         write.sendReply(2, ":5");
         assertThat(result.join()).isEqualTo(5);
+    }
+
+    @Test
+    void repetitionThroughFuturesAtTheInFlightLimitGetsItsResult() throws Exception {
+        Session session = connectClient(createSettings(startRouter()).setMaxInFlightCount(1))
+                .createSession();
+        assertThat(session.submitCommand(READ)).isNotDone();
+        CompletableFuture<Long> result = repeatWrite(session);
+        assertThat(result).isNotDone();
+        calls.take().sendReply(1, ":1");
+        calls.take().sendReply(2, ":5");
+        assertThat(result.join()).isEqualTo(5);
+    }
+
+    private static CompletableFuture<Long> repeatWrite(Session session) {
+        return session.submitCommand(WRITE).exceptionallyCompose(failure -> repeatWrite(session));
+    }
+
+    @Test
+    void avoidsARefusingRouterThatHasNoReplacement() throws Exception {
+        AtomicInteger refusalCount = new AtomicInteger();
+        FakeRouter isolated = new FakeRouter(call -> {
+            refusalCount.incrementAndGet();
+            call.sendReply(-1, "-TRYAGAIN x");
+        });
+        FakeRouter healthy = new FakeRouter(call -> call.sendReply(1, ":1"));
+        resources.addAll(List.of(isolated, healthy));
+        Session session = connectClient(createSettings(isolated, healthy).setRouterTimeout(Duration.ofSeconds(1)))
+                .createSession();
+        for (int i = 0; i < 200; i++) {
+            session.executeCommand(READ);
+            Thread.sleep(20);
+        }
+        assertThat(refusalCount).hasValueLessThan(70);
     }
 
     @Test
