@@ -4,6 +4,7 @@ import static io.shardgate.simulator.DamageScenario.findStoreId;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.WorkerLane;
@@ -98,6 +99,21 @@ class ScrubTest {
         assertThat(correctHost.getImage().listQuarantines())
                 .singleElement()
                 .matches(quarantine -> quarantine.reason().contains("could not decide"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedDisputedStoreIsKept(boolean isRestarted) {
+        StorageHost correctHost = copyAlteredStore();
+
+        damage.damageShard(correctHost, 0);
+        if (isRestarted) {
+            correctHost.killProcess();
+            correctHost.startProcess();
+        }
+        scenario.runForMillis(60_000);
+
+        assertThat(correctHost.getImage().listQuarantines()).anyMatch(Quarantine::hasDifferentContent);
     }
 
     @Test

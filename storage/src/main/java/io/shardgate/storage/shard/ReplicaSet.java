@@ -67,7 +67,8 @@ public final class ReplicaSet {
         this.replicaContext = new ReplicaContext(context);
         this.preloader = new CachePreloader(replicaContext);
         for (StoreId storeId : context.disk().listStores()) {
-            openOrQuarantine(storeId, () -> context.disk().openStore(storeId), getTimeMillis())
+            openOrQuarantine(
+                            storeId, () -> context.disk().openStore(storeId), getTimeMillis(), getReasonPrefix(storeId))
                     .ifPresent(store -> addReplica(storeId, store));
         }
         context.getMetrics()
@@ -261,7 +262,8 @@ public final class ReplicaSet {
     private void quarantineReplica(ShardReplica replica) {
         StoreId storeId = replica.getStoreId();
         String reason = Quarantine.appendSequence(
-                requireNonNull(replica.getHandle().getDamage()), replica.getCommittedSequence());
+                getReasonPrefix(storeId) + requireNonNull(replica.getHandle().getDamage()),
+                replica.getCommittedSequence());
         logDamage(storeId, reason);
         if (replica.equals(replicas.get(storeId))) {
             closeReplica(
@@ -275,6 +277,11 @@ public final class ReplicaSet {
         damageListener.handleDamage();
     }
 
+    /** The readable rows of a disputed store may be the only correct ones, so its repair must not delete them. */
+    private String getReasonPrefix(StoreId storeId) {
+        return lineage.isDisputed(storeId) ? Quarantine.DIFFERENT_CONTENT + ", and " : "";
+    }
+
     private static void logDamage(StoreId storeId, String reason) {
         LOGGER.error("{} is damaged; refusing its shard until it is repaired: {}", storeId, reason);
     }
@@ -282,20 +289,26 @@ public final class ReplicaSet {
     private void openReplica(StoreId storeId, Supplier<ShardStore> opener, Runnable callback) {
         busyStoreIds.add(storeId);
         long timeMillis = getTimeMillis();
+        String reasonPrefix = getReasonPrefix(storeId);
         context.environment()
-                .runBlocking(WorkerLane.MAINTENANCE, () -> openOrQuarantine(storeId, opener, timeMillis), opened -> {
-                    busyStoreIds.remove(storeId);
-                    opened.ifPresentOrElse(store -> addReplica(storeId, store), damageListener::handleQuarantine);
-                    callback.run();
-                });
+                .runBlocking(
+                        WorkerLane.MAINTENANCE,
+                        () -> openOrQuarantine(storeId, opener, timeMillis, reasonPrefix),
+                        opened -> {
+                            busyStoreIds.remove(storeId);
+                            opened.ifPresentOrElse(
+                                    store -> addReplica(storeId, store), damageListener::handleQuarantine);
+                            callback.run();
+                        });
     }
 
-    private Optional<OpenedStore> openOrQuarantine(StoreId storeId, Supplier<ShardStore> opener, long timeMillis) {
+    private Optional<OpenedStore> openOrQuarantine(
+            StoreId storeId, Supplier<ShardStore> opener, long timeMillis, String reasonPrefix) {
         try {
             return Optional.of(OpenedStore.inspectStore(opener.get(), context.settings(), timeMillis));
         } catch (StoreDamageException e) {
             logDamage(storeId, e.getReason());
-            context.disk().quarantineStore(storeId, e.getReason());
+            context.disk().quarantineStore(storeId, reasonPrefix + e.getReason());
             return Optional.empty();
         }
     }

@@ -1,0 +1,12 @@
+# A disputed store was deleted after one bad block
+
+**Found by** an independent model tester of the retention of stores.
+
+**Symptom.** A scrub had found no majority. A bit then flipped in the only correct store, and its member copied a wrong one and deleted the quarantine.
+
+**Cause.** The quarantine of a damaged store ignored the dispute, so it counted as replaced.
+
+**Fix.** Its reason starts with `different content`, also if the damage is found when the store opens. Such a quarantine is never deleted. A quarantine of the
+whole node, after damage to its log or a state file, still has no such mark.
+
+**Test.** `ScrubTest.damagedDisputedStoreIsKept`.
