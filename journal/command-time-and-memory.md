@@ -13,7 +13,8 @@ nothing stopped a worker. The router sends a slow read to every member.
   A write stores the error, so no other attempt with its ID can apply it later.
 - The small size classes also have a CPU limit, so work that no counter knows of cannot occupy all read threads.
 - A command retains the tail since its snapshot. Once that is nearly full, it expires after 750 ms, so that the group's writes continue.
-- A write that always needs its whole shard gets only 1.5 s while other writes wait.
+- A write that has got `TOOLARGE` on outdated rows gets only 1.5 s for its repetition, because its shard waits for that. At first every write with `SCAN` or its own
+  `KEYVERSION` had this limit. An independent model tester showed that another player's write then gave a valid bulk write a stored `TOOLARGE`.
 - `HMGET` sorts many fields by page. Listed pages and the bytes that a pattern rereads count as examined data.
 
 Rejected: a fixed limit on work would refuse commands that finish on faster machines or with a longer timeout. A limit on wall time would turn a pause

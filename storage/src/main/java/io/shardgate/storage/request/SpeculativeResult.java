@@ -3,6 +3,7 @@ package io.shardgate.storage.request;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreView;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param payload the log entry of {@code result} at the sequence after that of {@code view}
  */
 record SpeculativeResult(StoreView view, @Nullable WriteResult result, byte[] payload) {
-    /** Returns whether any other write of the shard outdates this result. */
-    boolean needsWholeShard() {
-        return view.hasScannedHeads() || (result != null && result.dependsOnSequence());
+    /** Returns whether the write has exceeded a limit, such as that of its time. */
+    boolean isTooLarge() {
+        return result != null
+                && result.reply()[0] == '-'
+                && new String(result.reply(), StandardCharsets.ISO_8859_1).startsWith("-TOOLARGE");
     }
 
     /** Returns whether executing the write on the appended rows of {@code replica} would have the same outcome. */

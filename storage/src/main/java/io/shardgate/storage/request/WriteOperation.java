@@ -177,9 +177,9 @@ final class WriteOperation {
             view.enablePrefetching(attempt.miss());
         }
         WriteRequest request = call.getWriteRequest();
-        // Every attempt of such a write makes its shard wait, so it must end before the waiting writes time out.
+        // Such a write has had its full time, so its repetition must end before the writes that wait for it time out.
         long timeoutMillis =
-                result != null && result.needsWholeShard() ? AdmissionLimits.REQUEST_TIMEOUT_NANOS / MILLISECOND : 0;
+                result != null && result.isTooLarge() ? AdmissionLimits.REQUEST_TIMEOUT_NANOS / MILLISECOND : 0;
         CommandTimer timer = new CommandTimer(
                 context.node().environment(),
                 context.node().getNanoTime(),

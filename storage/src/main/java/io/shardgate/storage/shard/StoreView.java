@@ -128,10 +128,6 @@ public final class StoreView implements RecordReader {
         runTask(lane, () -> commandTimer.callTask(task), callback);
     }
 
-    public boolean hasScannedHeads() {
-        return hasScannedHeads;
-    }
-
     public long getReadBytes() {
         return loadedRows.getReadBytes();
     }
