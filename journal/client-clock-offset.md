@@ -8,4 +8,7 @@
 
 **Fix.** The client remembers each shard's suggested offset, as a router does. One offset for all shards would let one group's wrong clocks affect the others. The process's first write to a shard still begins with its own time.
 
+An independent model tester of this fix found that an offset from the wall clock became wrong when that clock was corrected. It is now an offset from the
+monotonic clock (`RequestIdClockTest`).
+
 **Test.** `ClientRecoveryTest.laterWritesStartWithTheSuggestedTime`.

@@ -154,7 +154,7 @@ final class Call<T extends @Nullable Object> {
                 || replacementCount++ >= RequestIds.MAX_REPLACEMENT_COUNT) {
             return false;
         }
-        identity.clockOffsetMillisByShard.put(shardId, suggestedMillis.getAsLong() - System.currentTimeMillis());
+        identity.requestIdClock.adoptTime(shardId, suggestedMillis.getAsLong());
         synchronized (entries) {
             // The exception of a finished call has named its ID, which the application may already be repeating.
             if (isFinished) {
@@ -265,8 +265,7 @@ final class Call<T extends @Nullable Object> {
         return command.requestId != null
                 ? command.requestId
                 : RequestIds.generateUuidV7(
-                        System.currentTimeMillis() + identity.clockOffsetMillisByShard.getOrDefault(shardId, 0L),
-                        RequestIdRandom.getGenerator());
+                        identity.requestIdClock.getTimeMillis(shardId), RequestIdRandom.getGenerator());
     }
 
     private static void writeDecimal(long value, RespWriter output, byte[] digits) {

@@ -9,16 +9,13 @@ import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.protocol.command.UnknownPoolException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** The cluster that the first router named. Sequences mean nothing on another, so its routers are refused. */
 final class ClusterIdentity {
     static final int UNKNOWN_SHARD_ID = -1;
 
-    /** What to add to this process's clock for a request ID, for each shard that has refused its time. */
-    final Map<Integer, Long> clockOffsetMillisByShard = new ConcurrentHashMap<>();
+    final RequestIdClock requestIdClock = new RequestIdClock(System::currentTimeMillis);
 
     private volatile long clusterId;
     private volatile PoolTable pools = PoolTable.createInitial(0, 0);

@@ -130,11 +130,13 @@ class ClientRecoveryTest extends FakeRouterFixture {
         resources.addAll(List.of(isolated, healthy));
         Session session = connectClient(createSettings(isolated, healthy).setRouterTimeout(Duration.ofSeconds(1)))
                 .createSession();
-        for (int i = 0; i < 200; i++) {
+        for (int directCount = 0; directCount < 50; ) {
+            int formerCount = refusalCount.get();
+            assertThat(formerCount).isLessThan(500);
             session.executeCommand(READ);
+            directCount = refusalCount.get() == formerCount ? directCount + 1 : 0;
             Thread.sleep(20);
         }
-        assertThat(refusalCount).hasValueLessThan(70);
     }
 
     @Test

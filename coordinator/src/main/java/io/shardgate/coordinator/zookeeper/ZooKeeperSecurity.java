@@ -106,7 +106,7 @@ final class ZooKeeperSecurity {
         try (OutputStream output = Files.newOutputStream(file)) {
             Certificate[] chain =
                     PemReader.readCertificateChain(tls.certificateChain()).toArray(Certificate[]::new);
-            byte[] encodedKey = Base64.getMimeDecoder().decode(tls.privateKey().replaceAll("-----[^-]+ KEY-----", ""));
+            byte[] encodedKey = Base64.getMimeDecoder().decode(tls.privateKey().split("-----[A-Z ]+ KEY-----", -1)[1]);
             KeyStore store = KeyStore.getInstance("PKCS12");
             store.load(null, null);
             store.setKeyEntry(

@@ -123,7 +123,14 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
 
     @Test
     void ensembleWorksWithEd25519Keys() throws Exception {
-        startEnsemble("the cluster secret", createTlsKeys("Ed25519"));
+        TlsKeys tls = createTlsKeys("Ed25519");
+        // Only the first key of a file counts.
+        startEnsemble(
+                "the cluster secret",
+                new TlsKeys(
+                        tls.certificateChain(),
+                        tls.privateKey() + "-----BEGIN PRIVATE KEY-----\nAA==\n-----END PRIVATE KEY-----\n".repeat(2),
+                        tls.trustedCertificates()));
         writeEntries(3, Map.of("a", "1"));
     }
 
