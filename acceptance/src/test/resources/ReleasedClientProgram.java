@@ -20,7 +20,7 @@ final class ReleasedClientProgram {
     private static final String PROFILE = "{released}:profile";
 
     public static void main(String[] arguments) {
-        try (ShardgateClient client = ShardgateClient.connectToCluster(new ClientSettings(List.of(arguments)))) {
+        try (ShardgateClient client = ShardgateClient.connectToCluster(new ClientSettings(List.of(arguments[0])))) {
             Session session = client.createSession();
             runPurchase(session);
             Session resumed = client.resumeSession(session.exportToken());
@@ -29,7 +29,7 @@ final class ReleasedClientProgram {
             printResult("missing key", session.executeCommand(Commands.getValue("{released}:missing")));
             transferLargeValue(session);
             scanFields(session);
-            scanKeys(session);
+            scanKeys(session, Integer.parseInt(arguments[1]));
             printError(session, Commands.getValue(PROFILE));
             printError(session, Commands.deleteKeys(PROFILE).withRequestId("order-7"));
             printError(session, new Transaction().addCommand(Commands.incrementValue(PROFILE, 1)).buildCommand());
@@ -77,8 +77,8 @@ final class ReleasedClientProgram {
         printResult("scanned fields", names.size());
     }
 
-    private static void scanKeys(Session session) {
-        for (int index = 0; index < 50; index++) {
+    private static void scanKeys(Session session, int keyCount) {
+        for (int index = 0; index < keyCount; index++) {
             session.executeCommand(Commands.setValue("{released}:key-" + index, "value"));
         }
         Set<String> keys = new HashSet<>();

@@ -146,6 +146,35 @@ class WrongClockTest {
     }
 
     @Test
+    @ExpectedFailure("a current ID after the router's correction")
+    void correctingOnlyTheRouterRestoresWrites() {
+        List<Host> hosts = new ArrayList<>(members);
+        hosts.add(scenario.router);
+        setClocks(hosts, -DAY_MILLIS);
+        restartHosts(hosts);
+        assertIncrements(createRequestId(-DAY_MILLIS));
+
+        setClocks(List.of(scenario.router), 0);
+        scenario.runForMillis(5_000);
+
+        assertThat(sendIncrement(createRequestId(0)))
+                .as("a current ID after the router's correction")
+                .doesNotStartWith("ERR");
+    }
+
+    @Test
+    @ExpectedFailure("the refusal of the prefixed ID")
+    void refusalOfAnExpiredIdWithThePermanentPrefixSuggestsATime() {
+        assertIncrements(createRequestId(0));
+        String requestId = createRequestId(-DAY_MILLIS);
+        assertThat(RequestIds.findSuggestedTime(sendIncrement(requestId))).isPresent();
+
+        assertThat(RequestIds.findSuggestedTime(sendIncrement(RequestIds.PERMANENT_PREFIX + requestId)))
+                .as("the refusal of the prefixed ID")
+                .isPresent();
+    }
+
+    @Test
     void primaryThatReachesNoFollowerExecutesNoExpiredId() {
         assertIncrements(createRequestId(0));
 

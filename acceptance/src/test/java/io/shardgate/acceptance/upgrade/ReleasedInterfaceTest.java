@@ -64,6 +64,8 @@ class ReleasedInterfaceTest {
                                 .filter(entry -> entry.contains("/netty-") || entry.contains("/jspecify-")))
                 .collect(Collectors.joining(File.pathSeparator));
 
+        // The client of format 2 refuses the cursor of a second page, with any server.
+        int keyCount = format == ReleasedFormat.FORMAT_2 ? 5 : 50;
         CommandResult result;
         try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 4)) {
             result = RunningCommand.runProgram(
@@ -71,7 +73,8 @@ class ReleasedInterfaceTest {
                     "-cp",
                     classPath,
                     "src/test/resources/ReleasedClientProgram.java",
-                    ClusterFixture.HOST + ":" + cluster.getRouterPort(0));
+                    ClusterFixture.HOST + ":" + cluster.getRouterPort(0),
+                    keyCount);
         }
 
         assertThat(result.assertSuccess().stdout()).isEqualTo("""
@@ -84,11 +87,11 @@ class ReleasedInterfaceTest {
                 missing key: Optional.empty
                 fragmented reply is intact: true
                 scanned fields: 500
-                scanned keys: 50
+                scanned keys: %d
                 error: WRONGTYPE
                 error: REQIDREUSED
                 error: TXNABORT
-                """);
+                """.formatted(keyCount));
     }
 
     /** Lists the path and type of each value. The elements of an array share one path. */
