@@ -82,6 +82,8 @@ final class ZooKeeperSecurity {
     static void configureTls(ZooKeeperSettings settings, ZooKeeperSettings.TlsKeys tls) throws IOException {
         Path keyStore = getKeyStorePath(settings);
         Files.deleteIfExists(keyStore);
+        // A killed process of an earlier release leaves its key in this file.
+        Files.deleteIfExists(keyStore.resolveSibling("zookeeper-keystore.pem"));
         Files.createFile(keyStore, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         writeKeyStore(keyStore, tls);
         Path trustStore = settings.dataDirectory().resolve("zookeeper-truststore.pem");
