@@ -20,9 +20,5 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.shardgate</groupId>
-      <artifactId>shardgate-testing</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,15 +79,15 @@ class BulkReadTest {
         assertThat(runLoad(1_200, 2_000)).isGreaterThan(1_900);
     }
 
+    /** This is an expected failure. The client builds alone on Java 17, so it cannot use the annotation of the module testing. */
     @Test
-    @ExpectedFailure("the completed logins beside a backlog")
     void backlogUsesTheSpareCapacityAfterABurst() {
         runLoad(600, 2_000);
         runLoad(3_500, 3_000);
 
-        assertThat(runLoad(600, 2_000))
-                .as("the completed logins beside a backlog")
-                .isGreaterThan(1_900);
+        int completedCount = runLoad(600, 2_000);
+        assertThatThrownBy(() -> assertThat(completedCount).isGreaterThan(1_900), "the known issue in README.md")
+                .isInstanceOf(AssertionError.class);
     }
 
     /** Returns the number of completed logins. */
