@@ -1,5 +1,6 @@
 package io.shardgate.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
@@ -16,8 +17,10 @@ import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.log.ControlEntry.MoveInPrepare;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import io.shardgate.testing.ExpectedFailure;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +59,67 @@ class AbandonedHistoryTest extends BackupFixture {
 
         assertHostsChangeNothing(List.of(member));
         assertThat(cluster.fetchStatus().groups().getFirst().problem()).contains("written after a restored backup");
+    }
+
+    @Test
+    void declaredRestoreRefusesALaterDirectoryAfterAFastClock() {
+        stopServers();
+        cluster.getCoordinators().forEach(host -> host.setClockOffsetMillis(86_400_000));
+        startServers();
+        cluster.getCoordinators().forEach(host -> host.setClockOffsetMillis(0));
+        Backup laterBackup = takeBackup();
+
+        assertDeclaredRestoreRefusesLaterDirectory(laterBackup, "undone");
+        assertDeclaredRestoreRefusesLaterDirectory(backup, "saved");
+    }
+
+    /** Format 1 stored no appointments. */
+    @Test
+    void declaredRestoreOfABackupWithoutAppointmentsRefusesALaterDirectory() {
+        Map<String, byte[]> metadata = new TreeMap<>(backup.metadata());
+        assertThat(metadata.keySet().removeIf(key -> key.startsWith("appointments-")))
+                .isTrue();
+
+        assertDeclaredRestoreRefusesLaterDirectory(new Backup(backup.imagesByHost(), metadata), "saved");
+    }
+
+    @Test
+    void laterDirectoryThatStartsBeforeItsGroupUndoesNoWriteOfAnotherGroup() {
+        List<StorageHost> members = cluster.getGroupHosts(1);
+        StorageHost laterMember = members.getLast();
+
+        assertUnrestoredMembersChangeNothing(List.of(laterMember));
+
+        laterMember.replaceImage(
+                requireNonNull(backup.imagesByHost().get(laterMember)).createCopy());
+        laterMember.startProcess();
+        cluster.waitUntilHealthy();
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    /** The two directories agree, as they would if only the coordinators were outdated. */
+    @Test
+    @ExpectedFailure("the value after the later directories start")
+    void twoLaterDirectoriesOfAGroupUndoNoWriteAfterAnUndeclaredRestore() {
+        assertUnrestoredMembersChangeNothing(cluster.getGroupHosts(1).subList(1, 3));
+    }
+
+    /** No running server has any record of the restore. */
+    @Test
+    @ExpectedFailure("the value while only the later group runs")
+    void laterGroupThatStartsAloneWithEmptyCoordinatorsServesNothing() {
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        runDeclaredRestore(backup);
+        stopServers();
+        cluster.getMetadata().restoreContents(Map.of());
+        cluster.getCoordinators().forEach(Host::startProcess);
+        laterHosts.forEach(Host::startProcess);
+        runForSeconds(20);
+
+        assertThat(runCommand("GET", KEY))
+                .as("the value while only the later group runs")
+                .isNotEqualTo("undone");
     }
 
     @Test
@@ -192,6 +256,47 @@ class AbandonedHistoryTest extends BackupFixture {
         }
     }
 
+    private void assertDeclaredRestoreRefusesLaterDirectory(Backup restored, String expectedValue) {
+        startServers();
+        writeValue("later");
+        StorageHost laterMember = cluster.getGroupHosts(0).getLast();
+        restoreFilesExcept(restored, List.of(laterMember));
+        declareRestore();
+        cluster.listStorageHosts().forEach(Host::startProcess);
+        runForSeconds(10);
+
+        assertThat(laterMember.getStatus().hasJoined()).isFalse();
+        laterMember.replaceImage(new DiskImage());
+        startServers();
+        assertThat(runCommand("GET", KEY)).isEqualTo(expectedValue);
+    }
+
+    /** {@code laterMembers} belong to group 1, which receives shard 0 after the backup and starts last. */
+    private void assertUnrestoredMembersChangeNothing(List<StorageHost> laterMembers) {
+        moveShard(1);
+        restoreFilesExcept(backup, laterMembers);
+        cluster.getCoordinators().forEach(Host::startProcess);
+        cluster.getGroupHosts(0).forEach(Host::startProcess);
+        runForSeconds(10);
+        assertThat(runCommand("SET", KEY, "new")).isEqualTo("OK");
+
+        laterMembers.forEach(Host::startProcess);
+        runForSeconds(3);
+        cluster.listStorageHosts().forEach(Host::startProcess);
+        runForSeconds(15);
+
+        assertThat(runCommand("GET", KEY))
+                .as("the value after the later directories start")
+                .isEqualTo("new");
+    }
+
+    private void restoreFilesExcept(Backup restored, List<StorageHost> omittedHosts) {
+        stopServers();
+        Map<StorageHost, DiskImage> imagesByHost = new LinkedHashMap<>(restored.imagesByHost());
+        omittedHosts.forEach(imagesByHost::remove);
+        restoreFiles(new Backup(imagesByHost, restored.metadata()));
+    }
+
     private void assertHostsChangeNothing(List<StorageHost> laterHosts) {
         assertThat(runCommand("GET", KEY)).isEqualTo("saved");
         assertThat(runCommand("SET", KEY, "new")).isEqualTo("OK");
@@ -227,8 +332,7 @@ class AbandonedHistoryTest extends BackupFixture {
     private void runDeclaredRestore(Backup restored) {
         stopServers();
         restoreFiles(restored);
-        cluster.getCoordinators().forEach(Host::startProcess);
-        cluster.runCommand(new AdminCommand.RestoreCluster(), AdminResult.Done.class);
+        declareRestore();
         startServers();
     }
 

@@ -27,12 +27,18 @@ abstract class BackupFixture {
     record Backup(Map<StorageHost, DiskImage> imagesByHost, Map<String, byte[]> metadata) {}
 
     final SimulationContext context = new SimulationContext(1, null);
-    final SimulatedCluster cluster = new SimulatedCluster(context, ClusterSettings.createDefault(3, 1, 3));
-    final RouterHost router = cluster.getRouters().getFirst();
+    final SimulatedCluster cluster;
+    final RouterHost router;
     /** Has the value "saved", which the cluster has since replaced with "undone". */
     final Backup backup;
 
     BackupFixture() {
+        this(ClusterSettings.createDefault(3, 1, 3));
+    }
+
+    BackupFixture(ClusterSettings settings) {
+        cluster = new SimulatedCluster(context, settings);
+        router = cluster.getRouters().getFirst();
         cluster.createCluster();
         cluster.waitUntilHealthy();
         runForSeconds(2);
@@ -54,6 +60,11 @@ abstract class BackupFixture {
     final void restoreFiles(Backup restored) {
         restored.imagesByHost().forEach((host, image) -> host.replaceImage(image.createCopy()));
         cluster.getMetadata().restoreContents(restored.metadata());
+    }
+
+    final void declareRestore() {
+        cluster.getCoordinators().forEach(Host::startProcess);
+        cluster.runCommand(new AdminCommand.RestoreCluster(), AdminResult.Done.class);
     }
 
     final void moveShard(int targetGroupId) {

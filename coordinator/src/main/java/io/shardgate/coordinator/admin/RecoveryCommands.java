@@ -104,6 +104,7 @@ public final class RecoveryCommands {
             Membership membership = group.getMembership();
             state.setMembership(
                     group, membership.withVersion(Math.max(membership.version() + 1, context.getWallClockMillis())));
+            state.appointments.abandonLaterTerms(group);
             supervisors.getSupervisor(group).startRecovery();
         }
         return new AdminResult.Done("Declared the restore; now start the storage nodes");

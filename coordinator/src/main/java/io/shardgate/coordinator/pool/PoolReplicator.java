@@ -1,6 +1,7 @@
 package io.shardgate.coordinator.pool;
 
 import io.shardgate.coordinator.metadata.PoolsRecord;
+import io.shardgate.coordinator.recovery.GroupRecovery;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class PoolReplicator {
     private static final Logger LOGGER = LoggerFactory.getLogger(PoolReplicator.class);
+    /** A restore advances each generation to the Unix time in seconds. Moves alone never reach this value. */
+    private static final long MIN_RESTORED_GENERATION = 1_000_000_000;
 
     private final CoordinatorContext context;
     private final ClusterState state;
@@ -44,7 +47,8 @@ public final class PoolReplicator {
         PoolDefinition proposal = merged.proposal();
         if (proposal != null && findAcceptanceBlocker(proposal).isEmpty()) {
             LOGGER.info("every group has stored the proposal; creating {}", proposal);
-            saveAndBroadcast(state.getPoolsRecord().withPlacedPool(proposal));
+            long initialSequence = isClusterRestored() ? GroupRecovery.computeClockSequence(context) : 0;
+            saveAndBroadcast(state.getPoolsRecord().withPlacedPool(proposal.withInitialSequence(initialSequence)));
         }
         if (member.equals(group.findServingPrimary())) {
             sendCatalog(List.of(group));
@@ -89,6 +93,12 @@ public final class PoolReplicator {
             if (!group.hasCommittedPools(state.getPoolCatalog())) {
                 return "groupId=" + group.id + " has not stored the new pool";
             }
+            List<Node> outdatedMembers =
+                    group.listNodes(node -> !node.getHeartbeat().excludesBlankFollowers());
+            if (!outdatedMembers.isEmpty() && isClusterRestored()) {
+                return outdatedMembers.getFirst().getId()
+                        + " must be upgraded, because its release would reuse the sequences that a restore has undone";
+            }
             // A member that has to create its stores when the shards begin delays its commits meanwhile.
             List<Integer> shardIds = proposal.listInitialShardIds(group.id);
             for (Node member : group.listNodes(node -> node.isVerified() && !node.isLagging())) {
@@ -99,6 +109,11 @@ public final class PoolReplicator {
             }
         }
         return "";
+    }
+
+    /** Uses the generations, because the groups report those to coordinators that have lost the metadata. */
+    private boolean isClusterRestored() {
+        return state.getShards().stream().anyMatch(shard -> shard.getRoute().generation() >= MIN_RESTORED_GENERATION);
     }
 
     private void sendCatalog(Collection<Group> groups) {

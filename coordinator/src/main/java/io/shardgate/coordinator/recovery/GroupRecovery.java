@@ -340,10 +340,15 @@ public final class GroupRecovery {
      * on the clock, so two restores of one backup continue at different sequences.
      */
     private long computeNextSequence(long highestSequence) {
-        long clockSequence = context.getWallClockSeconds() * MAX_SEQUENCES_PER_SECOND;
+        long clockSequence = computeClockSequence(context);
         long minSequence = highestSequence + SKIPPED_SEQUENCE_COUNT;
         return Math.max(
                 clockSequence, minSequence + Math.floorMod(clockSequence - minSequence, SKIPPED_SEQUENCE_COUNT));
+    }
+
+    /** Returns the clock's bound for the sequences of a shard. */
+    public static long computeClockSequence(CoordinatorContext context) {
+        return context.getWallClockSeconds() * MAX_SEQUENCES_PER_SECOND;
     }
 
     private RecoveredStore createStore(RecoveryPlan plan, KeptShard kept) {

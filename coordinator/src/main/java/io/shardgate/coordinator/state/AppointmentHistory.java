@@ -24,6 +24,8 @@ public final class AppointmentHistory {
     private static final int ARCHIVE_PAGE_SIZE = 128;
     /** No log has this term, so a chain of appointments ends here without a result. */
     private static final LogPosition UNKNOWN_LOG_END = new LogPosition(-1, 0);
+    /** The end of the skipped range between a declared restore and the group's next appointment. */
+    private static final long UNBOUNDED_TERM = Long.MAX_VALUE;
 
     private final CoordinatorContext context;
     private final Map<Integer, AppointmentsRecord> recordsByGroupId = new HashMap<>();
@@ -42,7 +44,26 @@ public final class AppointmentHistory {
             saveRecord(current.createArchivePage(appointments.subList(0, ARCHIVE_PAGE_SIZE)));
             appointments = appointments.subList(ARCHIVE_PAGE_SIZE, appointments.size());
         }
-        saveRecord(current.withAppointments(appointments));
+        List<TermRange> skippedTerms = current.skippedTerms().stream()
+                .map(range ->
+                        range.last() == UNBOUNDED_TERM ? new TermRange(range.first(), appointment.term() - 1) : range)
+                .toList();
+        saveRecord(current.withAppointments(appointments).withSkippedTerms(skippedTerms));
+    }
+
+    /** Refuses every log that is ahead of the restored metadata of {@code group}, until its next appointment bounds the range. */
+    public void abandonLaterTerms(Group group) {
+        if (group.isRebuilding()) {
+            return;
+        }
+        long restoredTerm = group.getAllocatedTerm();
+        if (getRecord(group.id, group.getMembership()).appointments().isEmpty()) {
+            recordAppointment(group, new Appointment(restoredTerm, UNKNOWN_LOG_END, false));
+        }
+        recordSkippedTerms(group, new TermRange(restoredTerm + 1, UNBOUNDED_TERM));
+        // The clock is no bound for a term that is ahead of it, so as many terms as that difference are skipped.
+        long skippedTermCount = Math.max(0, restoredTerm - context.getWallClockSeconds());
+        group.updateRecord(stored -> stored.withAllocatedTerm(restoredTerm + skippedTermCount));
     }
 
     /** Begins the chain again at the term of a healthy group, if the metadata has lost that appointment. */
@@ -86,12 +107,10 @@ public final class AppointmentHistory {
         // Metadata that is behind a member cannot tell that no absent member has a skipped term.
         long appointedTerm = getLastAppointedTerm(group);
         if (appointedTerm > 0
-                && group.listNodes(
-                                node -> node.isActive() && node.getHeartbeat().lastTerm() > appointedTerm)
+                && group.listNodes(node -> mayHaveCurrentLog(group, node)
+                                && node.getHeartbeat().lastTerm() > appointedTerm)
                         .isEmpty()) {
-            AppointmentsRecord current = getRecord(group.id, group.getMembership());
-            saveRecord(current.withSkippedTerms(
-                    appendElement(current.skippedTerms(), new TermRange(nextTerm, clockTerm - 1))));
+            recordSkippedTerms(group, new TermRange(nextTerm, clockTerm - 1));
         }
         return clockTerm;
     }
@@ -103,6 +122,20 @@ public final class AppointmentHistory {
                 && getRecord(heartbeat.groupId(), membership).skippedTerms().stream()
                         .anyMatch(
                                 range -> range.first() <= heartbeat.lastTerm() && heartbeat.lastTerm() <= range.last());
+    }
+
+    /** A member that is not admitted yet counts too, unless both other members have joined without confirming its term. */
+    private boolean mayHaveCurrentLog(Group group, Node node) {
+        return node.isActive()
+                || (group.getMembership()
+                                .hasDisk(node.getId(), node.getHeartbeat().diskId())
+                        && !isAbandoned(node.getHeartbeat())
+                        && group.countActivePeers(node.getId()) < 2);
+    }
+
+    private void recordSkippedTerms(Group group, TermRange range) {
+        AppointmentsRecord current = getRecord(group.id, group.getMembership());
+        saveRecord(current.withSkippedTerms(appendElement(current.skippedTerms(), range)));
     }
 
     private long getLastAppointedTerm(Group group) {

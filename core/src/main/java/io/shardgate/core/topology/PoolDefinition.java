@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
  * @param initialGroupIds the groups that create the shards, in turn; empty until a new cluster has a group
  * @param region the only region that may hold the shards, or empty
  * @param bindingVersion increases with each change of {@code region}
+ * @param initialSequence where the shards begin; above 0 if a restore may have undone earlier shards with their IDs. It is set
+ *     when the proposal is accepted, and each group uses the value in its own log
  */
 public record PoolDefinition(
         @Tag(1) String name,
@@ -20,7 +22,8 @@ public record PoolDefinition(
         @Tag(4) int shardCount,
         @Tag(5) List<Integer> initialGroupIds,
         @Tag(6) String region,
-        @Tag(7) long bindingVersion) {
+        @Tag(7) long bindingVersion,
+        @Tag(8) long initialSequence) {
     static final Comparator<PoolDefinition> VERSION_ORDER = Comparator.comparingLong(PoolDefinition::identity)
             .thenComparingLong(PoolDefinition::bindingVersion)
             .thenComparing(PoolDefinition::region)
@@ -43,10 +46,17 @@ public record PoolDefinition(
     }
 
     public PoolDefinition withInitialGroups(List<Integer> groupIds) {
-        return new PoolDefinition(name, identity, firstShardId, shardCount, groupIds, region, bindingVersion);
+        return new PoolDefinition(
+                name, identity, firstShardId, shardCount, groupIds, region, bindingVersion, initialSequence);
     }
 
     public PoolDefinition withBinding(String newRegion, long newVersion) {
-        return new PoolDefinition(name, identity, firstShardId, shardCount, initialGroupIds, newRegion, newVersion);
+        return new PoolDefinition(
+                name, identity, firstShardId, shardCount, initialGroupIds, newRegion, newVersion, initialSequence);
+    }
+
+    public PoolDefinition withInitialSequence(long sequence) {
+        return new PoolDefinition(
+                name, identity, firstShardId, shardCount, initialGroupIds, region, bindingVersion, sequence);
     }
 }

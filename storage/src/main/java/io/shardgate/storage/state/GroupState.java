@@ -350,12 +350,18 @@ public final class GroupState {
             shard = addShard(ShardState.createUnknown(shardId));
         }
         boolean wasDamaged = shard.isDamaged();
+        boolean wasUnknown = shard.route.generation() == 0;
         transition.accept(shard);
         if (!shard.phase.hasStore()) {
             changeCount++;
             shard.scrubResult = ScrubResult.NONE;
         }
         attachReplica(shard);
+        if (wasUnknown && shard.phase.hasStore() && shard.route.generation() == 1) {
+            // The empty store of a new shard advances to the initial sequence of its pool.
+            ShardReplica replica = shard.getReplica();
+            shard.lostRanges.forEach(range -> replica.skipLostRange(range, commitIndex));
+        }
 
         if (shard.isDamaged() && !wasDamaged) {
             member.setStoresVerified(false);

@@ -53,8 +53,9 @@ final class ShardTransitions {
             int groupId,
             PoolCatalog pools,
             BiConsumer<Integer, Consumer<ShardState>> shardChanger) {
+        long initialSequence = getInitialSequence(control, pools);
         for (int shardId : listCreatedShardIds(control, groupId, pools)) {
-            shardChanger.accept(shardId, shard -> createShard(shard, groupId));
+            shardChanger.accept(shardId, shard -> createShard(shard, groupId, initialSequence));
         }
         if (control instanceof MoveEntry entry) {
             shardChanger.accept(entry.shardId(), shard -> applyEntry(shard, entry, index));
@@ -88,11 +89,21 @@ final class ShardTransitions {
         return control instanceof TermBegin entry ? entry.createdShardIds() : List.of();
     }
 
+    private static long getInitialSequence(ControlEntry control, PoolCatalog pools) {
+        PoolCatalog merged = mergePools(pools, control);
+        return pools.isProposalAcceptedBy(merged)
+                ? merged.pools().get(pools.pools().size()).initialSequence()
+                : 0;
+    }
+
     /** A forced recovery may have kept or dropped the shard already. */
-    private static void createShard(ShardState shard, int groupId) {
+    private static void createShard(ShardState shard, int groupId, long initialSequence) {
         if (shard.route.generation() == 0) {
             shard.route = new ShardRoute(shard.getShardId(), 1, groupId);
             shard.phase = ShardPhase.OWNED;
+            if (initialSequence > 0) {
+                addLostRange(shard, new SequenceRange(1, 1, initialSequence - 1));
+            }
         }
     }
 
