@@ -151,6 +151,43 @@ class AbandonedHistoryTest extends BackupFixture {
 
     @Test
     void emptyLaterGroupDoesNotRepeatTheUndoneMoves() {
+        startDrainedLaterGroup();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void forcedRecoveryDoesNotRepeatTheUndoneMovesOfAnEmptyLaterGroup(int recoveredGroupId) {
+        startDrainedLaterGroup();
+        cluster.getGroupHosts(recoveredGroupId).getFirst().killProcess();
+        cluster.getGroupHosts(recoveredGroupId).getFirst().startProcess();
+        for (StorageHost host : cluster.getGroupHosts(recoveredGroupId).subList(1, 3)) {
+            host.replaceImage(new DiskImage());
+            host.startProcess();
+        }
+        runForSeconds(6);
+
+        cluster.runCommand(new AdminCommand.RecoverGroup(recoveredGroupId), AdminResult.Done.class);
+
+        cluster.waitUntilHealthy();
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isZero();
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    @Test
+    @ExpectedFailure("the owner after the move")
+    void emptyLaterGroupReceivesTheShardOfItsUndoneMoves() {
+        startDrainedLaterGroup();
+
+        cluster.getAdmin().sendCommand(new AdminCommand.MoveShard(0, 3), Durations.SECOND, _ -> {});
+        runForSeconds(20);
+
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId())
+                .as("the owner after the move")
+                .isEqualTo(3);
+    }
+
+    private void startDrainedLaterGroup() {
         List<StorageHost> laterHosts = addGroup();
         moveShard(3);
         moveShard(1);

@@ -207,7 +207,7 @@ public final class MoveTracker {
             return;
         }
         highestMoveId = Math.max(highestMoveId, report.highestMoveId());
-        if (report.isServed() || !hasOtherKnownOwner(shard, group)) {
+        if (report.isServed() || !state.hasOtherKnownOwner(shard, group)) {
             state.learnShardRoute(report.route());
         }
         if (report.isServed() && report.route().equals(shard.getRoute())) {
@@ -234,12 +234,6 @@ public final class MoveTracker {
                 endUnreportedMove(shard, move);
             }
         }
-    }
-
-    /** Such an owner reports its own handoff, whereas a third group may remember moves that a restore has undone. */
-    private boolean hasOtherKnownOwner(Shard shard, Group reporter) {
-        Group owner = state.getGroups().get(shard.getRoute().groupId());
-        return owner != null && !owner.isRebuilding() && !owner.equals(reporter);
     }
 
     private void handleProgress(Shard shard, MoveProgress progress) {

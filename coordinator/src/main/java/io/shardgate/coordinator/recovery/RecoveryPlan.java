@@ -130,7 +130,10 @@ final class RecoveryPlan {
     }
 
     private void planShard(Shard shard) {
-        ShardRoute route = streamViews(primariesByGroupId.values(), shard.id)
+        List<Answer> reporters = primariesByGroupId.values().stream()
+                .filter(answer -> isRouteCredible(shard, answer))
+                .toList();
+        ShardRoute route = streamViews(reporters, shard.id)
                 .map(ShardView::route)
                 .reduce(shard.getRoute(), (newest, other) -> other.generation() > newest.generation() ? other : newest);
         if (route.generation() == 0) {
@@ -166,6 +169,29 @@ final class RecoveryPlan {
         if (newRoute.groupId() == group.id) {
             keptShards.add(new KeptShard(newRoute, copy, false));
         }
+    }
+
+    /**
+     * A group that is neither the known nor the reported owner counts only if the known owner may have lost its handoff, and the
+     * reported owner may have begun that move.
+     */
+    private boolean isRouteCredible(Shard shard, Answer reporter) {
+        ShardView view = reporter.findView(shard.id);
+        if (view == null) {
+            return false;
+        } else if (view.route().groupId() == reporter.group().id
+                || !state.hasOtherKnownOwner(shard, reporter.group())) {
+            return true;
+        }
+        Answer knownOwner = primariesByGroupId.get(shard.getRoute().groupId());
+        Answer reportedOwner = primariesByGroupId.get(view.route().groupId());
+        return knownOwner != null
+                && isRecovering(knownOwner)
+                && (reportedOwner == null
+                        || isRecovering(reportedOwner)
+                        || streamViews(List.of(reportedOwner), shard.id)
+                                .anyMatch(own -> own.route().generation() + 1
+                                        >= view.route().generation()));
     }
 
     private void findAwaitedNodes(HoldingsSurvey survey, KeptShard kept) {

@@ -146,6 +146,12 @@ public final class ClusterState {
         }
     }
 
+    /** Such an owner reports its own handoff, whereas a third group may remember moves that a restore has undone. */
+    public boolean hasOtherKnownOwner(Shard shard, Group reporter) {
+        Group owner = groups.get(shard.getRoute().groupId());
+        return owner != null && !owner.isRebuilding() && !owner.equals(reporter);
+    }
+
     public List<Shard> listShards(PoolDefinition pool) {
         return List.copyOf(shards.subList(pool.firstShardId(), pool.firstShardId() + pool.shardCount()));
     }
