@@ -33,7 +33,7 @@ class AbandonedHistoryTest extends BackupFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void memberThatJoinedAfterTheBackupIsRefused(boolean startsFirst) {
-        StorageHost laterMember = replaceMember();
+        StorageHost laterMember = replaceMember(2);
         stopServers();
         restoreFiles(backup);
         if (startsFirst) {
@@ -45,6 +45,20 @@ class AbandonedHistoryTest extends BackupFixture {
 
         assertHostsChangeNothing(List.of(laterMember));
         assertThat(laterMember.getStatus().hasJoined()).isFalse();
+    }
+
+    @Test
+    void twoLaterMembersThatConfirmEachOtherAreRefused() {
+        List<StorageHost> laterMembers = List.of(replaceMember(1), replaceMember(2));
+        stopServers();
+        restoreFiles(backup);
+        cluster.getCoordinators().forEach(Host::startProcess);
+        laterMembers.forEach(Host::startProcess);
+        runForSeconds(5);
+        startServers();
+
+        assertHostsChangeNothing(laterMembers);
+        assertThat(laterMembers).noneMatch(host -> host.getStatus().hasJoined());
     }
 
     @Test
@@ -124,7 +138,7 @@ class AbandonedHistoryTest extends BackupFixture {
 
     @Test
     void forcedRecoveryTakesNoCopyFromALaterMember() {
-        StorageHost laterMember = replaceMember();
+        StorageHost laterMember = replaceMember(2);
         runUndeclaredRestore();
         assertHostsChangeNothing(List.of(laterMember));
 
@@ -199,7 +213,7 @@ class AbandonedHistoryTest extends BackupFixture {
 
     @Test
     void declaredRestoreOutranksLaterDirectoriesWhenTheCoordinatorsAreRebuilt() {
-        replaceMember();
+        replaceMember(2);
         addGroup();
         List.of(1, 2, 3).forEach(this::moveShard);
         runDeclaredRestore(backup);
@@ -373,8 +387,8 @@ class AbandonedHistoryTest extends BackupFixture {
         startServers();
     }
 
-    private StorageHost replaceMember() {
-        String formerId = cluster.getGroupHosts(0).getLast().getNodeId();
+    private StorageHost replaceMember(int hostIndex) {
+        String formerId = cluster.getGroupHosts(0).get(hostIndex).getNodeId();
         StorageHost host = cluster.addStorageHost(0);
         host.startProcess();
         cluster.runCommand(new AdminCommand.ReplaceNode(formerId, host.getNodeId(), false), AdminResult.Done.class);
