@@ -8,6 +8,7 @@ import io.shardgate.disk.DiskSettings;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.disk.store.NativeLibrary;
 import io.shardgate.storage.StorageNode;
+import io.shardgate.storage.shard.StoreLineage;
 import io.shardgate.transport.NettyEnvironment;
 import io.shardgate.transport.Service;
 import io.shardgate.transport.StallReporter;
@@ -191,7 +192,11 @@ public final class StorageProcess extends ServerProcess {
                     "dataDirectory=" + settings.dataDirectory() + " was damaged " + quarantineCount + " times",
                     corruption);
         }
-        Path quarantineDirectory = FileDisk.openDisk(diskSettings).quarantineFiles(String.valueOf(corruption));
+        Path quarantineDirectory;
+        try (FileDisk disk = FileDisk.openDisk(diskSettings)) {
+            quarantineDirectory = disk.quarantineFiles(
+                    StoreLineage.createNodeReason(disk::readStateFile, String.valueOf(corruption)));
+        }
         LOGGER.error("Moved damaged data to {}; restarting as a blank member", quarantineDirectory, corruption);
         startOrQuarantine();
     }

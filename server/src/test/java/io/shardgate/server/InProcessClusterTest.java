@@ -9,6 +9,7 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.disk.CorruptionException;
+import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
@@ -16,6 +17,7 @@ import io.shardgate.core.topology.Location;
 import io.shardgate.disk.DiskSettings;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.AdminClient;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
@@ -26,6 +28,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
@@ -126,6 +130,75 @@ class InProcessClusterTest {
         assertThat(storageProcesses.get(nodeId).getFailure()).isNotDone();
     }
 
+    @Test
+    void quarantineOfANodeWithUnreadableLineageHasDifferentContent() throws IOException {
+        String nodeId = getGroup().asyncFollower();
+        storageProcesses.remove(nodeId).close();
+        try (FileDisk disk = openDisk(nodeId)) {
+            disk.writeStateFile("lineage", new byte[1]);
+        }
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(directory.resolve(nodeId).resolve("live/state"), "lineage*")) {
+            for (Path file : files) {
+                Files.writeString(file, "damaged");
+            }
+        }
+
+        startStorage(nodeId);
+
+        assertThat(directory.resolve(nodeId).resolve("quarantine-000001-node/REASON"))
+                .content()
+                .startsWith(Quarantine.DIFFERENT_CONTENT);
+    }
+
+    @Test
+    @ExpectedFailure("the saved state of a new shard")
+    void salvageFindsANewShardInTheSavedState() {
+        String nodeId = getGroup().primary();
+        Path copy = directory.resolve("copy/live/state");
+        openDisk("copy").close();
+
+        await("the saved state of a new shard")
+                .atMost(Duration.ofSeconds(5))
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .untilAsserted(() -> {
+                    try (DirectoryStream<Path> files = Files.newDirectoryStream(
+                            directory.resolve(nodeId).resolve("live/state"), "{member,group}*")) {
+                        for (Path file : files) {
+                            Files.write(copy.resolve(file.getFileName()), Files.readAllBytes(file));
+                        }
+                    }
+                    try (FileDisk disk = openDisk("copy")) {
+                        assertThat(SalvageSource.readSource(directory.resolve("copy"), disk, 1)
+                                        .history()
+                                        .storeId()
+                                        .shardId())
+                                .isEqualTo(1);
+                    }
+                });
+    }
+
+    @Test
+    @ExpectedFailure("the failure after a slow close")
+    void nodeOnAFullVolumeSurvivesASlowClose() {
+        StorageProcess process = storageProcesses.get(getGroup().asyncFollower());
+        CountDownLatch closeLatch = new CountDownLatch(1);
+        AutoCloseable slowResource = () -> {
+            Thread.sleep(Duration.ofSeconds(8));
+            closeLatch.countDown();
+        };
+        AutoCloseable _ = process.addResource(slowResource);
+
+        process.handleFailure(new IOException("No space left on device"));
+
+        await().atMost(TIMEOUT).until(() -> closeLatch.getCount() == 0);
+        assertThat(process.getFailure()).as("the failure after a slow close").isNotDone();
+    }
+
+    private FileDisk openDisk(String nodeId) {
+        return FileDisk.openDisk(new DiskSettings(directory.resolve(nodeId), 32 << 20, nodeId, "unused:1"));
+    }
+
     /** Every member meets the same defect, so a quarantine would leave the group without data. */
     @Test
     void brokenInvariantStopsTheProcessAndQuarantinesNothing() throws IOException {
@@ -137,8 +210,7 @@ class InProcessClusterTest {
         Stream.of(group.syncFollower(), group.asyncFollower(), group.primary())
                 .map(storageProcesses::get)
                 .forEach(StorageProcess::close);
-        try (FileDisk disk = FileDisk.openDisk(
-                new DiskSettings(directory.resolve(group.primary()), 32 << 20, group.primary(), "unused:1"))) {
+        try (FileDisk disk = openDisk(group.primary())) {
             // The entry has valid checksums, but its sequence does not continue the shard.
             disk.openLog()
                     .appendEntries(

@@ -55,6 +55,7 @@ record StoreProblems(ClusterState state) {
             return "must be kept until its group is healthy and an intact copy is known";
         }
         return files.hasDifferentContent()
+                        || DirectoryAdvice.hasDisputedShard(state, shardIds)
                         || shardIds.stream().anyMatch(shardId -> DirectoryAdvice.hasLostWrites(state, shardId))
                 ? "can hold writes that no other copy has; archive it outside the data directory"
                 : "may be deleted";

@@ -39,6 +39,8 @@ public final class DirectoryAdvice {
         boolean hasRecoveredShard = shardIds.stream().anyMatch(shardId -> hasLostWrites(state, shardId));
         if (unownedShardIds.isEmpty() && hasRecoveredShard) {
             return "it can hold writes that a forced recovery gave up, so archive the directory and start the node with a new one";
+        } else if (unownedShardIds.isEmpty() && hasDisputedShard(state, shardIds)) {
+            return "it can hold the only correct store of a shard whose replicas differ, so archive the directory and start the node with a new one";
         } else if (unownedShardIds.isEmpty()) {
             return "live groups own every shard in it, so empty the directory to use the node again"
                     + (getHealth(node).quarantines().isEmpty() ? "" : ", but keep its quarantined files");
@@ -65,6 +67,13 @@ public final class DirectoryAdvice {
     /** Returns whether a forced recovery may have given up writes of the shard. False is reliable only with a live owner. */
     public static boolean hasLostWrites(ClusterState state, int shardId) {
         return !state.recoveryRecords.listLostRanges(shardId).isEmpty();
+    }
+
+    /** Returns whether any node reports that no majority decided the last scrub of one of {@code shardIds}. */
+    public static boolean hasDisputedShard(ClusterState state, List<Integer> shardIds) {
+        return state.getNodes().values().stream()
+                .flatMap(node -> getHealth(node).mismatchedShardIds().stream())
+                .anyMatch(shardIds::contains);
     }
 
     /** Returns whether the shard is intact on the serving primary of its owner, and on a second verified member. */

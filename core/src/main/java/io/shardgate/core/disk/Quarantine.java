@@ -34,6 +34,6 @@ public record Quarantine(String name, @Nullable StoreId storeId, String reason, 
 
     /** Returns whether the files may hold writes that no other copy has. */
     public boolean hasDifferentContent() {
-        return reason.startsWith(DIFFERENT_CONTENT) || (storeId != null && reason.equals(UNKNOWN_REASON));
+        return reason.startsWith(DIFFERENT_CONTENT) || reason.equals(UNKNOWN_REASON);
     }
 }

@@ -3,6 +3,7 @@ package io.shardgate.disk.store;
 import com.github.luben.zstd.util.Native;
 import com.github.luben.zstd.util.ZstdVersion;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -22,6 +23,7 @@ import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.rocksdb.RocksDB;
@@ -69,9 +71,12 @@ public enum NativeLibrary {
             boolean needsCopy = isSpaceLow
                     || Files.getAttribute(parent, "unix:dev")
                             .equals(Files.getAttribute(DurableFiles.createDirectories(dataDirectory), "unix:dev"));
+            SpaceReserve reserve = new SpaceReserve(DurableFiles.createDirectories(dataDirectory));
             for (NativeLibrary library : values()) {
                 if (needsCopy) {
-                    Path _ = library.extractLibrary(DurableFiles.createDirectories(keptParent));
+                    reserve.releaseForMetadata(0);
+                    Path _ =
+                            library.extractLibrary(DurableFiles.createDirectories(keptParent), reserve::releaseForData);
                 } else {
                     library.deleteCopies(keptParent);
                 }
@@ -123,6 +128,11 @@ public enum NativeLibrary {
 
     /** Returns the subdirectory of {@code parent} that holds the library. */
     Path extractLibrary(Path parent) throws IOException {
+        return extractLibrary(parent, _ -> {});
+    }
+
+    /** {@code spaceReleaser} receives the library's size before it is written. */
+    private Path extractLibrary(Path parent, LongConsumer spaceReleaser) throws IOException {
         URL resource = RocksDB.class.getResource("/" + resourceName);
         if (resource == null || !(resource.openConnection() instanceof JarURLConnection connection)) {
             throw new IOException("resource=" + resourceName + " is not in a jar file");
@@ -135,6 +145,7 @@ public enum NativeLibrary {
                 FileLock _ = lockChannel.lock()) {
             if (Files.notExists(library) || computeChecksum(library) != checksum) {
                 Path temporaryPath = directory.resolve("library.tmp");
+                spaceReleaser.accept(connection.getJarEntry().getSize());
                 try (InputStream input = connection.getInputStream()) {
                     Files.copy(input, temporaryPath, StandardCopyOption.REPLACE_EXISTING);
                 }

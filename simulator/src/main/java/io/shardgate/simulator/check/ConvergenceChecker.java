@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Checks the state that an idle cluster must reach after its faults have ended. */
 public final class ConvergenceChecker {
@@ -42,10 +43,10 @@ public final class ConvergenceChecker {
                 .toList();
         Map<StoreId, Long> firstSequences = null;
         List<StoreId> firstAlteredStores = null;
-        for (StorageHost host : cluster.getGroupHosts(group.groupId())) {
-            if (!group.memberIds().contains(host.getNodeId())) {
-                continue;
-            }
+        List<StorageHost> members = cluster.getGroupHosts(group.groupId()).stream()
+                .filter(host -> group.memberIds().contains(host.getNodeId()))
+                .toList();
+        for (StorageHost host : members) {
             if (!host.isVerified()) {
                 return Optional.of(host + " is not verified");
             }
@@ -61,12 +62,8 @@ public final class ConvergenceChecker {
             if (host.getImage().hasUndetectedDamage()) {
                 return Optional.of(host + " has a damaged store that no scrub has found");
             }
-            // No scrub can decide between one store, and another with its copy. The members must then report the shard.
-            List<Integer> mismatchedShardIds = requireNonNullElse(
-                            host.getStatus().storeHealth(), StoreHealth.INTACT)
-                    .mismatchedShardIds();
             List<StoreId> alteredStores = host.getImage().listAlteredStores().stream()
-                    .filter(storeId -> !mismatchedShardIds.contains(storeId.shardId()))
+                    .filter(storeId -> !(hasCopiedMajority(members, storeId) && isMismatchReported(members, storeId)))
                     .toList();
             if (firstAlteredStores != null && !firstAlteredStores.equals(alteredStores)) {
                 return Optional.of(
@@ -86,6 +83,25 @@ public final class ConvergenceChecker {
         return primary == null
                 ? Optional.of("groupId=" + group.groupId() + " has no primary")
                 : findUnstoredWrites(primary);
+    }
+
+    /** Returns whether the disks hold exactly two equal stores, of which one is a copy. They cannot outvote the third. */
+    private static boolean hasCopiedMajority(List<StorageHost> members, StoreId storeId) {
+        return members.stream()
+                .map(StorageHost::getImage)
+                .collect(Collectors.partitioningBy(
+                        image -> image.listAlteredStores().contains(storeId)))
+                .values()
+                .stream()
+                .anyMatch(images -> images.size() == 2 && images.stream().anyMatch(image -> image.isCopy(storeId)));
+    }
+
+    private static boolean isMismatchReported(List<StorageHost> members, StoreId storeId) {
+        return members.stream()
+                .allMatch(host -> host.isVerified()
+                        && requireNonNullElse(host.getStatus().storeHealth(), StoreHealth.INTACT)
+                                .mismatchedShardIds()
+                                .contains(storeId.shardId()));
     }
 
     /** Writes reach a store in delayed batches, so all members can have equal sequences and still lack the last ones. */

@@ -21,6 +21,8 @@ public final class DiskImage {
     final Map<StoreId, Rows> stores = new TreeMap<>();
     /** The stores of which one file has a wrong checksum. */
     final Set<StoreId> damagedStoreIds = new TreeSet<>();
+    /** The stores that were installed from another node's checkpoint. */
+    final Set<StoreId> copiedStoreIds = new TreeSet<>();
 
     final List<Quarantine> quarantines = new ArrayList<>();
     final List<LogEntry> logEntries = new ArrayList<>();
@@ -30,6 +32,7 @@ public final class DiskImage {
         DiskImage copy = new DiskImage();
         copy.stateFiles.putAll(stateFiles);
         stores.forEach((storeId, rows) -> copy.stores.put(storeId, new Rows(rows)));
+        copy.copiedStoreIds.addAll(copiedStoreIds);
         copy.damagedStoreIds.addAll(damagedStoreIds);
         copy.quarantines.addAll(quarantines);
         copy.logEntries.addAll(logEntries);
@@ -116,6 +119,14 @@ public final class DiskImage {
                 .filter(store -> store.getValue().hasExtraRow())
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    public boolean isCopy(StoreId storeId) {
+        return copiedStoreIds.contains(storeId);
+    }
+
+    public byte @Nullable [] readStateFile(String name) {
+        return stateFiles.get(name);
     }
 
     public long getStoreSequence(StoreId storeId) {

@@ -175,6 +175,7 @@ public final class SimulatedDisk implements Disk {
             checkClosed(storeId, "installCopy");
             image.damagedStoreIds.remove(storeId);
             checkUsage(copies.remove(copy), "installCopy got a copy that is cancelled or already installed");
+            image.copiedStoreIds.add(storeId);
             image.stores.put(storeId, ((SimulatedCopy) copy).getCopiedRows());
         });
         return openStore(storeId);

@@ -142,6 +142,16 @@ public final class RepairService implements ReplicaSet.DamageListener {
         return index;
     }
 
+    /** A node that has not joined knows only its saved state, which can be older than a dispute. */
+    private List<Integer> listMismatchedShardIds() {
+        return data.member().hasJoined()
+                ? data.state().listShards().stream()
+                        .filter(shard -> shard.getScrubResult().isMismatched())
+                        .map(ShardState::getShardId)
+                        .toList()
+                : data.replicas().getLineage().listDisputedShardIds();
+    }
+
     /** Returns null if nothing needs attention. */
     public @Nullable StoreHealth describeHealth() {
         StoreHealth health = new StoreHealth(
@@ -151,10 +161,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
                                 requireNonNull(shard.getReplica().getHandle().getDamage())))
                         .toList(),
                 quarantines.describeQuarantines(),
-                data.state().listShards().stream()
-                        .filter(shard -> shard.getScrubResult().isMismatched())
-                        .map(ShardState::getShardId)
-                        .toList(),
+                listMismatchedShardIds(),
                 rebuild == null ? null : rebuild.getProgress(),
                 data.state().hasDamagedShard() ? data.log().getFirstIndex() : 0);
         return health.equals(StoreHealth.INTACT) ? null : health;

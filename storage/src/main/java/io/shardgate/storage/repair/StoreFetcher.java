@@ -12,12 +12,16 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Member;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.LocalMember;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Copies one store at a time from whichever other member has it intact. Its owner polls it. */
 public final class StoreFetcher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoreFetcher.class);
     private static final long REQUEST_INTERVAL_NANOS = 100 * MILLISECOND;
     private static final long MAX_RETRY_DELAY_NANOS = 2 * SECOND;
     private static final long MIN_REPLY_TIMEOUT_NANOS = 300 * MILLISECOND;
@@ -31,7 +35,7 @@ public final class StoreFetcher {
     public record Target(StoreId storeId, long minSequence, long recoveryTerm) {}
 
     /** The request to one peer. */
-    private record Attempt(Peer peer, StoreRequest request, long startNanos, long bytesPerSecond) {}
+    private record Attempt(String peerId, Peer peer, StoreRequest request, long startNanos, long bytesPerSecond) {}
 
     private final NodeContext context;
     private final LocalMember member;
@@ -50,8 +54,14 @@ public final class StoreFetcher {
     private long nextRequestNanos;
     private long lastMessageNanos;
 
-    public StoreFetcher(NodeContext context, LocalMember member) {
-        this(context, member, () -> PeerReports.listPeers(member));
+    /** Asks the other follower first. A member that has just started has no reports that identify it. */
+    public StoreFetcher(NodeContext context, LocalMember member, String primaryId) {
+        this(
+                context,
+                member,
+                () -> PeerReports.listPeers(member).stream()
+                        .sorted(Comparator.comparing(peer -> peer.nodeId().equals(primaryId)))
+                        .toList());
     }
 
     /** Copies from the nodes that {@code peerSupplier} names, which may be of any group. */
@@ -116,6 +126,7 @@ public final class StoreFetcher {
         if (reply.isRefused()) {
             handleFailedAttempt();
         } else if (reply.checkpoint() != null) {
+            LOGGER.info("Copying shardId={} from {}", attempt.request().shardId(), attempt.peerId());
             copy = context.space().startCopy(reply.checkpoint(), attempt.bytesPerSecond(), failedCopy);
             failedCopy = null;
         }
@@ -176,6 +187,7 @@ public final class StoreFetcher {
                 target.storeId().moveId(),
                 target.minSequence());
         return new Attempt(
+                peer.nodeId(),
                 context.environment().getPeer(peer.nodeId(), peer.address()),
                 request,
                 context.getNanoTime(),

@@ -293,7 +293,13 @@ final class FollowerSession {
         data.member().setStoresVerified(false);
         // The snapshot may skip a readmission. The next session tells the exclusion at its index.
         excludedPosition = Membership.NO_POSITION;
-        installer = new SnapshotInstaller(context, data, listener.getRepairs(), snapshot, this::finishSnapshot);
+        installer = new SnapshotInstaller(
+                context,
+                data,
+                listener.getRepairs(),
+                snapshot,
+                primary.getRoute().primary().nodeId(),
+                this::finishSnapshot);
     }
 
     private void finishSnapshot() {

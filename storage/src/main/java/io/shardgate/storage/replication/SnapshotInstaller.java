@@ -51,13 +51,18 @@ final class SnapshotInstaller {
     private boolean isCancelled;
 
     SnapshotInstaller(
-            NodeContext context, MemberData data, RepairService repairs, GroupSnapshot snapshot, Runnable completion) {
+            NodeContext context,
+            MemberData data,
+            RepairService repairs,
+            GroupSnapshot snapshot,
+            String primaryId,
+            Runnable completion) {
         this.repairs = repairs;
 
         this.data = data;
         this.snapshot = snapshot;
         this.remainingShards = new ArrayDeque<>(snapshot.listStoredShards());
-        this.fetcher = new StoreFetcher(context, data.member());
+        this.fetcher = new StoreFetcher(context, data.member(), primaryId);
         this.completion = completion;
         this.usedStoreIds =
                 remainingShards.stream().map(GroupSnapshot.Shard::getStoreId).collect(Collectors.toSet());

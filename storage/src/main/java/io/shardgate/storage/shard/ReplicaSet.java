@@ -279,7 +279,7 @@ public final class ReplicaSet {
 
     /** The readable rows of a disputed store may be the only correct ones, so its repair must not delete them. */
     private String getReasonPrefix(StoreId storeId) {
-        return lineage.isDisputed(storeId) ? Quarantine.DIFFERENT_CONTENT + ", and " : "";
+        return lineage.isDisputed(storeId) ? StoreLineage.DISPUTE_PREFIX : "";
     }
 
     private static void logDamage(StoreId storeId, String reason) {

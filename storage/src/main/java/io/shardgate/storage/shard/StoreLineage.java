@@ -2,19 +2,26 @@ package io.shardgate.storage.shard;
 
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.disk.CorruptionException;
+import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.runtime.NodeContext;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the stores whose content no scrub has confirmed. A copy shares any wrong row of its source, so the two are no majority.
  * A disputed store differs from a peer's, and may be the correct one.
  */
 public final class StoreLineage {
+    static final String DISPUTE_PREFIX = Quarantine.DIFFERENT_CONTENT + ", and ";
+
     private static final String FILE_NAME = "lineage";
     private static final RecordCodec<SavedLineage> CODEC = new RecordCodec<>(SavedLineage.class);
 
@@ -32,18 +39,38 @@ public final class StoreLineage {
     /** Reads the state file on the calling thread. */
     StoreLineage(NodeContext context) {
         this.context = context;
-        byte[] content = context.disk().readStateFile(FILE_NAME);
-        if (content != null) {
-            CODEC.decodeRecord(content)
-                    .stores()
-                    .forEach(store -> storesById.put(new StoreId(store.shardId(), store.moveId()), store));
+        decodeStores(context.disk().readStateFile(FILE_NAME))
+                .forEach(store -> storesById.put(new StoreId(store.shardId(), store.moveId()), store));
+        if (!storesById.isEmpty()) {
             storesById.keySet().retainAll(context.disk().listStores());
         }
+    }
+
+    /** Returns the reason for the quarantine of a whole node. An unreadable record may have listed a disputed store. */
+    public static String createNodeReason(Function<String, byte @Nullable []> stateFileReader, String cause) {
+        try {
+            boolean hasDispute =
+                    decodeStores(stateFileReader.apply(FILE_NAME)).stream().anyMatch(UnconfirmedStore::isDisputed);
+            return hasDispute ? DISPUTE_PREFIX + cause : cause;
+        } catch (CorruptionException | UncheckedIOException e) {
+            return Quarantine.DIFFERENT_CONTENT + " is possible, and " + cause;
+        }
+    }
+
+    private static List<UnconfirmedStore> decodeStores(byte @Nullable [] content) {
+        return content == null ? List.of() : CODEC.decodeRecord(content).stores();
     }
 
     /** Lists the stores that were copied from another node, and whose digest has not equalled both peers' since. */
     public List<StoreId> listCopies() {
         return storesById.keySet().stream().filter(this::isCopy).toList();
+    }
+
+    public List<Integer> listDisputedShardIds() {
+        return storesById.keySet().stream()
+                .filter(this::isDisputed)
+                .map(StoreId::shardId)
+                .toList();
     }
 
     public boolean isCopy(StoreId storeId) {
