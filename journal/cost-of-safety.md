@@ -85,3 +85,18 @@ The median and range of three alternating runs at the time of that release, with
 | Slowest write at saturation | 168 ms (158 to 202) | 476 ms (379 to 705) |
 | Hot shard, 40 moves: freeze p50 | 10.7 ms (7.5 to 12.0) | 2.0 ms (1.9 to 2.0) |
 | Hot shard, 40 moves: slowest write | 68 ms (66 to 142) | 20 ms (20 to 23) |
+
+## The fixes after 48bf49c7
+
+Three alternating runs of `bench --players 20000` on a new local cluster of three groups and two routers, on one virtual machine with 32 cores:
+15 s with `--concurrency 2048 --moves`, then 10 s with `--rate 20000`. No run had a client error or a violation.
+
+| | 48bf49c7 | e962512a |
+|---|---|---|
+| Operations/s at saturation | 73,700; 182,800; 218,400 | 205,500; 201,800; 260,800 |
+| The same per server core-second | 8,500; 15,500; 17,200 | 16,400; 16,100; 18,600 |
+| Write p50 at 20,000/s, in ms | 5.4; 2.8; 3.8 | 4.1; 4.4; 2.5 |
+| Operations per server core-second at 20,000/s | 4,280; 4,500; 4,310 | 4,240; 4,140; 4,210 |
+
+The host withheld 200 to 690 CPU-seconds in each run of about a minute, and less in each later one, so these runs show no gain and cannot resolve a
+small loss. Only the last row differs consistently, by about 4%.

@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -69,5 +70,13 @@ class SimulationTest {
 
         assertThat(firstTrace).hasSizeGreaterThan(1000).isEqualTo(secondTrace);
         assertThat(Simulation.runSeed(seed, null)).isEqualTo(traced);
+    }
+
+    /** Each of these seeds ends with all three members of a group refused for unlisted disks. */
+    @ParameterizedTest
+    @ValueSource(longs = {60_006_417, 60_010_510})
+    @ExpectedFailure("no other member has confirmed the list yet")
+    void groupResumesAfterEachMemberHasChangedItsDisk(long seed) {
+        assertThat(Simulation.runSeed(seed, null).failure()).isNull();
     }
 }
