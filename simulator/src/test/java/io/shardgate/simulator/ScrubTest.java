@@ -9,11 +9,13 @@ import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.SimulatedMetrics;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.storage.shard.StoreLineage;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,6 +119,54 @@ class ScrubTest {
     }
 
     @Test
+    void quarantineOfANodeHasDifferentContentOnlyDuringADispute() {
+        assertThat(StoreLineage.createNodeReason(primary.getImage()::readStateFile, "damage"))
+                .isEqualTo("damage");
+
+        StorageHost correctHost = copyAlteredStore();
+
+        assertThat(StoreLineage.createNodeReason(correctHost.getImage()::readStateFile, "damage"))
+                .startsWith(Quarantine.DIFFERENT_CONTENT);
+    }
+
+    @Test
+    void confirmedCopyOutvotesAnAlteredStore() {
+        damage.damageShard(follower, 0);
+        scenario.runForMillis(30_000);
+
+        primary.alterStore(findStoreId(primary, 0), 0);
+
+        damage.waitForProblem("on " + primary + " can hold writes that no other copy has");
+    }
+
+    @Test
+    void replacedDirectoryWithADisputedStoreMustBeKept() {
+        StorageHost correctHost = copyAlteredStore();
+        DiskImage correctImage = correctHost.getImage();
+        rebuildMember(correctHost);
+
+        correctHost.replaceImage(correctImage);
+        correctHost.startProcess();
+        scenario.runForMillis(1_000);
+
+        assertThat(scenario.fetchGroup(0).problem())
+                .contains("was replaced by", "archive the directory")
+                .doesNotContain("empty the directory");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildCopiesTheStoreOfTheOtherFollower(boolean isAsyncFollower) {
+        StorageHost target = isAsyncFollower ? follower : scenario.getSyncFollower(0);
+        scenario.runUntilSent(hasType(ControlEntry.ScrubEnd.class));
+        primary.alterStore(findStoreId(primary, 0), 0);
+
+        rebuildMember(target);
+
+        assertThat(target.getImage().listAlteredStores()).isEmpty();
+    }
+
+    @Test
     void writesAreAppliedDuringAScrubAndItsDigestsAreEqual() {
         scenario.runUntilSent(hasType(ControlEntry.ScrubBegin.class));
         List<Envelope> ends = scenario.recordMessages(hasType(ControlEntry.ScrubEnd.class));
@@ -180,6 +230,12 @@ class ScrubTest {
         follower.startProcess();
         scenario.runForMillis(30_000);
         return primary;
+    }
+
+    private void rebuildMember(StorageHost host) {
+        host.replaceImage(new DiskImage());
+        host.startProcess();
+        scenario.runUntil(host::isVerified);
     }
 
     private long countEvents(String name) {
