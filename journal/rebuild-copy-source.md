@@ -8,4 +8,4 @@
 
 **Fix.** It asks the other follower first. It still falls back to the primary, so each copy logs its source, and the runbook checks that line.
 
-**Test.** `ScrubTest.rebuildCopiesTheStoreOfTheOtherFollower`.
+**Test.** `ScrubTest.rebuildCopiesTheStoreOfTheOtherFollower`. It also passes without the fix; only a run with real processes showed the difference.

@@ -77,6 +77,20 @@ class MoveLivenessTest {
     }
 
     @Test
+    @ExpectedFailure("the phase of a move that only the primary can send")
+    void primarySendsTheCopyIfTheTargetReachesNeitherFollower() {
+        scenario.submitDeposit();
+        List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
+        List<StorageHost> targets = scenario.cluster.getGroupHosts(1);
+        scenario.network.cutLinks((first, second) -> (followers.contains(first) && targets.contains(second))
+                || (followers.contains(second) && targets.contains(first)));
+
+        assertThat(scenario.awaitMove(scenario.startMove(0, 1)).phase())
+                .as("the phase of a move that only the primary can send")
+                .isEqualTo(Phase.COMPLETED);
+    }
+
+    @Test
     @ExpectedFailure("the phase of a move to a degraded group")
     void moveAbortsIfATargetMemberDiesDuringTheCatchUp() {
         StorageHost follower = scenario.getAsyncFollower(1);

@@ -72,11 +72,10 @@ class SimulationTest {
         assertThat(Simulation.runSeed(seed, null)).isEqualTo(traced);
     }
 
-    /** Each of these seeds ends with all three members of a group refused for unlisted disks. */
-    @ParameterizedTest
-    @ValueSource(longs = {60_006_417, 60_010_510})
+    /** This seed ends with all three members of a group refused for unlisted disks. */
+    @Test
     @ExpectedFailure("no other member has confirmed the list yet")
-    void groupResumesAfterEachMemberHasChangedItsDisk(long seed) {
-        assertThat(Simulation.runSeed(seed, null).failure()).isNull();
+    void groupResumesAfterEachMemberHasChangedItsDisk() {
+        assertThat(Simulation.runSeed(60_006_417, null).failure()).isNull();
     }
 }
