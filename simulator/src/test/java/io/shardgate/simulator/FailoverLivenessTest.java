@@ -145,6 +145,41 @@ class FailoverLivenessTest {
     }
 
     @Test
+    @ExpectedFailure("a serving member")
+    void appointeeWithSlowSyncsIsReplacedBesideARestartedFollower() {
+        for (int index = 0; index < 2; index++) {
+            StorageHost restarted = scenario.getPrimary(0);
+            StorageHost slowFollower = index == 0 ? scenario.getSyncFollower(0) : scenario.getAsyncFollower(0);
+            slowFollower.injectLag(0, 0, 20 * SECOND);
+            scenario.submitDeposit();
+            scenario.runForMillis(4_000);
+
+            restarted.killProcess();
+            restarted.startProcess();
+            scenario.runForMillis(5_000);
+
+            assertThat(List.of(primary, syncFollower, asyncFollower))
+                    .as("a serving member")
+                    .anyMatch(member -> member.getStatus().isServing());
+            slowFollower.injectLag(0, 0, 0);
+            scenario.runForMillis(25_000);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("a resignation")
+    void coordinatorStaysElectedIfNoOtherReachesMoreStorageNodes() {
+        Host elected = scenario.getElectedCoordinator();
+        List<Host> coordinators = List.copyOf(scenario.cluster.getCoordinators());
+        List<Host> members = List.of(primary, syncFollower, asyncFollower);
+        scenario.network.cutLinks((sender, receiver) -> members.contains(sender)
+                && coordinators.contains(receiver)
+                && members.indexOf(sender) != coordinators.indexOf(receiver));
+
+        assertStaysElected(elected);
+    }
+
+    @Test
     void coordinatorThatNoStorageNodeReachesResigns() {
         scenario.submitDeposit();
         cutFromStorageNodes(scenario.getElectedCoordinator());
@@ -159,10 +194,7 @@ class FailoverLivenessTest {
         Host elected = scenario.getElectedCoordinator();
         scenario.network.cutLinks((sender, receiver) -> sender.equals(asyncFollower) && receiver.equals(elected));
 
-        assertThat(scenario.context
-                        .scheduler()
-                        .runUntil(() -> !scenario.cluster.getMetadata().isLeader(elected.getProcess()), 20 * SECOND))
-                .isFalse();
+        assertStaysElected(elected);
     }
 
     @Test
@@ -198,6 +230,14 @@ class FailoverLivenessTest {
         scenario.runForMillis(1_000);
 
         scenario.checkRecovery();
+    }
+
+    private void assertStaysElected(Host elected) {
+        assertThat(scenario.context
+                        .scheduler()
+                        .runUntil(() -> !scenario.cluster.getMetadata().isLeader(elected.getProcess()), 20 * SECOND))
+                .as("a resignation")
+                .isFalse();
     }
 
     private void excludeAsyncFollower() {
