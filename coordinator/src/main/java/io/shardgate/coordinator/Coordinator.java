@@ -67,7 +67,7 @@ public final class Coordinator implements StateMachine {
                 resignIfIsolated(report.faults());
             } else if (message instanceof StallReport report
                     && report.isUnanswered()
-                    && elected.getIsolationDetector().recordUnansweredNode(report.nodeId())) {
+                    && elected.getIsolationDetector().recordUnansweredNode(sender, report.nodeId())) {
                 LOGGER.info(
                         "coordinator {} resigns: most storage nodes reach only other coordinators", settings.nodeId());
                 store.resignElection();

@@ -145,7 +145,6 @@ class FailoverLivenessTest {
     }
 
     @Test
-    @ExpectedFailure("a serving member")
     void appointeeWithSlowSyncsIsReplacedBesideARestartedFollower() {
         for (int index = 0; index < 2; index++) {
             StorageHost restarted = scenario.getPrimary(0);
@@ -167,7 +166,6 @@ class FailoverLivenessTest {
     }
 
     @Test
-    @ExpectedFailure("a resignation")
     void coordinatorStaysElectedIfNoOtherReachesMoreStorageNodes() {
         Host elected = scenario.getElectedCoordinator();
         List<Host> coordinators = List.copyOf(scenario.cluster.getCoordinators());

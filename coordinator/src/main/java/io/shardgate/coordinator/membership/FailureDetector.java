@@ -110,23 +110,36 @@ final class FailureDetector {
             return null;
         }
         Failure failure = findFollowerEvidence(followers, false);
+        boolean isStalled = primary.getHeartbeat().commitStallMillis() >= context.settings.commitStallMillis();
         if (!followers.stream().allMatch(Node::isVerified)) {
-            // A stall may be the wait for a verification. Silence prevents that, but a successor can verify the
-            // follower.
+            // A stall may be the wait for a verification. The primary's silence or its own slow sync prevents that,
+            // but a successor can verify the follower.
+            if (failure == null && isStalled && isOnlyPrimarySyncing(followers, primary)) {
+                failure = Failure.STALLED;
+            }
             return failure != null && AppointmentRule.canAppointOtherThan(group, primaryId) ? failure : null;
         }
-        boolean isStalled = primary.getHeartbeat().commitStallMillis() >= context.settings.commitStallMillis()
-                && !followers.stream().allMatch(follower -> isSyncingNextCommit(follower, primary));
-        return failure == null && isStalled ? Failure.STALLED : failure;
+        // A stall that both followers' disks cause would continue under any primary.
+        boolean areFollowersSyncing = followers.stream().allMatch(follower -> isSyncingNextCommit(follower, primary));
+        return failure == null && isStalled && !areFollowersSyncing ? Failure.STALLED : failure;
     }
 
-    /** A stall that both followers' disks cause would continue under any primary. */
-    private static boolean isSyncingNextCommit(Node follower, Node primary) {
+    private static boolean isOnlyPrimarySyncing(List<Node> followers, Node primary) {
+        long neededIndex = getNextCommitIndex(primary);
+        return isSyncingNextCommit(primary, primary)
+                && followers.stream().allMatch(node -> node.getHeartbeat().durableIndex() >= neededIndex);
+    }
+
+    private static boolean isSyncingNextCommit(Node member, Node primary) {
+        long neededIndex = getNextCommitIndex(primary);
+        return member.getHeartbeat().lastIndex() >= neededIndex
+                && member.getHeartbeat().durableIndex() < neededIndex;
+    }
+
+    private static long getNextCommitIndex(Node primary) {
         // The first commit of a term needs the entry that begins it, which ends the log.
         Heartbeat status = primary.getHeartbeat();
-        long neededIndex = status.isServing() ? status.commitIndex() + 1 : status.lastIndex();
-        return follower.getHeartbeat().lastIndex() >= neededIndex
-                && follower.getHeartbeat().durableIndex() < neededIndex;
+        return status.isServing() ? status.commitIndex() + 1 : status.lastIndex();
     }
 
     /** Returns the weakest evidence among {@code followers}, or null if one of them receives from the primary. */
