@@ -78,4 +78,10 @@ class SimulationTest {
     void groupResumesAfterEachMemberHasChangedItsDisk() {
         assertThat(Simulation.runSeed(60_006_417, null).failure()).isNull();
     }
+
+    @Test
+    @ExpectedFailure("has alteredStores=[], another member has")
+    void storesConvergeAfterAnAlteredStoreAndDamageOnTwoMembers() {
+        assertThat(Simulation.runSeed(61_001_370, null).failure()).isNull();
+    }
 }

@@ -15,6 +15,7 @@ public final class ReplySizeEstimator {
     private static final int MAX_HASHED_STEP_COUNT = 4;
     private static final int MAX_HASHED_KEY_BYTES = 96;
     private static final int SMOOTHING_DIVISOR = 8;
+    private static final int MAX_CACHED_ARGUMENT_COUNT = 16;
 
     private final int[] averageBytesByShape = new int[1 << SHAPE_BITS];
 
@@ -24,6 +25,10 @@ public final class ReplySizeEstimator {
     /** The last result is cached, because each layer of a router asks in turn. */
     @SuppressWarnings("ReferenceEquality")
     public int getShape(DataCommand command) {
+        if (command.isWrite() || command.arguments().length > MAX_CACHED_ARGUMENT_COUNT) {
+            // Each event loop would retain a large command outside every memory budget.
+            return computeShape(command);
+        }
         if (command != lastCommand) {
             lastCommand = command;
             lastShape = computeShape(command);
