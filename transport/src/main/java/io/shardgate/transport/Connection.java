@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A large message is written a few fragments in each iteration. Later small messages overtake a large request or reply,
  * which is decoded on a worker thread. All other messages keep their order.
  */
+@ChannelHandler.Sharable // It is in one pipeline at a time, but reconnectWithJdkTls moves it to a second one.
 final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     static final int HIGH_WATER_MARK_BYTES = 2 << 20;
 
@@ -84,6 +86,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private boolean hasHeldRequests;
     private boolean isReadPaused;
     private boolean isClosed;
+    private boolean requiresJdkTls;
 
     /** The calls of {@link #pollSilence} since the first send that no received byte has followed, or -1 without one. */
     private int silentPollCount;
@@ -391,8 +394,30 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         } else if (reason.getCause() instanceof CertificateException refusal) {
             // With BoringSSL, only the cause says why the certificate was refused.
             reason = new SSLHandshakeException(refusal.getMessage(), refusal);
+        } else if (reason instanceof SSLHandshakeException && reconnectWithJdkTls(context)) {
+            return;
         }
         closeConnection(reason);
+    }
+
+    /**
+     * BoringSSL's client offers no P-521 or Ed25519 signature, and Netty cannot enable them. A dialed connection therefore repeats
+     * a failed negotiation once, on a new socket, and keeps its unsent messages. Returns whether it does.
+     */
+    private boolean reconnectWithJdkTls(ChannelHandlerContext context) {
+        if (outboundPeer == null || role != null || isClosed || requiresJdkTls) {
+            return false;
+        }
+        requiresJdkTls = true;
+        requireNonNull(handshakeTimeout).cancel(false);
+        channel = null;
+        var _ = context.pipeline().remove(this).close();
+        outboundPeer.resolveAndConnect(this);
+        return true;
+    }
+
+    boolean requiresJdkTls() {
+        return requiresJdkTls;
     }
 
     /** Drops the unsent messages. The state machine is notified in a later event, never from this call. */

@@ -84,7 +84,7 @@ final class OutboundPeer implements Peer {
         return connection == null || connection.isWritable();
     }
 
-    private void resolveAndConnect(Connection attempt) {
+    void resolveAndConnect(Connection attempt) {
         HostPort hostPort;
         try {
             hostPort = HostPort.parseAddress(target.address());
@@ -127,7 +127,9 @@ final class OutboundPeer implements Peer {
                                 new ClientHandshake(
                                         role, role.selectSecret(security), environment.refreshIdentity(), target));
                         if (security.tls() != null) {
-                            security.tls().addClientHandler(channel, hostPort.host(), hostPort.port());
+                            security.tls()
+                                    .addClientHandler(
+                                            channel, hostPort.host(), hostPort.port(), attempt.requiresJdkTls());
                         }
                     }
                 })

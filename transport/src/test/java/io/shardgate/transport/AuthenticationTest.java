@@ -9,7 +9,6 @@ import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.message.AdminMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.Message;
-import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.SecuritySettings;
 import io.shardgate.transport.security.TlsContext;
@@ -57,10 +56,10 @@ class AuthenticationTest {
         }
     }
 
-    @Test
-    @ExpectedFailure("connection to the P-521 server")
-    void processWithAP256KeyConnectsToOneWithAP521Key() throws Exception {
-        TlsSettings serverTls = TestCertificates.createSettings(directory, "127.0.0.1", "EC -groupname secp521r1");
+    @ParameterizedTest
+    @ValueSource(strings = {"Ed25519", "EC -groupname secp521r1"})
+    void processWithAP256KeyConnectsToOneWithAnotherKeyType(String keyAlgorithm) throws Exception {
+        TlsSettings serverTls = TestCertificates.createSettings(directory, "127.0.0.1", keyAlgorithm);
         TlsSettings clientTls = TestCertificates.createSettings(directory, "127.0.0.1", "EC -groupname secp256r1");
         try (TestNode server = new TestNode(createSecurity(null, "cluster", serverTls));
                 TestNode client = new TestNode(createSecurity(
@@ -69,7 +68,7 @@ class AuthenticationTest {
                         new TlsSettings(clientTls.certificateFile(), clientTls.keyFile(), serverTls.caFile())))) {
             client.sendMessage(server.startEchoServer(), createRequest(1, 1));
             assertThat(client.messages.poll(5, TimeUnit.SECONDS))
-                    .as("connection to the P-521 server")
+                    .as("connection to the server with keyAlgorithm=%s", keyAlgorithm)
                     .isNotNull();
         }
     }

@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class TlsContext {
     private final TlsSettings settings;
     private final SslContext clientContext;
+    private final SslContext jdkClientContext;
     private final @Nullable SslContext serverContext;
 
     public TlsContext(TlsSettings settings) {
         this.settings = settings;
+        jdkClientContext = buildClientContext(SslProvider.JDK);
         if (settings.certificateFile() == null || settings.keyFile() == null) {
-            clientContext = buildClientContext(SslProvider.JDK);
+            clientContext = jdkClientContext;
             serverContext = null;
         } else {
             List<X509Certificate> chain = PemFiles.readCertificates(settings.certificateFile());
@@ -79,14 +81,16 @@ public final class TlsContext {
 
     /** Returns the trust settings for JDK clients, such as {@code java.net.http.HttpClient}. */
     public SSLContext getJdkClientContext() {
-        return ((JdkSslContext) buildClientContext(SslProvider.JDK)).context();
+        return ((JdkSslContext) jdkClientContext).context();
     }
 
     public void addServerHandler(Channel channel) {
         channel.pipeline().addFirst(getServerContext().newHandler(channel.alloc()));
     }
 
-    public void addClientHandler(Channel channel, String host, int port) {
-        channel.pipeline().addFirst(clientContext.newHandler(channel.alloc(), host, port));
+    /** Only the JDK's provider connects to a server with a P-521 or Ed25519 key. Both providers verify the same. */
+    public void addClientHandler(Channel channel, String host, int port, boolean requiresJdkProvider) {
+        SslContext context = requiresJdkProvider ? jdkClientContext : clientContext;
+        channel.pipeline().addFirst(context.newHandler(channel.alloc(), host, port));
     }
 }
