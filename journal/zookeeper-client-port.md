@@ -9,8 +9,8 @@
 **Fix.** With a cluster secret, that provider is off. An unauthenticated client could still hold sessions and buffers of 1 MB, and only the coordinator's own
 process uses the port, so the port is now bound to a loopback address.
 
-**What remains.** A process on the coordinator's own host can occupy the 60 connections that ZooKeeper allows from one address, and so keep
-the coordinator from reconnecting. ZooKeeper's connection factories have no
-hook between the accept and the first packet that works with TLS.
+A process on the coordinator's own host could still occupy the 60 connections that ZooKeeper allows from one address, and so keep
+the coordinator from reconnecting. ZooKeeper's connection factories have no hook between the accept and the first packet, so `UnauthenticatedClients` polls them, and closes
+all but the eight newest. A local process that opens over 1,000 connections a second can still make an attempt fail.
 
-**Tests.** `UnauthenticatedPeerTest.refusesDigestCredentials` and `clientPortIsNotBoundToTheWildcardAddress`.
+**Tests.** `UnauthenticatedPeerTest.refusesDigestCredentials`, `idleLocalConnectionsDoNotBlockTheClientPort` and `clientPortIsNotBoundToTheWildcardAddress`.

@@ -3,15 +3,19 @@ package io.shardgate.coordinator.zookeeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.util.List;
 import java.util.function.Consumer;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ServerCnxn;
+import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ZooKeeper peer that keeps its database and its epochs in a {@link DurableSnapshotLog}, and limits its {@link
@@ -23,6 +27,7 @@ final class DurablePeer extends QuorumPeer {
 
     private final DurableSnapshotLog files;
     private final Consumer<DurablePeer> startListener;
+    private Iterable<ServerCnxn> clientConnections = List.of();
 
     DurablePeer(DurableSnapshotLog files, Consumer<DurablePeer> startListener) throws SaslException {
         this.files = files;
@@ -31,6 +36,30 @@ final class DurablePeer extends QuorumPeer {
 
     DataTree getTree() {
         return getZkDb().getDataTree();
+    }
+
+    /** Returns a live view. */
+    Iterable<ServerCnxn> getClientConnections() {
+        return clientConnections;
+    }
+
+    @Override
+    public void setCnxnFactory(@Nullable ServerCnxnFactory factory) {
+        super.setCnxnFactory(factory);
+        recordClientConnections(factory);
+    }
+
+    @Override
+    public void setSecureCnxnFactory(@Nullable ServerCnxnFactory factory) {
+        super.setSecureCnxnFactory(factory);
+        recordClientConnections(factory);
+    }
+
+    /** Exactly one of the two factories exists. */
+    private void recordClientConnections(@Nullable ServerCnxnFactory factory) {
+        if (factory != null) {
+            clientConnections = factory.getConnections();
+        }
     }
 
     @Override

@@ -44,6 +44,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private final Path directory;
     private final DurableSnapshotLog files;
     private final DurablePeer peer;
+    private final UnauthenticatedClients unauthenticatedClients;
 
     EmbeddedZooKeeper(ZooKeeperSettings settings, Ensemble ensemble, DurableProgress progress) throws IOException {
         this.settings = settings;
@@ -60,6 +61,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
                             + e.getCause(),
                     e.getCause());
         }
+        unauthenticatedClients =
+                new UnauthenticatedClients(peer.getClientConnections(), settings.clusterSecret() != null);
     }
 
     MemberHistory readHistory() {
@@ -73,6 +76,7 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     /** Disconnects from the clients and the other members at once, and then waits for the disk. */
     @Override
     public void close() {
+        unauthenticatedClients.close();
         Leader leader = peer.leader;
         // ZooKeeper's shutdown waits for its log before it leaves the election and releases its followers.
         Thread shutdown =

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class UnauthenticatedSockets {
     private static final Logger LOGGER = LoggerFactory.getLogger(UnauthenticatedSockets.class);
     static final int MAX_SOCKET_COUNT = 128;
-    private static final long TIMEOUT_SECONDS = 5;
+    static final long TIMEOUT_SECONDS = 5;
 
     private final ConnectionLimit<Socket> limit = new ConnectionLimit<>(MAX_SOCKET_COUNT);
 

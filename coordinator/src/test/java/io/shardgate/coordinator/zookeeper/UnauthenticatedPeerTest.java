@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.Ports;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -125,7 +124,6 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
     }
 
     @Test
-    @ExpectedFailure("session beside idle local connections")
     void idleLocalConnectionsDoNotBlockTheClientPort() throws IOException {
         startMember(0, 1, SECRET, null);
         awaitElected(1);
