@@ -27,7 +27,6 @@ class JavaClientOverloadTest {
     private static final int LOGIN_BYTES = 300_000;
 
     @Test
-    @ExpectedFailure("estimate of the small read")
     void smallFieldIsNotQueuedWithALargeFieldOfItsKey() {
         ReplySizeEstimator estimator = new ReplySizeEstimator();
         estimator.recordReply(getFieldShape(estimator, "saveGame"), LOGIN_BYTES);
@@ -37,7 +36,6 @@ class JavaClientOverloadTest {
     }
 
     @Test
-    @ExpectedFailure("login on the healthy group")
     void unavailableGroupDoesNotDelayOtherLogins() {
         try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 2);
                 ShardgateClient client = ShardgateClient.connectToCluster(

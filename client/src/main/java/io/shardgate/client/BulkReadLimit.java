@@ -23,6 +23,11 @@ final class BulkReadLimit {
     private final RecentBytes bytesInFlight = new RecentBytes(AdmissionLimits.MAX_BURST_NANOS);
     private long limitBytes = AdmissionLimits.CONNECTION_WINDOW_BYTES;
     private long baseLatencyNanos = Long.MAX_VALUE;
+
+    /** The throughput of the last round that reached the limit, multiplied by {@link #baseLatencyNanos}. */
+    private long bandwidthDelayBytes;
+
+    private long roundAnsweredBytes;
     private long roundStartNanos;
     private long roundLatencyNanos = Long.MAX_VALUE;
     private boolean wasLimitReached;
@@ -39,8 +44,9 @@ final class BulkReadLimit {
         return hasCapacity;
     }
 
-    boolean isIdle(long nowNanos) {
-        return bytesInFlight.getBytes(nowNanos) == 0;
+    /** Returns whether the reads in flight leave the bottleneck idle for part of the time. */
+    boolean hasSpareCapacity(long nowNanos) {
+        return bytesInFlight.getBytes(nowNanos) <= bandwidthDelayBytes * 7 / 8;
     }
 
     void recordSend(int expectedBytes, long nowNanos) {
@@ -50,11 +56,17 @@ final class BulkReadLimit {
     /** The latency of an error says nothing about the queue, so it counts only if {@code isAnswered}. */
     void recordCompletion(int expectedBytes, long sendNanos, boolean isAnswered, long nowNanos) {
         bytesInFlight.removeBytes(expectedBytes, sendNanos);
+        roundAnsweredBytes += isAnswered ? expectedBytes : 0;
         // A read of an earlier round does not show the effect of the current limit.
         if (isAnswered && sendNanos - roundStartNanos >= 0) {
             roundLatencyNanos = Math.min(roundLatencyNanos, nowNanos - sendNanos);
             if (nowNanos - roundStartNanos >= roundLatencyNanos + MIN_ROUND_NANOS) {
                 adjustLimit();
+                if (wasLimitReached) {
+                    bandwidthDelayBytes =
+                            (long) ((double) roundAnsweredBytes * baseLatencyNanos / (nowNanos - roundStartNanos));
+                }
+                roundAnsweredBytes = 0;
                 roundStartNanos = nowNanos;
                 roundLatencyNanos = Long.MAX_VALUE;
                 wasLimitReached = false;

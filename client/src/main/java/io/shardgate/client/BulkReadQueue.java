@@ -24,7 +24,7 @@ final class BulkReadQueue {
     /** The backlog gets one send in this many, because a caller that replaces each completed read leaves no other capacity. */
     private static final int SENDS_PER_BACKLOG_TURN = 8;
 
-    private static final Comparator<Call<?>> DEADLINE_ORDER =
+    static final Comparator<Call<?>> DEADLINE_ORDER =
             (first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos);
 
     private final long callTimeoutNanos;
@@ -59,10 +59,10 @@ final class BulkReadQueue {
         return size == 0;
     }
 
-    /** Beside new reads, the backlog uses only an idle window, because a full one would double their latency. */
-    boolean hasDueRead(boolean isWindowIdle, long nowNanos) {
+    /** Beside new reads, the backlog uses only spare capacity, because a full window would double their latency. */
+    boolean hasDueRead(boolean hasSpareCapacity, long nowNanos) {
         return !newReads.isEmpty()
-                || (!backlog.isEmpty() && (isWindowIdle || nowNanos - lastArrivalNanos > MAX_NEW_READ_WAIT_NANOS));
+                || (!backlog.isEmpty() && (hasSpareCapacity || nowNanos - lastArrivalNanos > MAX_NEW_READ_WAIT_NANOS));
     }
 
     void addRead(Call<?> call, long nowNanos) {

@@ -90,6 +90,11 @@ final class Call<T extends @Nullable Object> {
         return command.data.isWrite();
     }
 
+    /** Returns whether the answering node must first confirm its term. */
+    boolean isFreshRead() {
+        return command.isFresh || sequence == NO_SEQUENCE;
+    }
+
     DataCommand getCommand() {
         return command.data;
     }

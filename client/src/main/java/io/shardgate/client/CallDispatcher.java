@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class CallDispatcher {
     private static final long TIMER_INTERVAL_MILLIS = 50;
     private static final int MAX_BATCH_BYTES = 32 << 10;
+
+    /** The expected replies of one timer interval's probes, which keeps those in flight within a connection's window. */
+    private static final long MAX_PROBE_BYTES = AdmissionLimits.BULK_WINDOW_BYTES;
+
     private static final String CLOSED_ERROR = ShardgateException.CLOSED + " the client is closed";
     private static final String BULK_READ_ERROR =
             RetryPolicy.TRYAGAIN + " the client has more reads of large values than it and the cluster can complete";
@@ -62,6 +66,7 @@ final class CallDispatcher {
     private final ReplySizeEstimator replySizes = new ReplySizeEstimator();
     private final BulkReadLimit bulkLimit = new BulkReadLimit(System.nanoTime());
     private final BulkReadQueue bulkReads;
+    private final RefusedShardQueue refusedShardReads;
     private final AtomicBoolean isSendScheduled = new AtomicBoolean();
     private final AtomicBoolean isTimerStarted = new AtomicBoolean();
     private final Runnable sendTask = this::runSendTask;
@@ -99,12 +104,11 @@ final class CallDispatcher {
         long timeoutNanos = settings.getCallTimeout().toNanos();
         // A read that was sent at the very end of its timeout would use capacity, and still fail.
         long maxWaitNanos = timeoutNanos - timeoutNanos / 16;
-        bulkReads = new BulkReadQueue(
-                timeoutNanos,
-                settings.isRefusalRetried()
-                        ? maxWaitNanos
-                        : Math.min(maxWaitNanos, AdmissionLimits.MAX_QUEUE_WAIT_NANOS),
-                settings.getMaxInFlightCount());
+        if (!settings.isRefusalRetried()) {
+            maxWaitNanos = Math.min(maxWaitNanos, AdmissionLimits.MAX_QUEUE_WAIT_NANOS);
+        }
+        bulkReads = new BulkReadQueue(timeoutNanos, maxWaitNanos, settings.getMaxInFlightCount());
+        refusedShardReads = new RefusedShardQueue(timeoutNanos - maxWaitNanos, settings.getMaxInFlightCount());
         List<InetSocketAddress> routers = new ArrayList<>(settings.getRouters());
         Collections.shuffle(routers);
         unusedRouters = new ArrayDeque<>(routers);
@@ -124,7 +128,7 @@ final class CallDispatcher {
 
     /** These have a limit of their own, so that a burst of logins cannot make a purchase fail. Callable from any thread. */
     int getWaitingBulkReadCount() {
-        return Math.min(bulkReads.getSize(), settings.getMaxInFlightCount());
+        return Math.min(bulkReads.getSize(), settings.getMaxInFlightCount()) + refusedShardReads.getSize();
     }
 
     void submitCall(Call<?> call) {
@@ -185,8 +189,8 @@ final class CallDispatcher {
         }
     }
 
-    /** Records the end of an attempt, with {@code replyBytes} 0 for an error. */
-    void recordAttemptEnd(Call<?> call, int replyBytes) {
+    /** Records the end of an attempt, with {@code replyBytes} 0 for an error. {@code refusalText} is a router's retryable error. */
+    void recordAttemptEnd(Call<?> call, int replyBytes, @Nullable String refusalText) {
         if (replyBytes > 0) {
             retryBudget.recordAnswer();
             if (!call.isWrite()) {
@@ -194,8 +198,14 @@ final class CallDispatcher {
             }
         }
         if (call.bulkBytes > 0) {
-            bulkLimit.recordCompletion(call.bulkBytes, call.bulkSendNanos, replyBytes > 0, System.nanoTime());
+            long nowNanos = System.nanoTime();
+            bulkLimit.recordCompletion(call.bulkBytes, call.bulkSendNanos, replyBytes > 0, nowNanos);
             call.bulkBytes = 0;
+            if (replyBytes > 0) {
+                refusedShardReads.recordAnswer(call, read -> bulkReads.addRead(read, nowNanos));
+            } else if (refusalText != null && nowNanos - call.bulkSendNanos >= AdmissionLimits.MAX_BURST_NANOS / 2) {
+                refusedShardReads.recordRefusal(call, refusalText);
+            }
         }
     }
 
@@ -208,7 +218,7 @@ final class CallDispatcher {
             }
             undecodedCalls.remove(call);
             runOnEventLoop(() -> {
-                recordAttemptEnd(call, replyBytes);
+                recordAttemptEnd(call, replyBytes, null);
                 sendCalls();
             });
         };
@@ -228,6 +238,7 @@ final class CallDispatcher {
             connections.forEach(connection -> connection.failOverdueCalls(nowNanos, reason));
             delayedRetries.iterator().forEachRemaining(retry -> retry.call.failIfOverdue(nowNanos, reason));
             bulkReads.visitReads(call -> call.failIfOverdue(nowNanos, reason));
+            refusedShardReads.visitReads(call -> call.failIfOverdue(nowNanos, reason));
             submittedCalls.removeIf(call -> call.failIfOverdue(nowNanos, reason));
         }
     }
@@ -262,6 +273,7 @@ final class CallDispatcher {
             retry.call.failCall(CLOSED_ERROR);
         }
         bulkReads.visitReads(call -> call.failCall(CLOSED_ERROR));
+        refusedShardReads.visitReads(call -> call.failCall(CLOSED_ERROR));
         failSubmittedCalls();
     }
 
@@ -347,17 +359,36 @@ final class CallDispatcher {
     private void sendBulkReads(long nowNanos) {
         bulkReads.removeExpired(
                 nowNanos, call -> call.failCall(canSendCall() ? BULK_READ_ERROR : formatUnavailableError()));
-        while (bulkReads.hasDueRead(bulkLimit.isIdle(nowNanos), nowNanos)
+        while (bulkReads.hasDueRead(bulkLimit.hasSpareCapacity(nowNanos), nowNanos)
                 && canSendCall()
                 && bulkLimit.checkCapacity(nowNanos)) {
             Call<?> call = bulkReads.removeNext(nowNanos);
-            RouterConnection connection = Objects.requireNonNull(selectConnectionForCall(call));
-            call.bulkBytes = replySizes.estimateBytes(call.shape);
-            call.bulkSendNanos = nowNanos;
-            bulkLimit.recordSend(call.bulkBytes, nowNanos);
-            connection.writeCall(call);
-            connection.flushOutput();
+            if (!refusedShardReads.offerRead(call)) {
+                sendBulkRead(call, replySizes.estimateBytes(call.shape), nowNanos);
+            }
         }
+    }
+
+    /** A probe is probably refused again, so it counts as one byte in {@link #bulkLimit}. */
+    private void sendProbes(long nowNanos) {
+        refusedShardReads.failExpiredReads(nowNanos);
+        for (long probeBytes = 0; probeBytes < MAX_PROBE_BYTES && canSendCall(); ) {
+            Call<?> call = refusedShardReads.pollProbe(nowNanos);
+            if (call == null) {
+                return;
+            }
+            probeBytes += replySizes.estimateBytes(call.shape);
+            sendBulkRead(call, 1, nowNanos);
+        }
+    }
+
+    private void sendBulkRead(Call<?> call, int countedBytes, long nowNanos) {
+        RouterConnection connection = Objects.requireNonNull(selectConnectionForCall(call));
+        call.bulkBytes = countedBytes;
+        call.bulkSendNanos = nowNanos;
+        bulkLimit.recordSend(countedBytes, nowNanos);
+        connection.writeCall(call);
+        connection.flushOutput();
     }
 
     private boolean canSendCall() {
@@ -409,6 +440,7 @@ final class CallDispatcher {
             openConnections();
         }
         sendCalls();
+        sendProbes(nowNanos);
         failUnsentCalls(nowNanos);
     }
 

@@ -155,7 +155,8 @@ final class RouterConnection extends RespConnection {
         String errorText = reply.isError() ? reply.readError() : null;
         recordReply(errorText);
         freeCallId((int) callId);
-        dispatcher.recordAttemptEnd(call, errorText == null ? reply.getRemainingBytes() : 0);
+        dispatcher.recordAttemptEnd(
+                call, errorText == null ? reply.getRemainingBytes() : 0, wasLastCallRefused ? errorText : null);
         if (call.isFinished) {
             return;
         }
@@ -219,7 +220,7 @@ final class RouterConnection extends RespConnection {
                 continue;
             }
             freeCallId(callId);
-            dispatcher.recordAttemptEnd(call, 0);
+            dispatcher.recordAttemptEnd(call, 0, null);
             if (!call.isFinished) {
                 dispatcher.handleCallError(
                         call, RetryPolicy.DISCONNECTED + " before the reply: " + errorText, NO_SEQUENCE);

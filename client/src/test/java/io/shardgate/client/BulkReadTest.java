@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -79,15 +78,12 @@ class BulkReadTest {
         assertThat(runLoad(1_200, 2_000)).isGreaterThan(1_900);
     }
 
-    /** This is an expected failure. The client builds alone on Java 17, so it cannot use the annotation of the module testing. */
     @Test
     void backlogUsesTheSpareCapacityAfterABurst() {
         runLoad(600, 2_000);
         runLoad(3_500, 3_000);
 
-        int completedCount = runLoad(600, 2_000);
-        assertThatThrownBy(() -> assertThat(completedCount).isGreaterThan(1_900), "the known issue in README.md")
-                .isInstanceOf(AssertionError.class);
+        assertThat(runLoad(600, 2_000)).isGreaterThan(1_900);
     }
 
     /** Returns the number of completed logins. */
@@ -105,7 +101,7 @@ class BulkReadTest {
                 completeLogin(replies.remove().call(), runStartNanos);
             }
             queue.removeExpired(nowNanos, call -> failureCount++);
-            while (queue.hasDueRead(limit.isIdle(nowNanos), nowNanos) && limit.checkCapacity(nowNanos)) {
+            while (queue.hasDueRead(limit.hasSpareCapacity(nowNanos), nowNanos) && limit.checkCapacity(nowNanos)) {
                 serverQueue.add(queue.removeNext(nowNanos));
                 serverQueue.getLast().bulkSendNanos = nowNanos;
                 limit.recordSend(LOGIN_BYTES, nowNanos);

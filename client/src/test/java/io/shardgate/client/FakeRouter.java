@@ -130,7 +130,9 @@ final class FakeRouter implements AutoCloseable {
 
     private static void sendText(Socket socket, String text) {
         try {
-            socket.getOutputStream().write(text.getBytes(UTF_8));
+            synchronized (socket) {
+                socket.getOutputStream().write(text.getBytes(UTF_8));
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
