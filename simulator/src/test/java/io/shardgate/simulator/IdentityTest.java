@@ -25,6 +25,7 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Network;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -273,6 +274,34 @@ class IdentityTest {
                 .doesNotContain("empty");
 
         startOnImage(asyncFollower, currentImage);
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void threeFormerDisksAreToldWhichDisksHaveReplacedThem() {
+        List<StorageHost> members = List.of(primary, syncFollower, asyncFollower);
+        List<DiskImage> formerImages =
+                members.stream().map(StorageHost::getImage).toList();
+        for (StorageHost member : members) {
+            startOnImage(member, new DiskImage());
+            scenario.runUntil(member::isVerified);
+            scenario.cluster.waitUntilHealthy();
+        }
+        scenario.submitDeposit();
+        List<DiskImage> listedImages =
+                members.stream().map(StorageHost::getImage).toList();
+        List<String> expectedAdvice = members.stream()
+                .map(member ->
+                        "was replaced by diskId=" + member.getStatus().diskId() + ", so start the node on that disk")
+                .toList();
+
+        members.forEach(member -> startOnImage(member, formerImages.get(members.indexOf(member))));
+        scenario.runForMillis(5_000);
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+        assertThat(scenario.fetchGroup(0).problem()).contains(expectedAdvice).doesNotContain("empty");
+
+        members.forEach(member -> startOnImage(member, listedImages.get(members.indexOf(member))));
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
         scenario.checkRecovery();
     }
 

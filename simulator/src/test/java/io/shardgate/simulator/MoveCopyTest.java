@@ -111,8 +111,6 @@ class MoveCopyTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void rateFallsWhileTheLogSyncsOfEitherGroupAreSlow(int groupId) {
-        // Without a constant delay, the simulated disk's random outliers alone can lower the rate.
-        scenario.cluster.getGroupHosts(groupId).forEach(host -> host.injectLag(0, 0, 5 * MILLISECOND));
         submitDeposits(groupId, 200);
         Fault copyStall = targetFollowers.getLast().stallCopies();
         long moveId = scenario.startMove(0, 1);

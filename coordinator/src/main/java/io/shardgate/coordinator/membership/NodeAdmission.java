@@ -196,7 +196,7 @@ public final class NodeAdmission {
                         .getMember(heartbeat.nodeId())
                         .listVersion()
                 > diskGroup.getMembership().getMember(heartbeat.nodeId()).listVersion();
-        return diskGroup.countActivePeers(heartbeat.nodeId()) == 0 || (isAheadOfMetadata && !diskGroup.isServing())
+        return isAheadOfMetadata && !diskGroup.isServing()
                 ? "but its diskId=" + heartbeat.diskId()
                         + " is not listed, and no other member has confirmed the list yet"
                 : "but its diskId=" + heartbeat.diskId() + " was replaced by diskId=" + listedDiskId
