@@ -10,8 +10,10 @@
 hung primary under load.
 
 In a new term, that entry is the term's first. The first version missed this, as an independent model tester showed with one restart.
-That schedule now has five new terms in 30 s instead of seven, for a cause that is not traced, so its test is an expected failure.
+That schedule had two more causes. A slow member that had become the primary was replaced, although its successor needed a slow disk too. And a follower
+with a full send window had not received the next entry, because it was still syncing earlier ones. A stall is therefore ignored while any two members
+have unsynced entries up to the next commit.
 
 **Cost.** None.
 
-**Test.** `FailoverLivenessTest.slowSyncsOfBothFollowersCauseNoFailover`.
+**Test.** `FailoverLivenessTest.slowSyncsOfBothFollowersCauseNoFailover` and `slowSyncsOfTwoMembersDoNotEndEveryNewTerm`.

@@ -93,7 +93,7 @@ class StoredGroupTest {
                 0);
         GroupRoute route = group.route();
         GroupRecord migrated = group.withMembership(membership)
-                .withAppointedTerm(0, 0)
+                .withAppointedTerm(0, 0, null)
                 .withRoute(new GroupRoute(
                         0, route.term(), 0, route.primary(), route.syncFollower(), route.asyncFollower(), 0));
         contents.put(group.getKey(), StoredMetadata.encodeEntry(migrated, FormatLevels.MIN_SUPPORTED));

@@ -142,6 +142,19 @@ class CommitSetTest {
     }
 
     @Test
+    void followerThatAnswersNoFenceIsNotCountedInTheNextTerm() {
+        asyncFollower.setPaused(true);
+        scenario.runForMillis(3_000);
+        scenario.cluster.runCommand(new SwitchPrimary(0, syncFollower.getNodeId()), AdminResult.Done.class);
+        primary.killProcess();
+        scenario.cutFromCoordinators(syncFollower);
+        asyncFollower.setPaused(false);
+        scenario.runForMillis(500);
+
+        scenario.assertNotCounted(syncFollower, asyncFollower);
+    }
+
+    @Test
     void readmittedFollowerCommitsInTheSameTerm() {
         long term = primary.getStatus().term();
         excludeAsyncFollower();

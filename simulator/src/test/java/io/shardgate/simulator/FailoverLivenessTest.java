@@ -6,6 +6,7 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Ack;
@@ -21,11 +22,14 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.TimingSettings;
+import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.runtime.ScrubSettings;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults after which two members could serve, and therefore must. */
 class FailoverLivenessTest {
@@ -79,7 +83,6 @@ class FailoverLivenessTest {
     }
 
     @Test
-    @ExpectedFailure("the term after one restart")
     void slowSyncsOfTwoMembersDoNotEndEveryNewTerm() {
         scenario.submitDeposit();
         List.of(syncFollower, asyncFollower).forEach(follower -> follower.injectLag(0, 0, 3 * SECOND));
@@ -106,7 +109,6 @@ class FailoverLivenessTest {
     }
 
     @Test
-    @ExpectedFailure("Liveness")
     void cleanStopKeepsTheExclusionOfADeadFollower() {
         excludeAsyncFollower();
         primary.beginShutdown();
@@ -114,6 +116,35 @@ class FailoverLivenessTest {
 
         List.of(primary, syncFollower).forEach(Host::killProcess);
         List.of(primary, syncFollower).forEach(Host::startProcess);
+
+        scenario.submitDeposit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {Fence.class, Appoint.class, TermBegin.class})
+    void powerLossDuringASwitchoverKeepsTheExclusionOfADeadFollower(Class<?> lostType) {
+        excludeAsyncFollower();
+        for (int round = 0; round < 3; round++) {
+            Fault loss = scenario.network.dropMessages(hasType(lostType));
+            scenario.getPrimary(0).beginShutdown();
+            scenario.runUntilSent(hasType(lostType));
+            List.of(primary, syncFollower).forEach(Host::cutPower);
+            loss.endFault();
+            List.of(primary, syncFollower).forEach(Host::startProcess);
+            scenario.submitDeposit();
+        }
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(400);
+    }
+
+    /** The excluded follower reaches no coordinator, so it answers no fence. */
+    @Test
+    void termThatThePrimaryRequestsEndsTheExclusion() {
+        asyncFollower.setPaused(true);
+        scenario.runForMillis(3_000);
+        scenario.cutFromCoordinators(asyncFollower);
+        cutFromStorageNodes(syncFollower);
+        asyncFollower.setPaused(false);
 
         scenario.submitDeposit();
     }
@@ -219,9 +250,7 @@ class FailoverLivenessTest {
         scenario.submitDeposit();
     }
 
-    /** Two members cannot rule out a later member list. */
     @Test
-    @ExpectedFailure("Liveness")
     void emptyCoordinatorsRebuildAGroupThatHasLostADisk() {
         asyncFollower.replaceImage(new DiskImage());
         scenario.cluster.getMetadata().restoreContents(Map.of());

@@ -8,9 +8,11 @@ import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.ReplicationMessage.PrimaryAnnouncement;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.Network;
+import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +56,24 @@ class GroupRebuildTest {
         scenario.submitDeposit();
 
         assertThat(scenario.fetchGroup(0).problem()).contains("rebuilding");
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void twoMembersCompleteARebuildOnceBothExcludeTheBlankOne() {
+        scenario.submitDeposit();
+        Fault loss = network.dropMessages(hasType(CommitSetChange.class));
+        asyncFollower.replaceImage(new DiskImage());
+        eraseMetadata();
+        asyncFollower.startProcess();
+        scenario.runForMillis(5_000);
+        assertThat(scenario.fetchGroup(0).problem()).contains("rebuilding");
+
+        loss.endFault();
+        scenario.cluster.waitUntilHealthy();
+        primary.killProcess();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
         scenario.checkRecovery();
     }
 

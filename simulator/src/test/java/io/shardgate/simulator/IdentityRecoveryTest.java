@@ -43,6 +43,10 @@ class IdentityRecoveryTest extends RecoveryFixture {
         scenario.cluster.getMetadata().restoreContents(Map.of());
         scenario.runForMillis(4_000);
         if (isBlankMemberRunning) {
+            // A primary that keeps running would complete the rebuild without an operator.
+            StorageHost primary = scenario.getPrimary(0);
+            primary.killProcess();
+            primary.startProcess();
             follower.startProcess();
             scenario.runForMillis(2_000);
         }

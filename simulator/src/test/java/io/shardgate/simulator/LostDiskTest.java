@@ -7,9 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
-import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
-import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.topology.Membership;
@@ -71,12 +70,21 @@ class LostDiskTest extends RecoveryFixture {
         assertGroupIsStopped();
     }
 
+    /** The second term begins without the exclusion, and commits a write that both remaining disks lack. */
     @Test
     void exclusionOfAnEarlierTermDoesNotSurviveARestart() {
         excludeAsyncFollower();
-        scenario.cluster.runCommand(new SwitchPrimary(0, syncFollower.getNodeId()), AdminResult.Done.class);
-
+        DiskImage oldImage = primary.getImage().createCopy();
+        Fault lag = stopReplicationTo(syncFollower);
+        long term = primary.getStatus().term();
+        Fault commitFloorDelay = scenario.network.dropMessages(envelope ->
+                envelope.message() instanceof Heartbeat status && status.isServing() && status.term() > term);
+        asyncFollower.startProcess();
+        scenario.submitDeposit();
+        asyncFollower.killProcess();
+        primary.replaceImage(oldImage);
         restartSurvivors();
+        List.of(lag, commitFloorDelay).forEach(Fault::endFault);
 
         assertGroupIsStopped();
     }

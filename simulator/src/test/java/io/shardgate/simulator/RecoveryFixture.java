@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.protocol.SessionToken;
@@ -55,10 +56,11 @@ abstract class RecoveryFixture {
         assertThat(scenario.cluster.findPrimary(survivor.getGroupId()))
                 .as("the primary of a group with two blank members")
                 .isNull();
-        assertThat(scenario.cluster.fetchStatus().groups().stream()
-                        .anyMatch(group -> group.groupId() == survivor.getGroupId() && group.isServing()))
+        assertThat(scenario.cluster.fetchStatus().groups())
+                .filteredOn(group -> group.groupId() == survivor.getGroupId())
+                .map(GroupStatus::isServing)
                 .as("a group with two blank members serves")
-                .isFalse();
+                .containsExactly(false);
     }
 
     final void recoverFrom(StorageHost survivor, Fault fault) {

@@ -7,7 +7,11 @@ import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
+import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.ReplicationMessage.FollowReply;
+import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -20,6 +24,7 @@ import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forced recoveries of a group with a member that needs a snapshot. The members keep the log of about ten writes. */
@@ -60,8 +65,8 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
 
     /** No follower has the checkpoint of the primary's MoveInBegin, and only the primary is eligible. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void targetWhoseFollowersBothLostTheirCheckpointsEndsTheMove(boolean isDiskLost) {
+    @EnumSource
+    void targetWhoseFollowersBothLostTheirCheckpointsReceivesTheShard(DataLoss dataLoss) {
         String token = incrementCounter();
         StorageHost wipedHost = scenario.getSyncFollower(1);
         StorageHost damagedHost = scenario.getAsyncFollower(1);
@@ -71,22 +76,29 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         Host targetPrimary = scenario.awaitFirst(entries).sender();
         wipedHost.killProcess();
         wipedHost.getImage().deleteStore(DamageScenario.findStoreId(wipedHost, 0));
-        if (isDiskLost) {
+        if (dataLoss != DataLoss.STORES) {
             wipedHost.replaceImage(new DiskImage());
+        }
+        Fault rebuildDelay = dropAppendsTo(wipedHost);
+        if (dataLoss == DataLoss.DISK) {
+            startUntilExcluded(wipedHost);
         }
         damage.damageShard(damagedHost, 0);
         targetPrimary.killProcess();
+        rebuildDelay.endFault();
         loss.endFault();
         targetPrimary.startProcess();
         wipedHost.startProcess();
         scenario.runForMillis(10_000);
 
-        if (isDiskLost) {
-            recoverStoppedGroup(1);
+        long moveId = 1;
+        if (dataLoss == DataLoss.DISK_DURING_RESTART) {
+            recoverFromDoubleFault(1);
+            assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.ABORTED);
+            moveId = scenario.startMove(0, 1);
         }
         assertThat(scenario.fetchGroup(1).isServing()).isTrue();
-        // A forced recovery ends the unfinished moves of its group.
-        assertThat(scenario.awaitMove(1).phase()).isEqualTo(isDiskLost ? Phase.ABORTED : Phase.COMPLETED);
+        assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.COMPLETED);
         assertThat(readValue(token)).isEqualTo("1");
         scenario.checkRecovery();
     }
@@ -166,21 +178,28 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
 
     /** The lagging member has lost the checkpoint of a move, but a snapshot would need its own copy of shard 0. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void memberWithTheOnlyIntactCopyFollowsTheLogInsteadOfASnapshot(boolean isDiskLost) {
+    @EnumSource
+    void memberWithTheOnlyIntactCopyFollowsTheLogInsteadOfASnapshot(DataLoss dataLoss) {
         incrementCounter();
         Fault lag = scenario.network.dropMessages(
                 Scenario.hasReceiver(asyncFollower).and(Scenario.hasType(MoveInBegin.class)));
         scenario.completeMove(1, 0);
         String token = incrementCounter();
+        Fault rebuildDelay = dropAppendsTo(syncFollower);
+        if (dataLoss != DataLoss.STORES) {
+            syncFollower.replaceImage(new DiskImage());
+        }
+        if (dataLoss == DataLoss.DISK) {
+            startUntilExcluded(syncFollower);
+        }
         scenario.cluster.getGroupHosts(0).forEach(Host::killProcess);
         asyncFollower.getImage().deleteStore(new StoreId(1, 1));
         primary.getImage().deleteStore(new StoreId(0, 0));
         syncFollower.getImage().listStores().forEach(syncFollower.getImage()::deleteStore);
         lag.endFault();
-        if (isDiskLost) {
-            syncFollower.replaceImage(new DiskImage());
-            recoverStoppedGroup(0);
+        rebuildDelay.endFault();
+        if (dataLoss == DataLoss.DISK_DURING_RESTART) {
+            recoverFromDoubleFault(0);
         }
 
         scenario.checkRecovery();
@@ -188,9 +207,35 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         assertThat(readValue(token)).isEqualTo("2");
     }
 
-    private void recoverStoppedGroup(int groupId) {
+    private enum DataLoss {
+        STORES,
+        DISK,
+        /** The primary restarts before it can exclude the member. */
+        DISK_DURING_RESTART
+    }
+
+    private Fault dropAppendsTo(StorageHost host) {
+        return scenario.network.dropMessages(
+                Scenario.hasReceiver(host).and(Scenario.hasType(Append.class).or(Scenario.hasType(FollowReply.class))));
+    }
+
+    private void startUntilExcluded(StorageHost blankHost) {
+        StorageHost groupPrimary = scenario.getPrimary(blankHost.getGroupId());
+        blankHost.startProcess();
+        scenario.runUntil(() -> groupPrimary.getStatus().excludedPosition() != Membership.NO_POSITION);
+        scenario.runForMillis(50);
+    }
+
+    /** {@link LostDiskTest#blankFollowerDoesNotConfirmThePrimarysOldDisk} shows the write that any appointment in this state can lose. */
+    private void recoverFromDoubleFault(int groupId) {
         scenario.cluster.getGroupHosts(groupId).forEach(Host::startProcess);
         scenario.runForMillis(5_000);
+        List<Heartbeat> statuses = scenario.cluster.getGroupHosts(groupId).stream()
+                .map(StorageHost::getStatus)
+                .toList();
+        assertThat(statuses).filteredOn(Heartbeat::isBlank).hasSize(1);
+        assertThat(statuses).as("a restarted member").anyMatch(status -> !status.isBlank() && !status.isLogVerified());
+        assertThat(statuses).map(Heartbeat::excludedPosition).containsOnly(Membership.NO_POSITION);
         assertThat(scenario.cluster.findPrimary(groupId)).isNull();
         runRecovery(new RecoverGroup(groupId));
     }

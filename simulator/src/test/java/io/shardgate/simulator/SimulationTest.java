@@ -2,7 +2,6 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -70,18 +69,5 @@ class SimulationTest {
 
         assertThat(firstTrace).hasSizeGreaterThan(1000).isEqualTo(secondTrace);
         assertThat(Simulation.runSeed(seed, null)).isEqualTo(traced);
-    }
-
-    /** This seed ends with all three members of a group refused for unlisted disks. */
-    @Test
-    @ExpectedFailure("no other member has confirmed the list yet")
-    void groupResumesAfterEachMemberHasChangedItsDisk() {
-        assertThat(Simulation.runSeed(60_006_417, null).failure()).isNull();
-    }
-
-    @Test
-    @ExpectedFailure("has alteredStores=[], another member has")
-    void storesConvergeAfterAnAlteredStoreAndDamageOnTwoMembers() {
-        assertThat(Simulation.runSeed(61_001_370, null).failure()).isNull();
     }
 }

@@ -119,9 +119,10 @@ final class FailureDetector {
             }
             return failure != null && AppointmentRule.canAppointOtherThan(group, primaryId) ? failure : null;
         }
-        // A stall that both followers' disks cause would continue under any primary.
-        boolean areFollowersSyncing = followers.stream().allMatch(follower -> isSyncingNextCommit(follower, primary));
-        return failure == null && isStalled && !areFollowersSyncing ? Failure.STALLED : failure;
+        // A commit needs two of the three disks, so a stall that any two cause would continue under any primary.
+        int syncingCount =
+                group.listNodes(member -> isSyncingNextCommit(member, primary)).size();
+        return failure == null && isStalled && syncingCount < 2 ? Failure.STALLED : failure;
     }
 
     private static boolean isOnlyPrimarySyncing(List<Node> followers, Node primary) {
@@ -131,9 +132,9 @@ final class FailureDetector {
     }
 
     private static boolean isSyncingNextCommit(Node member, Node primary) {
-        long neededIndex = getNextCommitIndex(primary);
-        return member.getHeartbeat().lastIndex() >= neededIndex
-                && member.getHeartbeat().durableIndex() < neededIndex;
+        // A follower whose send window is full gets the needed entry only after it has synced earlier ones.
+        Heartbeat status = member.getHeartbeat();
+        return status.durableIndex() < Math.min(status.lastIndex(), getNextCommitIndex(primary));
     }
 
     private static long getNextCommitIndex(Node primary) {

@@ -2,6 +2,7 @@ package io.shardgate.coordinator.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.coordinator.metadata.GroupRecord.InitialExclusion;
 import io.shardgate.coordinator.recovery.GroupRecovery;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.AppointmentRule;
@@ -16,6 +17,7 @@ import io.shardgate.core.message.ControlMessage.ForcedRecovery;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RecoveryMessage.Appointment;
 import io.shardgate.core.topology.LogPosition;
+import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.SpaceLevel;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,6 +51,9 @@ final class FenceAttempt {
     private final GroupRecovery recovery;
     private final Preference preference;
     private final Runnable continuation;
+    /** False if the primary has asked for this term in order to end an exclusion. */
+    private final boolean keepsExclusion;
+
     private final Map<String, FenceReply> replies = new HashMap<>();
     private final Map<String, Long> sentAtMillisByNodeId = new HashMap<>();
     private long waitDeadlineMillis = Long.MAX_VALUE;
@@ -66,7 +71,9 @@ final class FenceAttempt {
             Group group,
             GroupRecovery recovery,
             Preference preference,
+            boolean keepsExclusion,
             Runnable continuation) {
+        this.keepsExclusion = keepsExclusion;
         this.context = context;
         this.state = state;
         this.group = group;
@@ -190,6 +197,10 @@ final class FenceAttempt {
         LogPosition logEnd =
                 forced == null ? new LogPosition(appointee.lastTerm(), appointee.lastIndex()) : forced.keptEnd();
         state.appointments.recordAppointment(group, new Appointment(fence.term(), logEnd, forced != null));
+        String excludedNodeId = forced == null ? chooseExcludedNodeId(appointee) : "";
+        InitialExclusion exclusion = excludedNodeId.isEmpty()
+                ? null
+                : new InitialExclusion(fence.membership().findPosition(excludedNodeId), logEnd);
         appointment = new Appoint(
                 appointee.incarnation(),
                 fence.term(),
@@ -198,12 +209,12 @@ final class FenceAttempt {
                 state.listInitialShardIds(group),
                 forced,
                 state.getPoolCatalog().withoutProposal(),
-                forced == null ? findBlankNodeId() : "");
+                excludedNodeId);
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);
         group.recordMemberReleases();
-        group.updateRecord(stored -> stored.withAppointedTerm(fence.term(), appointee.incarnation()));
+        group.updateRecord(stored -> stored.withAppointedTerm(fence.term(), appointee.incarnation(), exclusion));
         awaitMetadata();
         LOGGER.info(
                 "groupId={} term={}: appointed {} at lastTerm={} lastIndex={}, syncFollower={}",
@@ -215,8 +226,23 @@ final class FenceAttempt {
                 syncFollowerId);
     }
 
-    private String findBlankNodeId() {
-        return group.listMemberIds().stream().filter(this::isBlank).findFirst().orElse("");
+    /** Returns a blank member, or else one that is excluded already and has not replied, or else an empty string. */
+    private String chooseExcludedNodeId(FenceReply appointee) {
+        if (!requireNonNull(state.getNodes().get(appointee.nodeId()))
+                .getHeartbeat()
+                .excludesBlankFollowers()) {
+            // An earlier release would ignore the exclusion, and commit with that member.
+            return "";
+        }
+        List<String> memberIds = group.listMemberIds();
+        Stream<String> absentIds = replies.values().stream()
+                .map(reply -> AppointmentRule.findExcludedPosition(reply, group))
+                .filter(position -> position != Membership.NO_POSITION)
+                .map(memberIds::get)
+                .filter(nodeId -> keepsExclusion && !replies.containsKey(nodeId));
+        return Stream.concat(memberIds.stream().filter(this::isBlank), absentIds)
+                .findFirst()
+                .orElse("");
     }
 
     private boolean isBlank(String nodeId) {

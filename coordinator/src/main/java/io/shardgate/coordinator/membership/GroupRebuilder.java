@@ -4,6 +4,7 @@ import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.core.topology.Membership;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Rebuilds the member list of a group that the metadata has lost. A list that the lost coordinators issued could still be
  * on its way to a member, so each member first confirms a {@link ListFence}. Once all three incarnations of the newest
- * reported list have done so, no later list can have taken effect.
+ * reported list have done so, no later list can have taken effect. Two suffice beside a lost disk if they are the whole commit set.
  */
 final class GroupRebuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupRebuilder.class);
@@ -44,6 +45,8 @@ final class GroupRebuilder {
             node.sendMessage(new ListFence(node.getHeartbeat().incarnation(), getRebuiltVersion()));
         } else if (group.listNodes(this::hasConfirmedList).size() == 3 && ownsGroupId()) {
             finishRebuild("all three members have reported");
+        } else if (hasConfirmedCommitSet() && ownsGroupId()) {
+            finishRebuild("the primary and its follower have reported, and have excluded the blank member");
         }
     }
 
@@ -62,6 +65,30 @@ final class GroupRebuilder {
         Membership rebuilt = group.getMembership().withVersion(getRebuiltVersion());
         LOGGER.warn("groupId={}: rebuilt {}: {}", group.id, rebuilt, reason);
         group.updateRecord(stored -> stored.withMembership(rebuilt).withRebuilding(false));
+    }
+
+    /**
+     * While two members that have not restarted exclude the third, a later term needs the reply of one of them, and a later list takes
+     * effect only through their primary.
+     */
+    private boolean hasConfirmedCommitSet() {
+        Node primary = group.findServingPrimary();
+        return primary != null
+                && hasConfirmedExclusion(primary)
+                && group.listNodes(this::hasConfirmedExclusion).size() == 2;
+    }
+
+    private boolean hasConfirmedExclusion(Node node) {
+        Heartbeat status = node.getHeartbeat();
+        return hasConfirmedList(node)
+                && node.isVerified()
+                && status.term() == group.getAllocatedTerm()
+                && group
+                        .listNodes(other ->
+                                other.isRunning() && other.getHeartbeat().isBlank())
+                        .stream()
+                        .anyMatch(blank ->
+                                group.getMembership().findPosition(blank.getId()) == status.excludedPosition());
     }
 
     private boolean hasConfirmedList(Node node) {

@@ -368,6 +368,7 @@ public final class GroupSupervisor {
     }
 
     private void allocateTerm(String reason, Preference preference) {
+        boolean keepsExclusion = !needsNewTerm();
         long nextTerm = state.appointments.reserveNextTerm(group);
         group.updateRecord(stored -> stored.withAllocatedTerm(nextTerm));
         LOGGER.info("groupId={}: allocated term={}: {}", group.id, group.getAllocatedTerm(), reason);
@@ -377,7 +378,7 @@ public final class GroupSupervisor {
         allocatedAtMillis = context.getMillis();
         backoffMillis = Math.clamp(2 * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
         detector.resetDetection();
-        attempt = new FenceAttempt(context, state, group, recovery, preference, this::evaluateGroup);
+        attempt = new FenceAttempt(context, state, group, recovery, preference, keepsExclusion, this::evaluateGroup);
         attempt.awaitMetadata();
     }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitFloor a recent entry that has committed. Only a forced recovery appoints a log that ends before it
  * @param appointeeIncarnation the process that was chosen for {@code appointedTerm}, or 0 if that is unknown
  * @param excludesBlankFollowers no member ran an earlier release when the group last had a primary
+ * @param initialExclusion the exclusion with which {@code appointedTerm} begins, if one is known
  */
 @Tag(2)
 public record GroupRecord(
@@ -35,10 +36,15 @@ public record GroupRecord(
         @Tag(10) boolean isRebuilding,
         @Tag(20) @Nullable LogPosition commitFloor,
         @Tag(21) long appointeeIncarnation,
-        @Tag(22) boolean excludesBlankFollowers)
+        @Tag(22) boolean excludesBlankFollowers,
+        @Tag(23) @Nullable InitialExclusion initialExclusion)
         implements StoredMetadata.Entry {
+    /** The appointee, whose log ended at {@code logEnd}, logs the exclusion of {@code position} as the second entry of its term. */
+    public record InitialExclusion(
+            @Tag(1) int position, @Tag(2) LogPosition logEnd) {}
+
     public static GroupRecord createInitial(int groupId, Membership membership) {
-        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false);
+        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null);
     }
 
     @Override
@@ -60,7 +66,8 @@ public record GroupRecord(
                 isRebuilding,
                 commitFloor,
                 appointeeIncarnation,
-                excludesBlankFollowers);
+                excludesBlankFollowers,
+                initialExclusion);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -77,7 +84,8 @@ public record GroupRecord(
                 isRebuilding,
                 commitFloor,
                 appointeeIncarnation,
-                excludesBlankFollowers);
+                excludesBlankFollowers,
+                initialExclusion);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -94,7 +102,8 @@ public record GroupRecord(
                 isRebuilding,
                 commitFloor,
                 appointeeIncarnation,
-                excludesBlankFollowers);
+                excludesBlankFollowers,
+                initialExclusion);
     }
 
     public GroupRecord withCreated(boolean isNowCreated) {
@@ -111,7 +120,8 @@ public record GroupRecord(
                 isRebuilding,
                 commitFloor,
                 appointeeIncarnation,
-                excludesBlankFollowers);
+                excludesBlankFollowers,
+                initialExclusion);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -128,7 +138,8 @@ public record GroupRecord(
                 isRebuilding,
                 commitFloor,
                 appointeeIncarnation,
-                excludesBlankFollowers);
+                excludesBlankFollowers,
+                initialExclusion);
     }
 
     public GroupRecord withRecovering(boolean isNowRecovering) {
@@ -145,10 +156,12 @@ public record GroupRecord(
                 isRebuilding,
                 commitFloor,
                 appointeeIncarnation,
-                excludesBlankFollowers);
+                excludesBlankFollowers,
+                initialExclusion);
     }
 
-    public GroupRecord withAppointedTerm(long newAppointedTerm, long newAppointeeIncarnation) {
+    public GroupRecord withAppointedTerm(
+            long newAppointedTerm, long newAppointeeIncarnation, @Nullable InitialExclusion newInitialExclusion) {
         return new GroupRecord(
                 groupId,
                 membership,
@@ -162,7 +175,8 @@ public record GroupRecord(
                 isRebuilding,
                 commitFloor,
                 newAppointeeIncarnation,
-                excludesBlankFollowers);
+                excludesBlankFollowers,
+                newInitialExclusion);
     }
 
     public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
@@ -179,7 +193,8 @@ public record GroupRecord(
                 isRebuilding,
                 newCommitFloor,
                 appointeeIncarnation,
-                excludesBlankFollowers);
+                excludesBlankFollowers,
+                initialExclusion);
     }
 
     public GroupRecord withBlankFollowerExclusion(boolean isSupported) {
@@ -196,7 +211,8 @@ public record GroupRecord(
                 isRebuilding,
                 commitFloor,
                 appointeeIncarnation,
-                isSupported);
+                isSupported,
+                initialExclusion);
     }
 
     public GroupRecord withRebuilding(boolean isNowRebuilding) {
@@ -213,6 +229,7 @@ public record GroupRecord(
                 isNowRebuilding,
                 commitFloor,
                 appointeeIncarnation,
-                excludesBlankFollowers);
+                excludesBlankFollowers,
+                initialExclusion);
     }
 }

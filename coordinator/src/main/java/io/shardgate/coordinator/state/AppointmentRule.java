@@ -1,6 +1,7 @@
 package io.shardgate.coordinator.state;
 
 import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.GroupRecord.InitialExclusion;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.LogPosition;
@@ -80,13 +81,31 @@ public final class AppointmentRule {
      * may be old, so the more advanced one does.
      */
     private static boolean holdsCommitSet(FenceReply candidate, List<FenceReply> voters, GroupRecord group) {
+        int excludedPosition = findExcludedPosition(candidate, group);
         List<FenceReply> commitSet = voters.stream()
-                .filter(voter -> group.membership().findPosition(voter.nodeId()) != candidate.excludedPosition())
+                .filter(voter -> group.membership().findPosition(voter.nodeId()) != excludedPosition)
                 .toList();
-        return candidate.excludedPosition() != Membership.NO_POSITION
-                && candidate.lastTerm() == group.appointedTerm()
+        return excludedPosition != Membership.NO_POSITION
                 && commitSet.contains(candidate)
                 && (candidate.isVerified() || countNotAhead(commitSet, candidate) == 2);
+    }
+
+    /** Returns the position that the last appointed term excludes at the end of the candidate's log, or {@link Membership#NO_POSITION}. */
+    public static int findExcludedPosition(FenceReply candidate, Group group) {
+        return findExcludedPosition(candidate, group.getRecord());
+    }
+
+    private static int findExcludedPosition(FenceReply candidate, GroupRecord group) {
+        InitialExclusion initial = group.initialExclusion();
+        LogPosition logEnd = new LogPosition(candidate.lastTerm(), candidate.lastIndex());
+        if (initial != null
+                && logEnd.compareTo(initial.logEnd()) >= 0
+                && logEnd.compareTo(new LogPosition(
+                                group.appointedTerm(), initial.logEnd().index() + 1))
+                        <= 0) {
+            return initial.position();
+        }
+        return candidate.lastTerm() == group.appointedTerm() ? candidate.excludedPosition() : Membership.NO_POSITION;
     }
 
     /** That process had every earlier commit when it was chosen, and each later one needed it, even if its appointment was lost. */

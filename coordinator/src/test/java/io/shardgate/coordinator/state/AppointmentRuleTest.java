@@ -3,12 +3,16 @@ package io.shardgate.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.GroupRecord.InitialExclusion;
 import io.shardgate.core.message.ControlMessage.FenceReply;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The group has the members a, b and c, and its last appointed term is 5. */
 class AppointmentRuleTest {
@@ -18,7 +22,7 @@ class AppointmentRuleTest {
                     0,
                     new Membership(
                             1, List.of(new Member("a", "a:1"), new Member("b", "b:1"), new Member("c", "c:1")), 1))
-            .withAppointedTerm(TERM, 0);
+            .withAppointedTerm(TERM, 0, null);
 
     @Test
     void blankMemberIsNeverAppointed() {
@@ -77,6 +81,21 @@ class AppointmentRuleTest {
     void excludedMemberIsNotAppointedByItsOwnExclusion() {
         assertThat(listEligibleIds(createExcludingC("c", TERM, true), createUnverified("a", TERM)))
                 .isEmpty();
+    }
+
+    /** The appointee's log ended at index 10 of term 3. Index 12 of term 5 is the exclusion, and a later one a readmission. */
+    @ParameterizedTest
+    @CsvSource({"3,9,false", "3,10,true", "5,11,true", "5,13,false"})
+    void initialExclusionCountsFromTheAppointeesLogUntilItIsLogged(long lastTerm, long lastIndex, boolean isEligible) {
+        GroupRecord group =
+                GROUP.withAppointedTerm(TERM, 0, new InitialExclusion(POSITION_OF_C, new LogPosition(3, 10)));
+        FenceReply candidate =
+                new FenceReply("b", 1, TERM + 1, 1, lastTerm, lastIndex, false, false, 1, Membership.NO_POSITION);
+
+        assertThat(AppointmentRule.isEligible(candidate, List.of(candidate, createUnverified("a", 2)), group))
+                .isEqualTo(isEligible);
+        assertThat(AppointmentRule.isEligible(candidate, List.of(candidate, createUnverified("c", 2)), group))
+                .isFalse();
     }
 
     private static List<String> listEligibleIds(FenceReply... replies) {

@@ -201,7 +201,7 @@ public sealed interface ControlMessage extends Message {
      * @param initialShardIds the shards that the group creates if the appointee's log is empty
      * @param recovery present only for a forced recovery
      * @param pools logged with the first entry of the term, so that a new or recovered group never serves without them
-     * @param blankNodeId a follower to exclude together with that entry, or an empty string
+     * @param excludedNodeId a follower to exclude together with that entry, or an empty string
      */
     @Tag(79)
     record Appoint(
@@ -212,7 +212,7 @@ public sealed interface ControlMessage extends Message {
             @Tag(5) List<Integer> initialShardIds,
             @Tag(6) @Nullable ForcedRecovery recovery,
             @Tag(7) PoolCatalog pools,
-            @Tag(8) String blankNodeId)
+            @Tag(8) String excludedNodeId)
             implements ControlMessage {}
 
     /**

@@ -4,104 +4,121 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
-import io.shardgate.core.message.ControlMessage.HeartbeatAck;
 import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.NetworkObserver;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Detects the one double fault after which a group may wait for an operator: one member's disk is missing, and another member has
- * restarted without an exclusion of that one in the last appointed term. A group that stops for any other reason fails the run.
+ * restarted before both others had stored its exclusion. A group that stops for any other reason fails the run.
  */
 final class BlockedGroups implements NetworkObserver {
     private static final long CHECK_INTERVAL_NANOS = 15 * SECOND;
 
-    private static final long EXCLUSION_TIMEOUT_NANOS = SECOND;
-
-    private static final long CONTACT_TIMEOUT_NANOS = SECOND / 2;
-
-    private enum Contact {
-        BLANK_FOLLOWER,
-        VERIFIED_FOLLOWER,
-        COORDINATOR
-    }
-
-    private static final class PrimaryHistory {
-        final Map<Contact, Long> contactNanos = new EnumMap<>(Contact.class);
-        long lastExcusedNanos;
-    }
+    private record Position(int groupId, int index) {}
 
     private final SimulatedCluster cluster;
     private final Set<Integer> recoveredGroupIds = new HashSet<>();
-    private final Map<Host, PrimaryHistory> historiesByHost = new HashMap<>();
     private final Map<Host, Heartbeat> heartbeatsByHost = new HashMap<>();
+    private final Map<Integer, Long> commitIndexesByGroupId = new HashMap<>();
+    /** When a follower last reported a committed exclusion of the position. */
+    private final Map<Position, Long> exclusionNanosByPosition = new HashMap<>();
+    /** When the last message was sent or delivered that justifies the end of the position's exclusion. */
+    private final Map<Position, Long> readmissionNanosByPosition = new HashMap<>();
 
-    /** The terms whose primary could have excluded a blank follower for the whole timeout, and has not. */
-    private final Map<Integer, Long> overdueTermsByGroupId = new HashMap<>();
+    private boolean isMetadataRolledBack;
 
     BlockedGroups(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
+    /** Old metadata may lack the term of an exclusion, which then proves nothing. */
+    void recordMetadataRollback() {
+        isMetadataRolledBack = true;
+    }
+
     @Override
     public void handleDelivery(Envelope envelope) {
+        boolean isFromUsableMember = switch (envelope.message()) {
+            case Ack ack -> ack.isVerified();
+            case FenceReply reply -> !reply.isBlank();
+            default -> false;
+        };
         Heartbeat sender = heartbeatsByHost.get(envelope.sender());
-        if (envelope.message() instanceof HeartbeatAck) {
-            recordContact(envelope.receiver(), Contact.COORDINATOR);
-        } else if (envelope.message() instanceof Ack ack && sender != null && (sender.isBlank() || ack.isVerified())) {
-            recordContact(envelope.receiver(), sender.isBlank() ? Contact.BLANK_FOLLOWER : Contact.VERIFIED_FOLLOWER);
+        if (isFromUsableMember && sender != null && sender.membership() != null) {
+            allowReadmission(sender.groupId(), sender.membership().findPosition(sender.nodeId()));
         }
     }
 
     @Override
     public void handleSend(Envelope envelope) {
-        if (!(envelope.message() instanceof Heartbeat heartbeat)) {
-            return;
-        }
-        heartbeatsByHost.put(envelope.sender(), heartbeat);
-        PrimaryHistory history = getHistory(envelope.sender());
-        if (heartbeat.isServing() && heartbeat.excludedPosition() != Membership.NO_POSITION) {
-            overdueTermsByGroupId.remove(heartbeat.groupId());
-        }
-        if (!heartbeat.isServing()
-                || heartbeat.excludedPosition() != Membership.NO_POSITION
-                || heartbeat.commitStallMillis() > 100
-                || !Stream.of(Contact.values()).allMatch(contact -> isRecent(history, contact))) {
-            history.lastExcusedNanos = getNowNanos();
-        } else if (getNowNanos() - history.lastExcusedNanos > EXCLUSION_TIMEOUT_NANOS) {
-            overdueTermsByGroupId.put(heartbeat.groupId(), heartbeat.term());
-            cluster.getContext().coverage().countEvent("exclusion.overdue");
+        switch (envelope.message()) {
+            case Heartbeat heartbeat -> recordHeartbeat(envelope.sender(), heartbeat);
+            case Append append
+            when envelope.sender() instanceof StorageHost host ->
+                commitIndexesByGroupId.merge(host.getGroupId(), append.commitIndex(), Math::max);
+            case Appoint appoint
+            when heartbeatsByHost.get(envelope.receiver()) instanceof Heartbeat appointee ->
+                checkAppointment(appointee, appoint);
+            default -> {}
         }
     }
 
-    private void recordContact(Host host, Contact contact) {
-        PrimaryHistory history = getHistory(host);
-        if (!isRecent(history, contact)) {
-            history.lastExcusedNanos = getNowNanos();
+    private void recordHeartbeat(Host sender, Heartbeat heartbeat) {
+        heartbeatsByHost.put(sender, heartbeat);
+        if (heartbeat.needsNewTerm()) {
+            IntStream.range(0, 3).forEach(index -> allowReadmission(heartbeat.groupId(), index));
+        } else if (heartbeat.route() != null
+                && !heartbeat.isServing()
+                && heartbeat.primarySilenceMillis() < 100
+                && heartbeat.commitIndex() == heartbeat.lastIndex()) {
+            exclusionNanosByPosition.put(
+                    new Position(heartbeat.groupId(), heartbeat.excludedPosition()), getNowNanos());
         }
-        history.contactNanos.put(contact, getNowNanos());
     }
 
-    private boolean isRecent(PrimaryHistory history, Contact contact) {
-        return getNowNanos() - history.contactNanos.getOrDefault(contact, -CONTACT_TIMEOUT_NANOS)
-                < CONTACT_TIMEOUT_NANOS;
+    private void checkAppointment(Heartbeat appointee, Appoint appoint) {
+        int groupId = appointee.groupId();
+        if (!appoint.excludedNodeId().isEmpty() && appointee.membership() != null) {
+            // Only one position can be excluded, although two can be blank.
+            int excludedIndex = appointee.membership().findPosition(appoint.excludedNodeId());
+            IntStream.range(0, 3)
+                    .filter(index -> index != excludedIndex)
+                    .forEach(index -> allowReadmission(groupId, index));
+        }
+        long commitIndex = commitIndexesByGroupId.getOrDefault(groupId, 0L);
+        if (recoveredGroupIds.contains(groupId)
+                && appoint.recovery() != null
+                && appoint.recovery().keptEnd().index() < commitIndex) {
+            throw new InvariantViolation("RecoveryKeepsCommits", appoint + " drops commitIndex=" + commitIndex);
+        }
     }
 
-    private PrimaryHistory getHistory(Host host) {
-        return historiesByHost.computeIfAbsent(host, _ -> new PrimaryHistory());
+    private void allowReadmission(int groupId, int index) {
+        readmissionNanosByPosition.put(new Position(groupId, index), getNowNanos());
+    }
+
+    /** Returns whether an exclusion has committed, and nothing has justified its end since. Later terms must have kept it. */
+    private boolean mustBeExcluded(Position position) {
+        return exclusionNanosByPosition.getOrDefault(position, 0L)
+                > readmissionNanosByPosition.getOrDefault(position, 0L) + SECOND;
     }
 
     private long getNowNanos() {
@@ -148,7 +165,7 @@ final class BlockedGroups implements NetworkObserver {
         long appointedTerm = readAppointedTerm(missingHost.getGroupId());
         int position = membership.findPosition(missingHost.getNodeId());
         return survivors.stream().noneMatch(status -> status.isServing() && status.term() == term)
-                && overdueTermsByGroupId.getOrDefault(missingHost.getGroupId(), -1L) != appointedTerm
+                && (isMetadataRolledBack || !mustBeExcluded(new Position(missingHost.getGroupId(), position)))
                 && !survivors.stream().allMatch(Heartbeat::isLogVerified)
                 && !survivors.stream()
                         .allMatch(

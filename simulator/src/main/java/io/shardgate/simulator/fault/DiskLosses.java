@@ -233,6 +233,7 @@ final class DiskLosses implements NetworkObserver {
             return false;
         }
         isMetadataRolledBack = true;
+        blockedGroups.recordMetadataRollback();
         cluster.getCoordinators().forEach(Host::cutPower);
         cluster.getMetadata().restoreContents(chooseMostlyRecent(oldMetadata));
         return true;

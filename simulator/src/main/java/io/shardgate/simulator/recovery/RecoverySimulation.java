@@ -306,6 +306,9 @@ public final class RecoverySimulation {
             throw new InvariantViolation(
                     "ReturningMemberServesNoLostWrite", host + " is verified with lost writes in use");
         }
+        cluster.waitUntilResolved(() -> host.isRunning() && !host.isVerified()
+                ? Optional.of(host + " neither rejoins nor stops")
+                : Optional.empty());
         BooleanSupplier keepsLostWrites = () -> !host.isRunning()
                 || lossDetectorsByShardId.entrySet().stream()
                         .allMatch(entry ->

@@ -53,7 +53,7 @@ public final class Primary implements Role {
     private final long term;
     private final List<Integer> initialShardIds;
     private final PoolCatalog initialPools;
-    private final String blankNodeId;
+    private final String excludedNodeId;
     private final TaskScope tasks;
     private final CoalescedTask flushTask;
     private final CoalescedTask lagCheckTask;
@@ -90,7 +90,7 @@ public final class Primary implements Role {
         this.term = appointment.term();
         this.initialShardIds = appointment.initialShardIds();
         this.initialPools = appointment.pools();
-        this.blankNodeId = appointment.blankNodeId();
+        this.excludedNodeId = appointment.excludedNodeId();
         ForcedRecovery recovery = appointment.recovery();
         this.recoveredLog = recovery == null ? null : new RecoveredLog(data, recovery);
 
@@ -342,8 +342,9 @@ public final class Primary implements Role {
         termBeginIndex =
                 appendControlEntry(new TermBegin(accountedIndex == 0 ? initialShardIds : List.of(), initialPools));
         links.stream()
-                .filter(link -> link.getMember().nodeId().equals(blankNodeId))
-                .forEach(link -> commitSet.excludeFollower(link, "it is blank"));
+                .filter(link -> link.getMember().nodeId().equals(excludedNodeId))
+                .forEach(link ->
+                        commitSet.excludeFollower(link, "it is blank, or has been absent since an earlier exclusion"));
     }
 
     private void flushBatch() {

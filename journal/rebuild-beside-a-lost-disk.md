@@ -1,0 +1,17 @@
+# Empty coordinators never rebuilt a serving group that had lost a disk
+
+**Found by** a model's review of the simulator's fault limits.
+
+**Symptom.** The group kept its primary, but admitted no replacement and had no failover until `group recover`.
+
+**Cause.** A rebuild needed all three listed processes, because any two might both have been superseded by a later member list.
+
+**Fix.** A serving primary and its verified follower suffice once both logs exclude the blank third member. A later term would have needed the reply of one
+of the two, or clones of both, and no list takes effect in this term without its primary.
+
+**Remainder.** If one of the two has restarted as well, its disk may be old and the lost one may have had later commits. That group needs
+`group recover` even with intact coordinators.
+
+**Cost.** None.
+
+**Test.** `GroupRebuildTest.twoMembersCompleteARebuildOnceBothExcludeTheBlankOne`, `FailoverLivenessTest.emptyCoordinatorsRebuildAGroupThatHasLostADisk`.
