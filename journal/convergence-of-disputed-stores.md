@@ -6,7 +6,8 @@
 
 **Cause.** `ConvergenceChecker` excused every shard that a member reported as mismatched.
 
-**Fix.** It excuses a shard only if the simulated disks hold exactly two equal stores, one of them installed from a checkpoint, and all members report it.
+**Fix.** It excuses nothing. A narrower exception was tried first, and a model's review found it still too weak. `DisputedShards` now acts as the operator, but only
+if the simulated disks hold exactly two equal stores, one of them installed from a checkpoint, and all members report it.
 The disks do not record whether a scrub has since confirmed that copy, so a directed test covers that case.
 
 **Test.** `ScrubTest.confirmedCopyOutvotesAnAlteredStore`.

@@ -8,4 +8,5 @@
 
 **Fix.** It asks the other follower first. It still falls back to the primary, so each copy logs its source, and the runbook checks that line.
 
-**Test.** `ScrubTest.rebuildCopiesTheStoreOfTheOtherFollower`. It also passes without the fix; only a run with real processes showed the difference.
+**Test.** `ScrubTest.rebuildCopiesTheStoreOfTheOtherFollower`. It drops the peers' reports, because the simulator otherwise delivers them before the
+snapshot, and the test then passed without the fix. The mutant is `CopyFromPrimaryFirst`.

@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
+import static io.shardgate.simulator.Scenario.hasType;
 
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
@@ -10,9 +11,11 @@ import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.cluster.StorageLimits;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.TimingSettings;
+import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
 import java.util.Optional;
@@ -73,6 +76,42 @@ record DamageScenario(Scenario scenario) {
             scenario.submitDeposit();
         }
         scenario.runForMillis(1_500);
+    }
+
+    /** Repairs one follower from the altered store of the other, and restarts it before the next scrub. Returns the third member. */
+    StorageHost copyAlteredStore() {
+        StorageHost primary = scenario.getPrimary(0);
+        StorageHost source = scenario.getSyncFollower(0);
+        StorageHost follower = scenario.getAsyncFollower(0);
+        Fault requestLoss =
+                scenario.network.dropMessages(hasType(StoreRequest.class).and(hasReceiver(primary)));
+        scenario.runUntilSent(hasType(ControlEntry.ScrubEnd.class));
+        source.alterStore(findStoreId(source, 0), 0);
+        damageShard(follower, 0);
+        scenario.runUntil(() -> !follower.getImage().listAlteredStores().isEmpty());
+        requestLoss.endFault();
+        follower.killProcess();
+        follower.startProcess();
+        scenario.runForMillis(30_000);
+        return primary;
+    }
+
+    void rebuildMember(StorageHost host) {
+        host.replaceImage(new DiskImage());
+        host.startProcess();
+        scenario.runUntil(host::isVerified);
+    }
+
+    void rebuildPeersFrom(StorageHost source) {
+        Fault requestLoss = scenario.network.dropMessages(
+                hasType(StoreRequest.class).and(hasReceiver(source).negate()));
+        for (StorageHost host : scenario.cluster.getGroupHosts(source.getGroupId())) {
+            if (!host.equals(source)) {
+                rebuildMember(host);
+                scenario.cluster.waitUntilHealthy();
+            }
+        }
+        requestLoss.endFault();
     }
 
     List<String> listProblems() {

@@ -10,6 +10,7 @@ import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.disk.DiskImage;
@@ -17,9 +18,13 @@ import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.TimingSettings;
+import io.shardgate.simulator.workload.Player;
+import io.shardgate.simulator.workload.SessionWrite;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -260,6 +265,58 @@ class RebuildTest {
 
         assertThat(scenario.readGold(scenario.players.getShardPlayers(2).getFirst()))
                 .isEqualTo(20_100);
+        scenario.checkRecovery();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laggingMemberCatchesUpFromAMemberThatHasYetToCopyEveryStore(boolean isRestarted) {
+        submitDeposits(101);
+        Fault copyStall = member.stallCopies();
+        IntStream.range(0, SHARD_COUNT).forEach(shardId -> damage.damageShard(member, shardId));
+        Fault lag = damage.holdReplication(follower);
+        submitDeposits(100);
+        follower.killProcess();
+        lag.endFault();
+        if (isRestarted) {
+            member.killProcess();
+            member.startProcess();
+            scenario.runForMillis(1_000);
+        }
+        damage.damageShard(primary, 2);
+
+        follower.startProcess();
+        copyStall.endFault();
+
+        assertThat(scenario.readGold(scenario.players.getShardPlayers(2).getFirst()))
+                .isEqualTo(20_100);
+        scenario.checkRecovery();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unfinishedRebuildConfirmsNoWriteThatAFaultOfThePrimaryLoses(boolean isDiskLost) {
+        Fault copyStall = member.stallCopies();
+        startRebuild(false);
+        scenario.runUntil(() -> isDamaged(member, 2));
+        scenario.runForMillis(3_000);
+        Fault lag = scenario.network.holdMessages(hasSender(primary).and(hasReceiver(follower)));
+        Player player = scenario.players.getShardPlayers(2).getFirst();
+        List<SessionWrite> deposits =
+                Stream.generate(() -> scenario.createDeposit(player)).limit(100).toList();
+        List<List<Reply>> replies = deposits.stream().map(scenario::startWrite).toList();
+        assertThat(replies).map(scenario::awaitFirst).allMatch(Reply::isError);
+
+        if (isDiskLost) {
+            primary.replaceImage(new DiskImage());
+        } else {
+            damage.damageShard(primary, 2);
+        }
+        lag.endFault();
+        copyStall.endFault();
+
+        deposits.forEach(scenario::completeWrite);
+        assertThat(scenario.readGold(player)).isEqualTo(20_100);
         scenario.checkRecovery();
     }
 

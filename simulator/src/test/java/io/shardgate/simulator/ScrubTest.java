@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.message.DataMessage;
-import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -16,7 +16,6 @@ import io.shardgate.simulator.runtime.SimulatedMetrics;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.runtime.ScrubSettings;
 import io.shardgate.storage.shard.StoreLineage;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,7 +82,7 @@ class ScrubTest {
 
     @Test
     void copyOfAnAlteredStoreOutvotesNobody() {
-        StorageHost correctHost = copyAlteredStore();
+        StorageHost correctHost = damage.copyAlteredStore();
 
         assertThat(correctHost.getImage().listAlteredStores()).isEmpty();
         assertThat(correctHost.getImage().listQuarantines()).isEmpty();
@@ -92,9 +91,12 @@ class ScrubTest {
 
     @Test
     void snapshotQuarantinesADisputedStore() {
-        StorageHost correctHost = copyAlteredStore();
+        StorageHost correctHost = damage.copyAlteredStore();
 
-        correctHost.killProcess();
+        DiskImage disputedImage = correctHost.getImage().createCopy();
+        damage.rebuildPeersFrom(correctHost);
+        scenario.checkRecovery();
+        correctHost.replaceImage(disputedImage);
         damage.submitDeposits(60);
         scenario.checkRecovery();
 
@@ -106,7 +108,7 @@ class ScrubTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void damagedDisputedStoreIsKept(boolean isRestarted) {
-        StorageHost correctHost = copyAlteredStore();
+        StorageHost correctHost = damage.copyAlteredStore();
 
         damage.damageShard(correctHost, 0);
         if (isRestarted) {
@@ -123,7 +125,7 @@ class ScrubTest {
         assertThat(StoreLineage.createNodeReason(primary.getImage()::readStateFile, "damage"))
                 .isEqualTo("damage");
 
-        StorageHost correctHost = copyAlteredStore();
+        StorageHost correctHost = damage.copyAlteredStore();
 
         assertThat(StoreLineage.createNodeReason(correctHost.getImage()::readStateFile, "damage"))
                 .startsWith(Quarantine.DIFFERENT_CONTENT);
@@ -141,9 +143,9 @@ class ScrubTest {
 
     @Test
     void replacedDirectoryWithADisputedStoreMustBeKept() {
-        StorageHost correctHost = copyAlteredStore();
+        StorageHost correctHost = damage.copyAlteredStore();
         DiskImage correctImage = correctHost.getImage();
-        rebuildMember(correctHost);
+        damage.rebuildMember(correctHost);
 
         correctHost.replaceImage(correctImage);
         correctHost.startProcess();
@@ -160,8 +162,10 @@ class ScrubTest {
         StorageHost target = isAsyncFollower ? follower : scenario.getSyncFollower(0);
         scenario.runUntilSent(hasType(ControlEntry.ScrubEnd.class));
         primary.alterStore(findStoreId(primary, 0), 0);
+        // Without reports, the snapshot copies the store itself.
+        scenario.network.dropMessages(hasType(StoreReport.class).and(Scenario.hasReceiver(target)));
 
-        rebuildMember(target);
+        damage.rebuildMember(target);
 
         assertThat(target.getImage().listAlteredStores()).isEmpty();
     }
@@ -200,9 +204,8 @@ class ScrubTest {
     }
 
     @Test
-    @ExpectedFailure("the answer from an altered store")
     void disputedStoreWithWrongRowsAnswersNoRead() {
-        copyAlteredStore();
+        damage.copyAlteredStore();
 
         for (StorageHost member : scenario.cluster.getGroupHosts(0)) {
             if (!member.getImage().listAlteredStores().isEmpty()) {
@@ -211,31 +214,6 @@ class ScrubTest {
                         .isNotInstanceOf(DataMessage.DataReply.class);
             }
         }
-    }
-
-    /** Repairs one follower from the altered store of the other, and restarts it before the next scrub. Returns the third member. */
-    private StorageHost copyAlteredStore() {
-        StorageHost source = scenario.cluster.getGroupHosts(0).stream()
-                .filter(host -> !host.equals(primary) && !host.equals(follower))
-                .findFirst()
-                .orElseThrow();
-        Fault requestLoss =
-                scenario.network.dropMessages(hasType(StoreRequest.class).and(Scenario.hasReceiver(primary)));
-        scenario.runUntilSent(hasType(ControlEntry.ScrubEnd.class));
-        source.alterStore(findStoreId(source, 0), 0);
-        damage.damageShard(follower, 0);
-        scenario.runUntil(() -> !follower.getImage().listAlteredStores().isEmpty());
-        requestLoss.endFault();
-        follower.killProcess();
-        follower.startProcess();
-        scenario.runForMillis(30_000);
-        return primary;
-    }
-
-    private void rebuildMember(StorageHost host) {
-        host.replaceImage(new DiskImage());
-        host.startProcess();
-        scenario.runUntil(host::isVerified);
     }
 
     private long countEvents(String name) {

@@ -108,7 +108,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.coordinator = new CoordinatorLink(context, this::createHeartbeat);
         this.repairs =
                 new RepairService(context, data, () -> coordinator.requestHeartbeat(false), coordinator::sendMessage);
-        this.scrubber = new Scrubber(context, data, repairs.getPeerReports());
+        this.scrubber = new Scrubber(context, data, repairs);
         this.unusedStores = new UnusedStores(context, data, coordinator::sendMessage);
         this.timings = new TimingReporter(context, data, coordinator);
         this.pools = new PoolUpdater(data, roles);

@@ -21,6 +21,7 @@ public sealed interface RepairMessage extends Message {
      * @param storeSizes empty unless a peer has reported {@code needsStoreSizes}
      * @param storeBytes the total size of the intact stores that the group state uses
      * @param copiedShardIds the shards whose store is a copy that no scrub has confirmed
+     * @param copyOrigins the checkpoints of those copies that a move has made
      */
     @Tag(200)
     record StoreReport(
@@ -38,8 +39,11 @@ public sealed interface RepairMessage extends Message {
             @Tag(20) SpaceLevel spaceLevel,
             @Tag(21) long slowIntervalCount,
             @Tag(40) long storeBytes,
-            @Tag(41) List<Integer> copiedShardIds)
+            @Tag(41) List<Integer> copiedShardIds,
+            @Tag(42) List<CopyOrigin> copyOrigins)
             implements RepairMessage {}
+
+    record CopyOrigin(@Tag(1) long moveId, @Tag(2) String checkpointId) {}
 
     record StoreSize(@Tag(1) int shardId, @Tag(2) long byteCount) {}
 

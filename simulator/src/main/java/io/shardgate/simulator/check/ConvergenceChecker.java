@@ -1,13 +1,11 @@
 package io.shardgate.simulator.check;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.disk.StoreId;
-import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.SimulatedDisk;
@@ -15,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /** Checks the state that an idle cluster must reach after its faults have ended. */
 public final class ConvergenceChecker {
@@ -43,10 +40,10 @@ public final class ConvergenceChecker {
                 .toList();
         Map<StoreId, Long> firstSequences = null;
         List<StoreId> firstAlteredStores = null;
-        List<StorageHost> members = cluster.getGroupHosts(group.groupId()).stream()
-                .filter(host -> group.memberIds().contains(host.getNodeId()))
-                .toList();
-        for (StorageHost host : members) {
+        for (StorageHost host : cluster.getGroupHosts(group.groupId())) {
+            if (!group.memberIds().contains(host.getNodeId())) {
+                continue;
+            }
             if (!host.isVerified()) {
                 return Optional.of(host + " is not verified");
             }
@@ -62,9 +59,7 @@ public final class ConvergenceChecker {
             if (host.getImage().hasUndetectedDamage()) {
                 return Optional.of(host + " has a damaged store that no scrub has found");
             }
-            List<StoreId> alteredStores = host.getImage().listAlteredStores().stream()
-                    .filter(storeId -> !(hasCopiedMajority(members, storeId) && isMismatchReported(members, storeId)))
-                    .toList();
+            List<StoreId> alteredStores = host.getImage().listAlteredStores();
             if (firstAlteredStores != null && !firstAlteredStores.equals(alteredStores)) {
                 return Optional.of(
                         host + " has alteredStores=" + alteredStores + ", another member has " + firstAlteredStores);
@@ -83,25 +78,6 @@ public final class ConvergenceChecker {
         return primary == null
                 ? Optional.of("groupId=" + group.groupId() + " has no primary")
                 : findUnstoredWrites(primary);
-    }
-
-    /** Returns whether the disks hold exactly two equal stores, of which one is a copy. They cannot outvote the third. */
-    private static boolean hasCopiedMajority(List<StorageHost> members, StoreId storeId) {
-        return members.stream()
-                .map(StorageHost::getImage)
-                .collect(Collectors.partitioningBy(
-                        image -> image.listAlteredStores().contains(storeId)))
-                .values()
-                .stream()
-                .anyMatch(images -> images.size() == 2 && images.stream().anyMatch(image -> image.isCopy(storeId)));
-    }
-
-    private static boolean isMismatchReported(List<StorageHost> members, StoreId storeId) {
-        return members.stream()
-                .allMatch(host -> host.isVerified()
-                        && requireNonNullElse(host.getStatus().storeHealth(), StoreHealth.INTACT)
-                                .mismatchedShardIds()
-                                .contains(storeId.shardId()));
     }
 
     /** Writes reach a store in delayed batches, so all members can have equal sequences and still lack the last ones. */

@@ -86,6 +86,7 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
     /** Call it after {@link #stopInjection}. */
     public void recoverBlockedGroups() {
         blockedGroups.scheduleRecoveries();
+        new DisputedShards(cluster).scheduleResolutions();
     }
 
     @Override

@@ -113,6 +113,7 @@ public final class CheckpointImports {
             data.replicas().installCopy(storeId, running.copy, () -> {
                 ShardReplica replica = data.replicas().findReplica(storeId);
                 if (replica != null) {
+                    data.replicas().getLineage().recordOrigin(storeId, running.checkpoint.checkpointId());
                     data.replicas().preloadShard(replica);
                 }
                 // The move may have been aborted meanwhile.

@@ -339,6 +339,8 @@ final class OutgoingMove {
             return "the pinned log exceeds its limit of " + budget.getMovePinBytes()
                     + " bytes; the volume of the source's primary has "
                     + budget.space().freeBytes() + " bytes free";
+        } else if (shard.isDisputed()) {
+            return "the shard has different content on its members, and no majority decides";
         } else if (stream != null && stream.isLogMissing()) {
             return "the source's new primary lacks the start of the change log";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {

@@ -11,6 +11,7 @@ import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.shard.StoreLineage;
 import io.shardgate.storage.state.LocalMember;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.PeerDamage;
@@ -160,6 +161,10 @@ public final class PeerReports {
         }
         nextReportNanos = context.getNanoTime() + REPORT_INTERVAL_NANOS;
         reportedSpaceLevel = context.space().getLevel();
+        StoreLineage lineage = data.replicas().getLineage();
+        List<StoreId> copies = lineage.listCopies().stream()
+                .filter(storeId -> data.state().findShardOf(storeId) != null)
+                .toList();
         StoreReport report = new StoreReport(
                 data.member().getNodeId(),
                 data.member().isBlank(),
@@ -180,9 +185,9 @@ public final class PeerReports {
                         .filter(replica -> data.state().findShardOf(replica.getStoreId()) != null)
                         .mapToLong(ShardReplica::getSizeBytes)
                         .sum(),
-                data.replicas().getLineage().listCopies().stream()
-                        .filter(storeId -> data.state().findShardOf(storeId) != null)
-                        .map(StoreId::shardId)
+                copies.stream().map(StoreId::shardId).toList(),
+                copies.stream()
+                        .flatMap(storeId -> Stream.ofNullable(lineage.findOrigin(storeId)))
                         .toList());
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());

@@ -91,6 +91,11 @@ public final class RepairService implements ReplicaSet.DamageListener {
         return peerReports;
     }
 
+    /** Returns whether a quarantine may hold the only correct rows of {@code shard}. Its dispute must then not end. */
+    public boolean hasDisputedQuarantine(ShardState shard) {
+        return shard.isDisputed() && quarantines.hasDifferentContent(shard.getStoreId());
+    }
+
     /** Records how far a snapshot that copies its stores itself has come, and returns the rate limit of its copies. */
     public long recordSnapshotProgress(Set<Integer> remainingShardIds, long runningCopyBytes) {
         RebuildTracker tracker = startRebuild();
@@ -146,7 +151,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
     private List<Integer> listMismatchedShardIds() {
         return data.member().hasJoined()
                 ? data.state().listShards().stream()
-                        .filter(shard -> shard.getScrubResult().isMismatched())
+                        .filter(ShardState::isDisputed)
                         .map(ShardState::getShardId)
                         .toList()
                 : data.replicas().getLineage().listDisputedShardIds();

@@ -110,10 +110,11 @@ final class SnapshotInstaller {
 
     /**
      * The peers may no longer have the writes of a shard that the snapshot releases, or that a forced recovery has changed. This log
-     * can be their last copy, so its committed entries must reach the stores.
+     * can be their last copy, so its committed entries must reach the stores. A disputed store takes no writes, so it is kept if it has those entries.
      */
     private long findReplayEndIndex() {
         boolean mayReleaseWrites = snapshot.recoveryTerm() != data.state().getRecoveryTerm()
+                || !data.replicas().getLineage().listDisputedShardIds().isEmpty()
                 || data.replicas().listReplicas().stream()
                         .anyMatch(replica -> !usedStoreIds.contains(replica.getStoreId()));
         long lastIndex = Math.min(snapshot.index(), data.log().getLastIndex());

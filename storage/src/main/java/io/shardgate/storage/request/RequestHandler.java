@@ -400,7 +400,7 @@ public final class RequestHandler {
             responder.sendReply(call, data.state().getPools().encodeReply(), shard.getSequence(), false);
         } else if (shard.isSequenceLost(call.request.tokenSequence())) {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
-        } else if (shard.isDamaged()) {
+        } else if (shard.isDamaged() || shard.isDisputed()) {
             responder.sendRefusal(call, RefusalReason.DAMAGED);
         } else {
             reads.executeRead(call, shard);

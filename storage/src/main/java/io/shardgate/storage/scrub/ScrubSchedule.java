@@ -17,6 +17,9 @@ final class ScrubSchedule {
     /** A scrub does not directly follow a restart, a move or an unsuccessful scrub of its shard. */
     private static final long MAX_START_DELAY_MILLIS = 3_600_000;
 
+    /** A disputed shard is unavailable until a scrub ends the dispute. */
+    private static final long DISPUTE_START_DELAY_MILLIS = 10_000;
+
     /** When this process first saw the group own the shard, and when it last saw its scrub begin or first saw the shard. */
     private record ShardTimes(long ownedNanos, long attemptNanos) {}
 
@@ -65,11 +68,13 @@ final class ScrubSchedule {
 
     private boolean isDue(ShardState shard, Predicate<ShardState> hasUnconfirmedCopy) {
         long intervalMillis = context.settings().scrub().intervalMillis();
+        long delayMillis = shard.isDisputed() ? DISPUTE_START_DELAY_MILLIS : MAX_START_DELAY_MILLIS;
         return shard.getPhase() == ShardPhase.OWNED
                 && !shard.hasDamagedMember()
-                && getAttemptAgeMillis(shard) >= Math.min(intervalMillis, MAX_START_DELAY_MILLIS)
+                && getAttemptAgeMillis(shard) >= Math.min(intervalMillis, delayMillis)
                 && (shard.getScrubResult().timeMillis() == 0
                         || getAgeMillis(shard) >= intervalMillis
+                        || shard.isDisputed()
                         || hasUnconfirmedCopy.test(shard));
     }
 

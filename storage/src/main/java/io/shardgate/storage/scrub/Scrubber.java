@@ -1,11 +1,13 @@
 package io.shardgate.storage.scrub;
 
+import io.shardgate.core.message.RepairMessage.CopyOrigin;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.storage.log.ControlEntry.ScrubBegin;
 import io.shardgate.storage.log.ControlEntry.ScrubEnd;
 import io.shardgate.storage.log.ControlEntry.ScrubEntry;
 import io.shardgate.storage.repair.PeerReports;
+import io.shardgate.storage.repair.RepairService;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ShardReplica;
@@ -32,6 +34,7 @@ public final class Scrubber {
 
     private final NodeContext context;
     private final MemberData data;
+    private final RepairService repairs;
     private final PeerReports peerReports;
     private final ScrubSchedule schedule;
     private final LongConsumer scrubCounter;
@@ -40,10 +43,11 @@ public final class Scrubber {
     private long appendedTerm;
     private long appendedIndex;
 
-    public Scrubber(NodeContext context, MemberData data, PeerReports peerReports) {
+    public Scrubber(NodeContext context, MemberData data, RepairService repairs) {
         this.context = context;
         this.data = data;
-        this.peerReports = peerReports;
+        this.repairs = repairs;
+        this.peerReports = repairs.getPeerReports();
         this.schedule = new ScrubSchedule(context, data.state());
         Metrics metrics = context.getMetrics();
         this.scrubCounter =
@@ -60,7 +64,7 @@ public final class Scrubber {
                 "shardgate_mismatched_shards",
                 "Shards whose last scrub found different content and could not repair it",
                 () -> data.state().listShards().stream()
-                        .filter(shard -> shard.getScrubResult().isMismatched())
+                        .filter(ShardState::isDisputed)
                         .count());
     }
 
@@ -72,14 +76,16 @@ public final class Scrubber {
                     shard.getShardId(),
                     end.digests().stream().map(Long::toHexString).toList());
             scrubCounter.accept(1);
-            running.scrub().applyResult(end, shard.getScrubResult().isMismatched());
+            running.scrub().applyResult(end, shard.isDisputed());
         }
         stopScrub();
         if (entry instanceof ScrubBegin && shard.getPhase().isOwner()) {
             schedule.recordAttempt(shard);
             ShardReplica replica = data.replicas().findReplica(shard.getStoreId());
             // A store that is ahead of the log no longer has the rows at this entry.
-            if (replica != null && replica.getCommittedSequence() == shard.getSequence()) {
+            if (replica != null
+                    && replica.getCommittedSequence() == shard.getSequence()
+                    && !repairs.hasDisputedQuarantine(shard)) {
                 running = new RunningScrub(
                         shard.getShardId(),
                         data.state().getCommitIndex(),
@@ -137,8 +143,12 @@ public final class Scrubber {
         reports.stream()
                 .filter(report -> report.copiedShardIds().contains(current.shardId()))
                 .forEach(report -> copiedDigests.add(report.digest()));
-        boolean hasCopiedMajority =
-                copiedDigests.stream().anyMatch(digest -> Collections.frequency(digests, digest) == 2);
+        // Three copies of one checkpoint were equal, so each difference has arisen on a single member.
+        CopyOrigin origin = current.scrub().findOrigin();
+        boolean hasCommonOrigin = origin != null
+                && reports.stream().allMatch(report -> report.copyOrigins().contains(origin));
+        boolean hasCopiedMajority = !hasCommonOrigin
+                && copiedDigests.stream().anyMatch(digest -> Collections.frequency(digests, digest) == 2);
         return digests.contains(0L)
                 ? Optional.empty()
                 : Optional.of(new ScrubEnd(

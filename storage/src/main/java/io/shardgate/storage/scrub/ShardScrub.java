@@ -5,6 +5,7 @@ import static io.shardgate.storage.runtime.NodeContext.SECOND;
 import io.shardgate.commands.ShardDigest;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.message.RepairMessage.CopyOrigin;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.log.ControlEntry.ScrubEnd;
 import io.shardgate.storage.runtime.NodeContext;
@@ -13,6 +14,7 @@ import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreHandle;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's part of a scrub. It computes the digest of a snapshot of the store, and then verifies the store's files, in
@@ -61,6 +63,11 @@ final class ShardScrub {
 
     void abandonScrub() {
         phase = Phase.ABANDONED;
+    }
+
+    @Nullable
+    CopyOrigin findOrigin() {
+        return replicas.getLineage().findOrigin(replica.getStoreId());
     }
 
     boolean isOfCopy() {

@@ -5,6 +5,7 @@ import io.shardgate.core.codec.Tag;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.RepairMessage.CopyOrigin;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.runtime.NodeContext;
 import java.io.UncheckedIOException;
@@ -29,7 +30,8 @@ public final class StoreLineage {
             @Tag(1) int shardId,
             @Tag(2) long moveId,
             @Tag(3) boolean isCopy,
-            @Tag(4) boolean isDisputed) {}
+            @Tag(4) boolean isDisputed,
+            @Tag(5) String checkpointId) {}
 
     private record SavedLineage(@Tag(1) List<UnconfirmedStore> stores) {}
 
@@ -41,8 +43,10 @@ public final class StoreLineage {
         this.context = context;
         decodeStores(context.disk().readStateFile(FILE_NAME))
                 .forEach(store -> storesById.put(new StoreId(store.shardId(), store.moveId()), store));
-        if (!storesById.isEmpty()) {
-            storesById.keySet().retainAll(context.disk().listStores());
+        // The record of an interrupted installation must not apply to a later store of that ID.
+        if (!storesById.isEmpty()
+                && storesById.keySet().retainAll(context.disk().listStores())) {
+            saveStores();
         }
     }
 
@@ -78,13 +82,25 @@ public final class StoreLineage {
         return store != null && store.isCopy();
     }
 
+    public @Nullable CopyOrigin findOrigin(StoreId storeId) {
+        UnconfirmedStore store = storesById.get(storeId);
+        return store == null || store.checkpointId().isEmpty()
+                ? null
+                : new CopyOrigin(storeId.moveId(), store.checkpointId());
+    }
+
+    /** Notes the checkpoint from which a move has installed {@code storeId}. */
+    public void recordOrigin(StoreId storeId, String checkpointId) {
+        updateStore(storeId, true, false, checkpointId);
+    }
+
     public void recordDispute(StoreId storeId) {
-        updateStore(storeId, isCopy(storeId), true);
+        updateStore(storeId, isCopy(storeId), true, "");
     }
 
     /** Runs when a scrub has found three equal digests, or the store is gone. */
     public void forgetStore(StoreId storeId) {
-        updateStore(storeId, false, false);
+        updateStore(storeId, false, false, "");
     }
 
     boolean isDisputed(StoreId storeId) {
@@ -94,17 +110,20 @@ public final class StoreLineage {
 
     /** The record is durable before any later task of the maintenance lane runs. */
     void recordCopy(StoreId storeId) {
-        updateStore(storeId, true, false);
+        updateStore(storeId, true, false, "");
     }
 
-    private void updateStore(StoreId storeId, boolean isCopy, boolean isDisputed) {
+    private void updateStore(StoreId storeId, boolean isCopy, boolean isDisputed, String checkpointId) {
         UnconfirmedStore store = isCopy || isDisputed
-                ? new UnconfirmedStore(storeId.shardId(), storeId.moveId(), isCopy, isDisputed)
+                ? new UnconfirmedStore(storeId.shardId(), storeId.moveId(), isCopy, isDisputed, checkpointId)
                 : null;
         if (!Objects.equals(store, store == null ? storesById.remove(storeId) : storesById.put(storeId, store))) {
-            byte[] content = CODEC.encodeRecord(new SavedLineage(List.copyOf(storesById.values())));
-            context.runBlocking(
-                    WorkerLane.MAINTENANCE, () -> context.disk().writeStateFile(FILE_NAME, content), () -> {});
+            saveStores();
         }
+    }
+
+    private void saveStores() {
+        byte[] content = CODEC.encodeRecord(new SavedLineage(List.copyOf(storesById.values())));
+        context.runBlocking(WorkerLane.MAINTENANCE, () -> context.disk().writeStateFile(FILE_NAME, content), () -> {});
     }
 }

@@ -175,11 +175,16 @@ public final class ShardState {
 
     /** Returns whether this member could execute a write, and the write would survive this member's loss once it commits. */
     public boolean hasTwoCopies() {
-        return !isDamaged() && peerDamage != PeerDamage.UNRECOVERABLE;
+        return !isDamaged() && !isDisputed() && peerDamage != PeerDamage.UNRECOVERABLE;
     }
 
     public void setPeerDamage(PeerDamage peerDamage) {
         this.peerDamage = peerDamage;
+    }
+
+    /** Returns whether any member's store may have wrong rows. No read, write or move may then use the shard. */
+    public boolean isDisputed() {
+        return scrubResult.isMismatched();
     }
 
     public ScrubResult getScrubResult() {

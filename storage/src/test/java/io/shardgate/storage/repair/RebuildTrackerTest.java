@@ -82,6 +82,7 @@ class RebuildTrackerTest {
                     SpaceLevel.NORMAL,
                     slowIntervalCount,
                     0,
+                    List.of(),
                     List.of());
             tracker.updateRates(elapsedSeconds * SECOND, report, elapsedSeconds - lagSeconds);
         }

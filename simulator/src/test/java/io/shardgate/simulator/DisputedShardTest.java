@@ -1,0 +1,126 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.DamageScenario.findStoreId;
+import static io.shardgate.simulator.Scenario.hasType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.RepairMessage.StoreReport;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.storage.runtime.ScrubSettings;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Scrubs of shard 0 that meet copied stores. Group 0 also owns shard 2. */
+class DisputedShardTest {
+    private final Scenario scenario = DamageScenario.createScenario(2, 3, new ScrubSettings(2_000, 1_000));
+    private final DamageScenario damage = new DamageScenario(scenario);
+
+    @BeforeEach
+    void depositGold() {
+        damage.submitDeposits(30);
+    }
+
+    @Test
+    void shardIsRefusedUntilTheUntrustedMembersAreRebuilt() {
+        StorageHost correctHost = damage.copyAlteredStore();
+        assertShardIsRefused();
+        submitDepositsToOtherShard(1);
+
+        damage.rebuildPeersFrom(correctHost);
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
+        scenario.checkRecovery();
+        assertThat(correctHost.getImage().listAlteredStores()).isEmpty();
+    }
+
+    @Test
+    void shardDoesNotMove() {
+        damage.copyAlteredStore();
+
+        assertThat(scenario.awaitMove(scenario.startMove(0, 1)).toString()).contains("no majority decides");
+        assertThat(scenario.fetchShard(0).groupId()).isZero();
+    }
+
+    @Test
+    void snapshotKeepsTheDisputedStore() {
+        StorageHost correctHost = damage.copyAlteredStore();
+        correctHost.killProcess();
+        submitDepositsToOtherShard(60);
+
+        correctHost.startProcess();
+        scenario.runForMillis(60_000);
+
+        assertThat(correctHost.getImage().listAlteredStores()).isEmpty();
+        assertShardIsRefused();
+    }
+
+    @Test
+    void repairOfTheCorrectStoreEndsTheDisputeOnlyOnceItsQuarantineIsArchived() {
+        StorageHost correctHost = damage.copyAlteredStore();
+        damage.damageShard(correctHost, 0);
+        scenario.runForMillis(60_000);
+        assertShardIsRefused();
+
+        DiskImage image = correctHost.getImage();
+        image.deleteQuarantine(image.listQuarantines().getFirst().name());
+
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void copiesOfOneCheckpointOutvoteAnAlteredStore() {
+        scenario.completeMove(0, 1);
+        StorageHost host = scenario.getAsyncFollower(1);
+        host.alterStore(findStoreId(host, 0), 0);
+
+        scenario.checkRecovery();
+
+        assertThat(host.getImage().listAlteredStores()).isEmpty();
+    }
+
+    @Test
+    void recordOfAMissingCopyDoesNotApplyToALaterStore() {
+        StorageHost host = scenario.getAsyncFollower(0);
+        StoreId storeId = findStoreId(host, 0);
+        damage.damageShard(host, 0);
+        scenario.runUntil(() -> host.getImage().isCopy(storeId));
+        // A crash between the record of a copy and its installation leaves this state.
+        host.killProcess();
+        DiskImage imageWithStore = host.getImage().createCopy();
+        host.getImage().deleteStore(storeId);
+        damage.holdCopies(host, 0);
+        host.startProcess();
+        scenario.runForMillis(1_000);
+
+        // The replay of a log that still has the shard's first entry creates such a store.
+        host.killProcess();
+        host.getImage().restoreStore(imageWithStore, storeId);
+        host.startProcess();
+
+        StoreReport report =
+                (StoreReport) scenario.runUntilSent(hasType(StoreReport.class).and(Scenario.hasSender(host)))
+                        .message();
+        assertThat(report.copiedShardIds()).isEmpty();
+    }
+
+    private void assertShardIsRefused() {
+        for (StorageHost member : scenario.cluster.getGroupHosts(0)) {
+            assertThat(scenario.awaitFirst(scenario.probeFreshRead(member))).isNotInstanceOf(DataReply.class);
+        }
+        StorageHost primary = scenario.getPrimary(0);
+        assertThat(scenario.awaitFirst(
+                        scenario.probeWrite(primary, 1, primary.getStatus().term())))
+                .isNotInstanceOf(DataReply.class);
+    }
+
+    private void submitDepositsToOtherShard(int count) {
+        for (int index = 0; index < count; index++) {
+            scenario.completeWrite(
+                    scenario.createDeposit(scenario.players.getShardPlayers(2).getFirst()));
+        }
+        scenario.runForMillis(1_500);
+    }
+}
