@@ -142,7 +142,6 @@ class DiskSpaceTest {
     }
 
     @Test
-    @ExpectedFailure("a write beside two followers with space")
     void fullPrimaryHandsOverAlthoughEachFollowerHadADiskStall() {
         StorageHost primary = scenario.getPrimary(0);
         HotShardLoad load = new HotShardLoad(scenario, 0, 50);

@@ -306,7 +306,9 @@ public final class GroupSupervisor {
                 listSuccessorIds().stream()
                         .filter(nodeId -> !isDamaged(nodeId) || hasLogForLaggingMember(nodeId, primary))
                         .filter(nodeId -> hasCaughtUp(nodeId, primary))
-                        .filter(nodeId -> !state.unfitNodes.isUnfit(nodeId))
+                        // A full primary takes no write, so even an unfit successor serves better.
+                        .filter(nodeId -> !state.unfitNodes.isUnfit(nodeId)
+                                || CapacityCheck.getSpaceLevel(primary) == SpaceLevel.FULL)
                         .findFirst()
                         .ifPresent(nodeId -> startAutomaticSwitchover(
                                 nodeId,
