@@ -6,6 +6,7 @@
 
 **Cause.** Each loop's `ReplySizeEstimator` cached its last command, which no budget counted. Eight such commands left 243 MB of live objects in an idle router.
 
-**Fix.** Only reads of at most 16 arguments are cached. The same commands leave 21 MB.
+**Fix.** The cache is removed. A first fix cached reads of at most 16 arguments, and an independent model tester of the clients then ended a router with 16 event loops by
+read-only transactions with guards of 8 MB.
 
 **Test.** `ReplySizeEstimatorTest.retainsNoLargeCommand`.

@@ -15,6 +15,7 @@ import java.lang.System.Logger.Level;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,10 @@ final class Call<T extends @Nullable Object> {
     private static final byte[] NO_REQUEST_ID = {};
     private static final int ENVELOPE_ARGUMENT_COUNT = 6;
     private static final ThreadLocal<Boolean> IS_REFUSING = ThreadLocal.withInitial(() -> false);
-    private static final Executor NESTED_REFUSAL_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS);
+
+    /** The application may have blocked the common pool. This pool's threads start on demand, and end when they are idle. */
+    private static final Executor NESTED_REFUSAL_EXECUTOR =
+            CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, new ForkJoinPool(64));
 
     /** {@link ClusterIdentity#UNKNOWN_SHARD_ID} if the client did not know the pool when the call began. */
     final int shardId;
@@ -184,7 +188,10 @@ final class Call<T extends @Nullable Object> {
      * later, because code that repeats its call would otherwise recurse until the stack overflows.
      */
     void refuseCall(String errorText) {
-        if (IS_REFUSING.get() || callback instanceof CallFuture) {
+        if (callback instanceof BlockingCallback) {
+            failCall(errorText);
+            return;
+        } else if (IS_REFUSING.get() || callback instanceof CallFuture) {
             failCall(errorText, NO_SEQUENCE, NESTED_REFUSAL_EXECUTOR);
             return;
         }

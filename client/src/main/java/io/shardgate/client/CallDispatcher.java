@@ -132,12 +132,16 @@ final class CallDispatcher {
     }
 
     void submitCall(Call<?> call) {
+        if (isClosed) {
+            call.refuseCall(CLOSED_ERROR);
+            return;
+        }
         submittedCalls.add(call);
-        if (!isClosed && !isSendScheduled.get() && isSendScheduled.compareAndSet(false, true)) {
+        if (!isSendScheduled.get() && isSendScheduled.compareAndSet(false, true)) {
             runOnEventLoop(sendTask);
         }
-        if (isClosed) {
-            failSubmittedCalls();
+        if (isClosed && submittedCalls.remove(call)) {
+            call.refuseCall(CLOSED_ERROR);
         }
     }
 
@@ -232,7 +236,7 @@ final class CallDispatcher {
     /** Fails the overdue calls that wait for a blocked I/O thread. Callable from any thread. */
     void failBlockedCalls() {
         long nowNanos = System.nanoTime();
-        String reason = "no result within the call timeout, while an I/O thread of the client was blocked";
+        String reason = TimeoutWatchdog.BLOCKED_REASON;
         undecodedCalls.forEach(call -> call.failIfOverdue(nowNanos, reason));
         if (nowNanos - lastTimerNanos > MILLISECONDS.toNanos(TimeoutWatchdog.INTERVAL_MILLIS)) {
             connections.forEach(connection -> connection.failOverdueCalls(nowNanos, reason));
@@ -274,12 +278,8 @@ final class CallDispatcher {
         }
         bulkReads.visitReads(call -> call.failCall(CLOSED_ERROR));
         refusedShardReads.visitReads(call -> call.failCall(CLOSED_ERROR));
-        failSubmittedCalls();
-    }
-
-    private void failSubmittedCalls() {
         for (Call<?> call = submittedCalls.poll(); call != null; call = submittedCalls.poll()) {
-            call.refuseCall(CLOSED_ERROR);
+            call.failCall(CLOSED_ERROR);
         }
     }
 

@@ -1,7 +1,6 @@
 package io.shardgate.client;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +27,8 @@ public final class Session {
      */
     public <T extends @Nullable Object> T executeCommand(Command<T> command) {
         client.checkBlockingAllowed("executeCommand");
-        try {
-            return submitCommand(command).join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof ShardgateException failure) {
-                failure.fillInStackTrace();
-                throw failure;
-            }
-            throw e;
-        }
+        BlockingCallback<T> callback = new BlockingCallback<>();
+        return callback.awaitResult(client.submitCall(entries, command, callback));
     }
 
     /** Starts a command. The future completes on an I/O thread, and cancelling it does not cancel the command. */

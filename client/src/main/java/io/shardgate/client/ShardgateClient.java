@@ -130,7 +130,7 @@ public final class ShardgateClient implements AutoCloseable {
         }
     }
 
-    <T extends @Nullable Object> void submitCall(SessionEntries entries, Command<T> command, Callback<T> callback) {
+    <T extends @Nullable Object> Call<T> submitCall(SessionEntries entries, Command<T> command, Callback<T> callback) {
         CallDispatcher dispatcher = command.isLarge ? largeCallDispatcher : dispatchers.get(dispatcherIndex.get());
         if (command.isLarge) {
             dispatcher.startTimer();
@@ -146,6 +146,7 @@ public final class ShardgateClient implements AutoCloseable {
         } else {
             dispatcher.submitCall(call);
         }
+        return call;
     }
 
     void checkBlockingAllowed(String operation) {

@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with its executor.
 final class TimeoutWatchdog {
     static final long INTERVAL_MILLIS = 250;
+    static final String BLOCKED_REASON =
+            "no result within the call timeout, while an I/O thread of the client was blocked";
     private static final long BLOCKED_CHECK_MILLIS = 5;
 
     private final DefaultThreadFactory threadFactory = new DefaultThreadFactory("shardgate-client-watchdog", true);

@@ -1,12 +1,18 @@
 package io.shardgate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.client.FakeRouter.ReceivedCall;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,5 +73,68 @@ class BlockingCallbackTest extends FakeRouterFixture {
         unblockCallbacks();
         assertThat(CompletableFuture.allOf(blocking, blockingOnFailure)).succeedsWithin(WAIT_TIMEOUT);
         assertThat(answerCall(session, READ, 1).getCommand()).startsWith("HLEN");
+    }
+
+    @Test
+    void blockingCallEndsBeforeThousandsOfBlockedCallbacks() throws Exception {
+        Session session = connectClient(createSettings(startRouter()).setCallTimeout(Duration.ofSeconds(3)))
+                .createSession();
+        AtomicInteger blockedCount = new AtomicInteger();
+        List<CompletableFuture<Long>> reads = Stream.generate(
+                        () -> session.submitCommand(READ).exceptionally(failure -> {
+                            blockedCount.incrementAndGet();
+                            return testEnd.join();
+                        }))
+                .limit(2_000)
+                .toList();
+
+        assertThatThrownBy(() -> session.executeCommand(WRITE)).isInstanceOf(OutcomeUnknownException.class);
+        assertThat(blockedCount).hasValueLessThan(reads.size());
+    }
+
+    @Test
+    void refusalNeedsNoThreadOfTheCommonPool() throws Exception {
+        ShardgateClient client = connectClient(createSettings(startRouter()));
+        client.close();
+        // Unlike a future's join, a semaphore does not make the pool add a thread.
+        Semaphore permits = new Semaphore(0);
+        int threadCount = 2 * ForkJoinPool.getCommonPoolParallelism()
+                + ForkJoinPool.commonPool().getPoolSize();
+        resources.add(() -> permits.release(threadCount));
+        CountDownLatch blockStart = new CountDownLatch(ForkJoinPool.getCommonPoolParallelism());
+        for (int index = 0; index < threadCount; index++) {
+            ForkJoinPool.commonPool().execute(() -> {
+                blockStart.countDown();
+                permits.acquireUninterruptibly();
+            });
+        }
+        blockStart.await();
+
+        assertThat(client.createSession().submitCommand(READ))
+                .failsWithin(WAIT_TIMEOUT)
+                .withThrowableThat()
+                .withCauseInstanceOf(NotAppliedException.class);
+        assertThatThrownBy(() -> client.createSession().executeCommand(READ)).hasMessageStartingWith("CLOSED");
+    }
+
+    @Test
+    void closeWaitsForTheCallbacksOfUnsentCalls() throws Exception {
+        FakeRouter router = startRouter();
+        ShardgateClient client = connectClient(createSettings(router));
+        CompletableFuture<Long> sentRead = client.createSession().submitCommand(READ);
+        calls.take();
+        router.close();
+        while (client.getRetryCounts().getOrDefault(RetryPolicy.DISCONNECTED, 0L) == 0) {
+            Thread.sleep(1);
+        }
+        List<CompletableFuture<Long>> writes = Stream.generate(() -> client.createSession()
+                        .submitCommand(WRITE)
+                        .whenComplete((result, failure) -> LockSupport.parkNanos(5_000_000)))
+                .limit(200)
+                .toList();
+
+        client.close();
+        assertThat(writes.stream().filter(CompletableFuture::isDone).count()).isEqualTo(200);
+        assertThat(sentRead).isCompletedExceptionally();
     }
 }

@@ -2,7 +2,6 @@ package io.shardgate.protocol.admission;
 
 import io.shardgate.protocol.command.DataCommand;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Predicts the reply size of a read from earlier reads of the same shape: the same command on keys and fields that differ only
@@ -27,31 +26,13 @@ public final class ReplySizeEstimator {
     private static final int MAX_HASHED_ARGUMENT_COUNT = 16;
     private static final int MAX_HASHED_NAME_BYTES = 96;
     private static final int SMOOTHING_DIVISOR = 8;
-    private static final int MAX_CACHED_ARGUMENT_COUNT = 16;
 
     // A hash table of shapes and families. An unused entry has UNKNOWN_BYTES.
     private final int[] entryKeys = new int[(1 << INDEX_BITS) + PROBE_COUNT];
     private final int[] averageBytes = new int[entryKeys.length];
     private final int[] bulkShapeCounts = new int[entryKeys.length];
 
-    private @Nullable DataCommand lastCommand;
-    private int lastShape;
-
-    /** The last result is cached, because each layer of a router asks in turn. */
-    @SuppressWarnings("ReferenceEquality")
     public int getShape(DataCommand command) {
-        if (command.isWrite() || command.arguments().length > MAX_CACHED_ARGUMENT_COUNT) {
-            // Each event loop would retain a large command outside every memory budget.
-            return computeShape(command);
-        }
-        if (command != lastCommand) {
-            lastCommand = command;
-            lastShape = computeShape(command);
-        }
-        return lastShape;
-    }
-
-    private static int computeShape(DataCommand command) {
         int keyHash = hashCommand(command);
         int fieldHash = hashFields(0, command);
         List<DataCommand> steps = command.steps();

@@ -56,16 +56,18 @@ class ReplySizeEstimatorTest {
         assertThat(estimator.estimateBytes(loginShape)).isEqualTo(300_000);
     }
 
-    @Test
-    void retainsNoLargeCommand() {
-        WeakReference<DataCommand> reference = estimateLargeCommand();
+    @ParameterizedTest
+    @CsvSource({"1000, 5", "1, 1000"})
+    void retainsNoLargeCommand(int fieldCount, int fieldBytes) {
+        WeakReference<DataCommand> reference =
+                estimateCommand("HMGET key" + (" " + "f".repeat(fieldBytes)).repeat(fieldCount));
         System.gc();
         assertThat(reference.refersTo(null)).as("the command was collected").isTrue();
         Reference.reachabilityFence(estimator);
     }
 
-    private WeakReference<DataCommand> estimateLargeCommand() {
-        DataCommand command = parseCommand("HMGET key" + " field".repeat(1_000));
+    private WeakReference<DataCommand> estimateCommand(String text) {
+        DataCommand command = parseCommand(text);
         estimator.recordReply(estimator.getShape(command), 10);
         return new WeakReference<>(command);
     }
