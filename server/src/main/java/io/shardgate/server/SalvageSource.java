@@ -77,11 +77,11 @@ record SalvageSource(Path directory, FileDisk disk, LogStore log, History histor
             List<LogEntry> entries = log.readEntries(index, READ_BYTES);
             index += entries.size();
             for (LogEntry entry : entries) {
-                long nextSequence = copy.getAppliedSequence() + 1;
-                if (nextSequence <= lastSequence
-                        && ShardWrite.isWriteOf(history.storeId().shardId(), entry.payload())
-                        && ShardWrite.readSequence(entry.payload()) == nextSequence) {
-                    copy.applyBatch(ShardWrite.decodePayload(entry.payload()).changes(), nextSequence);
+                byte[] payload = entry.payload();
+                if (ShardWrite.isWriteOf(history.storeId().shardId(), payload)
+                        && ShardWrite.readPreviousSequence(payload) == copy.getAppliedSequence()
+                        && ShardWrite.readSequence(payload) <= lastSequence) {
+                    copy.applyBatch(ShardWrite.decodePayload(payload).changes(), ShardWrite.readSequence(payload));
                 }
             }
         }

@@ -113,7 +113,6 @@ class AbandonedHistoryTest extends BackupFixture {
 
     /** The two directories agree, as they would if only the coordinators were outdated. */
     @Test
-    @ExpectedFailure("the value after the later directories start")
     void twoLaterDirectoriesOfAGroupUndoNoWriteAfterAnUndeclaredRestore() {
         assertUnrestoredMembersChangeNothing(cluster.getGroupHosts(1).subList(1, 3));
     }
@@ -188,7 +187,6 @@ class AbandonedHistoryTest extends BackupFixture {
     }
 
     @Test
-    @ExpectedFailure("the owner after the move")
     void emptyLaterGroupReceivesTheShardOfItsUndoneMoves() {
         startDrainedLaterGroup();
 
@@ -228,7 +226,6 @@ class AbandonedHistoryTest extends BackupFixture {
 
     /** The restored files equal those of a cluster that was only stopped. */
     @Test
-    @ExpectedFailure("the key version after an undeclared restore")
     void undeclaredRestoreReusesNoKeyVersion() {
         String lostVersion = fetchVersion();
         runUndeclaredRestore();
@@ -241,7 +238,6 @@ class AbandonedHistoryTest extends BackupFixture {
     }
 
     @Test
-    @ExpectedFailure("the owner after the rebuild")
     void laterGroupIsRefusedAfterAnUndeclaredRestoreAndARebuildOfTheCoordinators() {
         addGroup();
         moveShard(3);
@@ -334,11 +330,13 @@ class AbandonedHistoryTest extends BackupFixture {
         laterMembers.forEach(Host::startProcess);
         runForSeconds(3);
         cluster.listStorageHosts().forEach(Host::startProcess);
-        runForSeconds(15);
 
-        assertThat(runCommand("GET", KEY))
-                .as("the value after the later directories start")
-                .isEqualTo("new");
+        for (int readCount = 0; readCount < 150; readCount++) {
+            context.scheduler().runFor(Durations.SECOND / 10);
+            assertThat(runCommand("GET", KEY))
+                    .as("the value after the later directories start")
+                    .isEqualTo("new");
+        }
     }
 
     private void restoreFilesExcept(Backup restored, List<StorageHost> omittedHosts) {

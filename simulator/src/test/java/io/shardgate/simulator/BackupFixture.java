@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -37,9 +38,16 @@ abstract class BackupFixture {
     }
 
     BackupFixture(ClusterSettings settings) {
+        this(settings, FormatLevels.MAX_SUPPORTED);
+    }
+
+    /** The cluster is created at {@code formatLevel}, and runs this release from its next start. */
+    BackupFixture(ClusterSettings settings, int formatLevel) {
         cluster = new SimulatedCluster(context, settings);
         router = cluster.getRouters().getFirst();
+        cluster.getCoordinators().forEach(host -> host.setMaxFormatLevel(formatLevel));
         cluster.createCluster();
+        cluster.getCoordinators().forEach(host -> host.setMaxFormatLevel(FormatLevels.MAX_SUPPORTED));
         cluster.waitUntilHealthy();
         runForSeconds(2);
         assertThat(runCommand("SET", KEY, "saved")).isEqualTo("OK");

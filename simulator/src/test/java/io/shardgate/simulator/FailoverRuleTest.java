@@ -13,6 +13,7 @@ import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.TimingMessage.TimingReport;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.ClockReading;
 import io.shardgate.simulator.cluster.CoordinatorHost;
@@ -83,8 +84,9 @@ class FailoverRuleTest {
     void memberAnswersOneFenceAttemptForEachTermEvenAfterRestart() {
         Fault loss = scenario.network.dropMessages(
                 hasType(Fence.class).and(envelope -> !(envelope.sender() instanceof ProbeHost)));
-        scenario.network.dropMessages(
-                hasType(Heartbeat.class).and(envelope -> envelope.receiver() instanceof ProbeHost));
+        scenario.network.dropMessages(hasType(Heartbeat.class)
+                .or(hasType(TimingReport.class))
+                .and(envelope -> envelope.receiver() instanceof ProbeHost));
         List<Message> answers = scenario.sendProbe(asyncFollower, createFence(11));
         assertThat(scenario.awaitFirst(answers)).isInstanceOf(FenceReply.class);
         assertThat(scenario.awaitFirst(scenario.sendProbe(asyncFollower, createFence(22))))

@@ -9,6 +9,7 @@ import io.shardgate.core.admin.AdminCommand.UpgradeCluster;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Failed;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.FormatNotice;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.simulator.cluster.ClusterSettings;
@@ -28,8 +29,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rolling upgrades between a release that supports format level 2 and one that also supports level 3. */
+/** Rolling upgrades between this release and one that also supports the next format level. */
 class FormatLevelTest {
+    private static final int CURRENT_LEVEL = FormatLevels.MAX_SUPPORTED;
+    private static final int NEXT_LEVEL = CURRENT_LEVEL + 1;
+
     private final Scenario scenario = new Scenario(2, 2);
     private final SimulatedCluster cluster = scenario.cluster;
     private final List<Host> servers = Stream.<Host>concat(
@@ -51,37 +55,37 @@ class FormatLevelTest {
         scenario.runUntil(() -> rebuilt.isVerified()
                 && rebuilt.getStatus().commitIndex() == rebuilt.getStatus().lastIndex());
 
-        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(3);
-        assertThat(cluster.listStorageHosts()).allMatch(host -> host.getStatus().formatLevel() == 3);
-        assertThat(requestUpgrade()).isEqualTo(new Done("The cluster is at format level 3"));
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(NEXT_LEVEL);
+        assertThat(cluster.listStorageHosts()).allMatch(host -> host.getStatus().formatLevel() == NEXT_LEVEL);
+        assertThat(requestUpgrade()).isEqualTo(new Done("The cluster is at format level " + NEXT_LEVEL));
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
         scenario.checkRecovery();
     }
 
     @Test
     void succeedsWithoutChangeIfLevelIsCurrent() {
-        assertThat(requestUpgrade()).isEqualTo(new Done("The cluster is at format level 2"));
+        assertThat(requestUpgrade()).isEqualTo(new Done("The cluster is at format level " + CURRENT_LEVEL));
     }
 
     @Test
     void namesEachKindOfProcessThatRunsEarlierRelease() {
-        installOnAllHosts(3);
+        installOnAllHosts(NEXT_LEVEL);
         for (Host host : List.of(servers.getFirst(), servers.getLast(), scenario.router)) {
-            restartWithLevel(host, 2);
+            restartWithLevel(host, CURRENT_LEVEL);
 
             assertThat(requestUpgrade())
-                    .isEqualTo(new Failed("formatLevel=3 needs a later release on "
+                    .isEqualTo(new Failed("formatLevel=" + NEXT_LEVEL + " needs a later release on "
                             + (host instanceof RouterHost ? "the routers of 1 connections" : host.getNodeId())));
 
-            assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(2);
-            restartWithLevel(host, 3);
+            assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(CURRENT_LEVEL);
+            restartWithLevel(host, NEXT_LEVEL);
         }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void waitsForStoppedProcess(boolean isCoordinator) {
-        installOnAllHosts(3);
+        installOnAllHosts(NEXT_LEVEL);
         Host host = isCoordinator ? servers.getFirst() : servers.getLast();
         host.killProcess();
         scenario.runForMillis(3_000);
@@ -89,10 +93,10 @@ class FormatLevelTest {
         List<AdminResult> results = startUpgrade();
         scenario.runForMillis(5_000);
         assertThat(results).isEmpty();
-        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(2);
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(CURRENT_LEVEL);
 
         host.startProcess();
-        assertThat(scenario.awaitFirst(results)).isEqualTo(new Done("The cluster is at format level 3"));
+        assertThat(scenario.awaitFirst(results)).isEqualTo(new Done("The cluster is at format level " + NEXT_LEVEL));
     }
 
     @Test
@@ -102,7 +106,7 @@ class FormatLevelTest {
         cluster.getMetadata().restoreContents(Map.of());
         scenario.runForMillis(5_000);
 
-        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(3);
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(NEXT_LEVEL);
     }
 
     @ParameterizedTest
@@ -116,7 +120,7 @@ class FormatLevelTest {
             cluster.listStorageHosts().forEach(Host::killProcess);
         }
 
-        cluster.getCoordinators().forEach(host -> startWithLevel(host, 2));
+        cluster.getCoordinators().forEach(host -> startWithLevel(host, CURRENT_LEVEL));
 
         scenario.runUntil(() -> cluster.getCoordinators().stream().noneMatch(Host::isRunning));
     }
@@ -127,10 +131,10 @@ class FormatLevelTest {
         StorageHost follower = scenario.getAsyncFollower(0);
         cluster.getCoordinators().forEach(Host::killProcess);
 
-        startWithLevel(follower, 2);
+        startWithLevel(follower, CURRENT_LEVEL);
 
         assertThat(follower.isRunning()).isFalse();
-        follower.setMaxFormatLevel(3);
+        follower.setMaxFormatLevel(NEXT_LEVEL);
         scenario.checkRecovery();
     }
 
@@ -143,8 +147,8 @@ class FormatLevelTest {
         List<Envelope> grants = scenario.recordMessages(hasType(JoinGrant.class).and(hasReceiver(follower)));
         Fault noticeDelay = scenario.network.holdMessages(hasType(FormatNotice.class));
 
-        startWithLevel(follower, 2);
-        startWithLevel(scenario.router, 2);
+        startWithLevel(follower, CURRENT_LEVEL);
+        startWithLevel(scenario.router, CURRENT_LEVEL);
         scenario.runForMillis(5_000);
         noticeDelay.endFault();
 
@@ -155,12 +159,12 @@ class FormatLevelTest {
     @Test
     void followersOfEarlierReleaseStopAtTheLogEntry() {
         StorageHost primary = scenario.getAsyncFollower(0);
-        restartWithLevel(primary, 3);
+        restartWithLevel(primary, NEXT_LEVEL);
         cluster.runCommand(new SwitchPrimary(0, primary.getNodeId()), Done.class);
         cluster.waitUntilHealthy();
         cluster.getCoordinators().forEach(Host::killProcess);
 
-        scenario.sendProbe(primary, new FormatNotice(3));
+        scenario.sendProbe(primary, new FormatNotice(NEXT_LEVEL));
         scenario.runForMillis(1_000);
 
         assertThat(cluster.getGroupHosts(0)).filteredOn(Host::isRunning).containsExactly(primary);
@@ -170,17 +174,17 @@ class FormatLevelTest {
     void newClusterStartsAtHighestLevel() {
         SimulatedCluster newCluster =
                 new SimulatedCluster(new SimulationContext(1, null), ClusterSettings.createDefault(1, 1, 1));
-        newCluster.getHosts().forEach(host -> host.setMaxFormatLevel(3));
+        newCluster.getHosts().forEach(host -> host.setMaxFormatLevel(NEXT_LEVEL));
 
         newCluster.createCluster();
         newCluster.waitUntilHealthy();
 
-        assertThat(newCluster.fetchStatus().formatLevel()).isEqualTo(3);
+        assertThat(newCluster.fetchStatus().formatLevel()).isEqualTo(NEXT_LEVEL);
     }
 
     private void upgradeCluster() {
-        installOnAllHosts(3);
-        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(2);
+        installOnAllHosts(NEXT_LEVEL);
+        assertThat(cluster.fetchStatus().formatLevel()).isEqualTo(CURRENT_LEVEL);
         assertThat(requestUpgrade()).isInstanceOf(Done.class);
         scenario.runForMillis(2_000);
     }

@@ -18,8 +18,11 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.workload.Player;
 import io.shardgate.storage.log.ControlEntry;
+import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,9 +79,25 @@ class PoolAdditionTest extends PoolScenario {
     void additionSurvivesACrash(Step step, Failure failure) {
         scenario.workload.startLoad(SECOND / 50, 0);
         List<AdminResult> results = startCommand(ADD_LATE, 50);
-        Stream.of(Step.values())
-                .filter(earlier -> earlier.compareTo(step) <= 0)
-                .forEach(earlier -> scenario.runUntilSent(earlier.filter));
+        Queue<Step> remainingSteps = new ArrayDeque<>(EnumSet.range(Step.PROPOSAL_SENT, step));
+        // The workload can run the scheduler past several steps at once, so the observer itself injects the failure.
+        scenario.network.addObserver(envelope -> {
+            if (!remainingSteps.isEmpty()
+                    && remainingSteps.element().filter.test(envelope)
+                    && remainingSteps.remove() == step) {
+                scenario.context.scheduler().scheduleAction(0, () -> injectFailure(failure));
+            }
+        });
+        scenario.runUntil(remainingSteps::isEmpty);
+        scenario.runForMillis(3_000);
+        cluster.getHosts().forEach(Host::startProcess);
+
+        assertThat(scenario.awaitFirst(results)).isEqualTo(new AdminResult.Done("Pool late has the shards 4 to 7"));
+        assertThat(listOwners("late")).containsExactly(0, 1, 0, 1);
+        scenario.checkRecovery();
+    }
+
+    private void injectFailure(Failure failure) {
         switch (failure) {
             case COORDINATOR -> scenario.getElectedCoordinator().killProcess();
             case METADATA -> loseMetadata();
@@ -86,12 +105,6 @@ class PoolAdditionTest extends PoolScenario {
             case FOLLOWER_DISK -> scenario.getSyncFollower(0).replaceImage(new DiskImage());
             case POWER -> cluster.getHosts().forEach(Host::cutPower);
         }
-        scenario.runForMillis(3_000);
-        cluster.getHosts().forEach(Host::startProcess);
-
-        assertThat(scenario.awaitFirst(results)).isEqualTo(new AdminResult.Done("Pool late has the shards 4 to 7"));
-        assertThat(listOwners("late")).containsExactly(0, 1, 0, 1);
-        scenario.checkRecovery();
     }
 
     @Test

@@ -10,7 +10,7 @@ import io.shardgate.simulator.cluster.PoolSettings;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A pool that a restore has undone and that is added again shares no sequence with its predecessor. */
 class PoolAfterRestoreTest extends BackupFixture {
@@ -23,15 +23,17 @@ class PoolAfterRestoreTest extends BackupFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void recreatedPoolRefusesLostTokensAndReusesNoKeyVersion(boolean isMetadataLost) {
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void recreatedPoolRefusesLostTokensAndReusesNoKeyVersion(boolean isDeclared, boolean isMetadataLost) {
         addPool();
         String lostToken = writeValue("lost");
         String lostVersion = fetchReply("KEYVERSION", POOL_KEY).toString();
         router.killProcess();
         stopServers();
         restoreFiles(backup);
-        declareRestore();
+        if (isDeclared) {
+            declareRestore();
+        }
         router.startProcess();
         startServers();
         if (isMetadataLost) {

@@ -171,9 +171,14 @@ class RepairTest {
     void rebuildThatMeetsDamageOnThePrimaryLosesNothing() {
         damage.submitDeposits(30);
         primary.damageStore(findStoreId(primary, 0));
+        // A rebuild asks the other follower first.
+        Fault requestLoss = scenario.network.dropMessages(
+                Scenario.hasType(StoreRequest.class).and(Scenario.hasReceiver(syncFollower)));
 
         asyncFollower.replaceImage(new DiskImage());
         asyncFollower.startProcess();
+        scenario.runUntil(() -> !primary.getImage().hasUndetectedDamage());
+        requestLoss.endFault();
         scenario.runUntil(() -> !asyncFollower.getStatus().isBlank());
 
         assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);

@@ -17,40 +17,40 @@ import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /**
- * Builds a release that supports format level 3, by compiling edited copies of a few source files. At every level it adds an
- * optional field to the group state and to heartbeats. At level 3 it also stores another field, and logs a new kind of entry.
+ * Builds a release that supports format level 4, by compiling edited copies of a few source files. At every level it adds an
+ * optional field to the group state and to heartbeats. At level 4 it also stores another field, and logs a new kind of entry.
  */
 final class NextRelease {
     static final String OPTIONAL_TEXT = "optional text of the next release";
-    static final String LEVEL_3_TEXT = "text of format level 3";
+    static final String LEVEL_4_TEXT = "text of format level 4";
 
     private record Edit(String fileName, String pattern, String replacement) {}
 
     private static final List<Edit> EDITS = List.of(
-            new Edit("FormatLevels.java", "MAX_SUPPORTED = 2", "MAX_SUPPORTED = 3"),
+            new Edit("FormatLevels.java", "MAX_SUPPORTED = 3", "MAX_SUPPORTED = 4"),
             new Edit("ControlMessage.java", "record Heartbeat\\(", "$0@Tag(900) String optionalText,"),
             new Edit("StatusReporter.java", "new Heartbeat\\(", "$0\"%s\",".formatted(OPTIONAL_TEXT)),
             new Edit(
                     "GroupSnapshot.java",
                     "record GroupSnapshot\\(",
-                    "$0@Tag(900) String optionalText, @Tag(value = 901, level = 3) String level3Text,"),
+                    "$0@Tag(900) String optionalText, @Tag(value = 901, level = 4) String level4Text,"),
             new Edit("MemberData.java", "new GroupSnapshot\\(", "$0\"\", \"\","),
             new Edit(
                     "GroupState.java",
                     "new GroupSnapshot\\(",
-                    "$0\"%s\", formatLevel == 3 ? \"%s\" : \"\",".formatted(OPTIONAL_TEXT, LEVEL_3_TEXT)),
+                    "$0\"%s\", formatLevel == 4 ? \"%s\" : \"\",".formatted(OPTIONAL_TEXT, LEVEL_4_TEXT)),
             new Edit(
                     "ControlEntry.java",
                     "interface ControlEntry \\{",
-                    "$0@Tag(value = 900, level = 3) record Level3Entry(@Tag(1) String text) implements ControlEntry {}"),
-            new Edit("GroupState.java", "case FormatLevelRaise ", "case ControlEntry.Level3Entry _ -> {} $0"),
+                    "$0@Tag(value = 900, level = 4) record Level4Entry(@Tag(1) String text) implements ControlEntry {}"),
+            new Edit("GroupState.java", "case FormatLevelRaise ", "case ControlEntry.Level4Entry _ -> {} $0"),
             new Edit("RunningNode.java", "void handleTick\\(\\) \\{", """
                     $0
-                    if (roles.findServingPrimary() != null && data.state().getFormatLevel() == 3) {
+                    if (roles.findServingPrimary() != null && data.state().getFormatLevel() == 4) {
                         roles.findServingPrimary().appendControlEntry(
-                                new io.shardgate.storage.log.ControlEntry.Level3Entry("%s"));
+                                new io.shardgate.storage.log.ControlEntry.Level4Entry("%s"));
                     }
-                    """.formatted(LEVEL_3_TEXT)));
+                    """.formatted(LEVEL_4_TEXT)));
 
     private NextRelease() {}
 

@@ -32,17 +32,17 @@ class RollingUpgradeTest {
 
                 restartNodes(cluster, nextLauncher, nodeIds);
                 assertThat(cluster.getStatus().get("nodes"))
-                        .allMatch(node -> node.get("maxFormatLevel").asInt() == 3);
+                        .allMatch(node -> node.get("maxFormatLevel").asInt() == 4);
                 assertThat(readFiles(cluster, "state"))
                         .contains(NextRelease.OPTIONAL_TEXT)
-                        .doesNotContain(NextRelease.LEVEL_3_TEXT);
+                        .doesNotContain(NextRelease.LEVEL_4_TEXT);
 
                 restartNodes(cluster, RunningCommand.LAUNCHER, nodeIds.reversed());
                 load.waitForRecovery();
 
                 restartNodes(cluster, nextLauncher, nodeIds.subList(0, nodeIds.size() - 1));
                 cluster.runCommand("cluster", "upgrade")
-                        .assertFailure("formatLevel=3 needs a later release on " + STORAGE_NODE_ID);
+                        .assertFailure("formatLevel=4 needs a later release on " + STORAGE_NODE_ID);
                 restartNodes(cluster, nextLauncher, List.of(STORAGE_NODE_ID));
                 raiseLevel(cluster);
 
@@ -58,15 +58,15 @@ class RollingUpgradeTest {
     }
 
     private static void raiseLevel(ClusterFixture cluster) {
-        assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(2);
+        assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(3);
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(cluster.runCommand("cluster", "upgrade").assertSuccess().stdout())
-                    .contains("format level 3");
+                    .contains("format level 4");
         }
-        assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(3);
+        assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(4);
         for (String directoryName : List.of("state", "log")) {
             await().atMost(WAIT_TIMEOUT)
-                    .until(() -> readFiles(cluster, directoryName).contains(NextRelease.LEVEL_3_TEXT));
+                    .until(() -> readFiles(cluster, directoryName).contains(NextRelease.LEVEL_4_TEXT));
         }
     }
 
@@ -81,7 +81,7 @@ class RollingUpgradeTest {
         Path logDirectory = cluster.getDirectory().resolve("logs");
         assertThat(Files.readString(logDirectory.resolve(nodeId + ".out"))
                         + Files.readString(logDirectory.resolve(nodeId + ".log")))
-                .contains("has formatLevel=3, but this release supports only up to formatLevel=2")
+                .contains("has formatLevel=4, but this release supports only up to formatLevel=3")
                 .doesNotContainIgnoringCase("quarantine");
     }
 

@@ -66,7 +66,7 @@ public final class DirectoryAdvice {
 
     /** Returns whether a forced recovery may have given up writes of the shard. False is reliable only with a live owner. */
     public static boolean hasLostWrites(ClusterState state, int shardId) {
-        return !state.recoveryRecords.listLostRanges(shardId).isEmpty();
+        return state.recoveryRecords.listLostRanges(shardId).stream().anyMatch(range -> !range.isRestart());
     }
 
     /** Returns whether any node reports that no majority decided the last scrub of one of {@code shardIds}. */

@@ -10,12 +10,14 @@ import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.ForcedRecovery;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RecoveryMessage.Appointment;
+import io.shardgate.core.topology.ClockSequences;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.SpaceLevel;
@@ -209,7 +211,9 @@ final class FenceAttempt {
                 state.listInitialShardIds(group),
                 forced,
                 state.getPoolCatalog().withoutProposal(),
-                excludedNodeId);
+                excludedNodeId,
+                context.writer.getFormatLevel(),
+                forced == null ? computeRestartSequence() : 0);
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);
@@ -224,6 +228,15 @@ final class FenceAttempt {
                 appointee.lastTerm(),
                 appointee.lastIndex(),
                 syncFollowerId);
+    }
+
+    /** Restarted members cannot tell whether their disks are restored copies, so the term may lack writes that clients saw. */
+    private long computeRestartSequence() {
+        boolean mayLackWrites = group.listNodes(Node::isVerified).isEmpty()
+                || replies.values().stream().filter(FenceReply::isVerified).count() < 2;
+        return mayLackWrites && group.isCreated() && context.writer.getFormatLevel() >= FormatLevels.RESTART_SKIPS
+                ? ClockSequences.computeClockSequence(context.getWallClockMillis())
+                : 0;
     }
 
     /** Returns a blank member, or else one that is excluded already and has not replied, or else an empty string. */

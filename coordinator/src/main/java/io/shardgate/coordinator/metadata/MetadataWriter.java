@@ -28,6 +28,10 @@ public final class MetadataWriter {
         this.flushTask = taskFactory.apply(this::flushEntries);
     }
 
+    public int getFormatLevel() {
+        return formatLevel;
+    }
+
     /** Permits the tags of {@code formatLevel} in later entries. */
     public void setFormatLevel(int formatLevel) {
         this.formatLevel = formatLevel;

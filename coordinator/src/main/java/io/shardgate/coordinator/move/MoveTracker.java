@@ -58,6 +58,7 @@ public final class MoveTracker {
 
     private final CoordinatorContext context;
     private final ClusterState state;
+    private final OwnerConflicts ownerConflicts;
     private final NavigableMap<MoveKey, Move> moves = new TreeMap<>(MoveKey.ORDER);
     private final Map<Long, Move> movesByRequestId = new HashMap<>();
     private final ArrayDeque<Move> endedMoves = new ArrayDeque<>();
@@ -67,6 +68,7 @@ public final class MoveTracker {
     public MoveTracker(CoordinatorContext context, ClusterState state, List<MoveRecord> storedMoves) {
         this.context = context;
         this.state = state;
+        this.ownerConflicts = new OwnerConflicts(state);
         storedMoves.stream()
                 .sorted(Comparator.comparing(
                         stored -> new MoveKey(stored.summary().plan()), MoveKey.ORDER))
@@ -207,6 +209,9 @@ public final class MoveTracker {
             return;
         }
         highestMoveId = Math.max(highestMoveId, report.highestMoveId());
+        if (!ownerConflicts.admitReport(shard, report)) {
+            return;
+        }
         if (report.isServed() || !state.hasOtherKnownOwner(shard, group)) {
             state.learnShardRoute(report.route());
         }

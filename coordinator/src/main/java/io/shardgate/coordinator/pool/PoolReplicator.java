@@ -1,12 +1,14 @@
 package io.shardgate.coordinator.pool;
 
 import io.shardgate.coordinator.metadata.PoolsRecord;
-import io.shardgate.coordinator.recovery.GroupRecovery;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.PoolNotice;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.topology.ClockSequences;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.core.topology.PoolDefinition;
 import io.shardgate.protocol.ClusterIds;
@@ -47,7 +49,9 @@ public final class PoolReplicator {
         PoolDefinition proposal = merged.proposal();
         if (proposal != null && findAcceptanceBlocker(proposal).isEmpty()) {
             LOGGER.info("every group has stored the proposal; creating {}", proposal);
-            long initialSequence = isClusterRestored() ? GroupRecovery.computeClockSequence(context) : 0;
+            long initialSequence = canSkipSequences() && (isClusterRestored() || hasGroupRestarted())
+                    ? ClockSequences.computeClockSequence(context.getWallClockMillis())
+                    : 0;
             saveAndBroadcast(state.getPoolsRecord().withPlacedPool(proposal.withInitialSequence(initialSequence)));
         }
         if (member.equals(group.findServingPrimary())) {
@@ -88,16 +92,13 @@ public final class PoolReplicator {
         } else if (!state.getGroups().keySet().containsAll(proposal.initialGroupIds())) {
             return "one of its groups " + proposal.initialGroupIds()
                     + " is unknown; start it, or repeat 'pool add' if it was removed";
+        } else if (isClusterRestored() && !canSkipSequences()) {
+            return "run 'cluster upgrade' first, because below formatLevel=" + FormatLevels.RESTART_SKIPS
+                    + " the pool would reuse the sequences that a restore has undone";
         }
         for (Group group : state.getGroups().values()) {
             if (!group.hasCommittedPools(state.getPoolCatalog())) {
                 return "groupId=" + group.id + " has not stored the new pool";
-            }
-            List<Node> outdatedMembers =
-                    group.listNodes(node -> !node.getHeartbeat().excludesBlankFollowers());
-            if (!outdatedMembers.isEmpty() && isClusterRestored()) {
-                return outdatedMembers.getFirst().getId()
-                        + " must be upgraded, because its release would reuse the sequences that a restore has undone";
             }
             // A member that has to create its stores when the shards begin delays its commits meanwhile.
             List<Integer> shardIds = proposal.listInitialShardIds(group.id);
@@ -114,6 +115,19 @@ public final class PoolReplicator {
     /** Uses the generations, because the groups report those to coordinators that have lost the metadata. */
     private boolean isClusterRestored() {
         return state.getShards().stream().anyMatch(shard -> shard.getRoute().generation() >= MIN_RESTORED_GENERATION);
+    }
+
+    /** Any restart of a whole group may have been a restore. It advances the term to the clock, as a restore does generations. */
+    private boolean hasGroupRestarted() {
+        return state.getGroups().values().stream()
+                        .anyMatch(group -> group.getAllocatedTerm() >= MIN_RESTORED_GENERATION)
+                || state.getShards().stream()
+                        .flatMap(shard -> state.recoveryRecords.listLostRanges(shard.id).stream())
+                        .anyMatch(SequenceRange::isRestart);
+    }
+
+    private boolean canSkipSequences() {
+        return context.writer.getFormatLevel() >= FormatLevels.RESTART_SKIPS;
     }
 
     private void sendCatalog(Collection<Group> groups) {

@@ -20,6 +20,7 @@ import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.RecoveryMessage.MoveRole;
+import io.shardgate.core.topology.ClockSequences;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
@@ -40,12 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class GroupRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupRecovery.class);
-
-    /** More writes than a shard takes in 100 days at 100,000 a second. */
-    private static final long SKIPPED_SEQUENCE_COUNT = 1L << 40;
-
-    /** The clock bounds the sequences of a shard of which every record is lost. */
-    private static final long MAX_SEQUENCES_PER_SECOND = 1L << 21;
 
     /** Survey results that nobody has asked for during this time are outdated. */
     private static final long SURVEY_IDLE_TIMEOUT_MILLIS = 1_000;
@@ -335,22 +330,6 @@ public final class GroupRecovery {
                 || group.getMoves().stream().anyMatch(move -> move.getPlan().shardId() == shardId);
     }
 
-    /**
-     * Returns the clock's bound, raised by whole skips until it is one skip above {@code highestSequence}. The result always depends
-     * on the clock, so two restores of one backup continue at different sequences.
-     */
-    private long computeNextSequence(long highestSequence) {
-        long clockSequence = computeClockSequence(context);
-        long minSequence = highestSequence + SKIPPED_SEQUENCE_COUNT;
-        return Math.max(
-                clockSequence, minSequence + Math.floorMod(clockSequence - minSequence, SKIPPED_SEQUENCE_COUNT));
-    }
-
-    /** Returns the clock's bound for the sequences of a shard. */
-    public static long computeClockSequence(CoordinatorContext context) {
-        return context.getWallClockSeconds() * MAX_SEQUENCES_PER_SECOND;
-    }
-
     private RecoveredStore createStore(RecoveryPlan plan, KeptShard kept) {
         int shardId = kept.route().shardId();
         ShardCopy copy = kept.copy();
@@ -361,8 +340,14 @@ public final class GroupRecovery {
                 ? sequence
                 : Math.max(
                         isUnproven ? 0 : copy.committedSequence(),
-                        lostRanges.isEmpty() ? 0 : lostRanges.getLast().last() + 1);
-        long nextSequence = computeNextSequence(plan.findHighestSequence(shardId));
+                        lostRanges.stream()
+                                .filter(range -> !range.isRestart())
+                                .mapToLong(range -> range.last() + 1)
+                                .max()
+                                .orElse(0));
+        long nextSequence = ClockSequences.computeNextSequence(
+                plan.findHighestSequence(shardId) + ClockSequences.SKIPPED_SEQUENCE_COUNT,
+                ClockSequences.computeClockSequence(context.getWallClockMillis()));
         lostRanges.add(new SequenceRange(certainSequence + 1, sequence + 1, nextSequence - 1));
         return new RecoveredStore(
                 kept.route(), copy == null ? -plan.primary.holdings().term() : copy.storeMoveId(), lostRanges);

@@ -8,6 +8,7 @@ import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
+import io.shardgate.coordinator.state.ShardHistory;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.RecoveryMessage.MoveRole;
 import io.shardgate.core.message.RecoveryMessage.ShardView;
@@ -177,7 +178,10 @@ final class RecoveryPlan {
      */
     private boolean isRouteCredible(Shard shard, Answer reporter) {
         ShardView view = reporter.findView(shard.id);
-        if (view == null) {
+        if (view == null
+                || (state.hasOtherKnownOwner(shard, reporter.group())
+                        && new ShardHistory(view.lostRanges(), view.sequence())
+                                .isAbandonedBy(state.getHistory(shard)))) {
             return false;
         } else if (view.route().groupId() == reporter.group().id
                 || !state.hasOtherKnownOwner(shard, reporter.group())) {

@@ -256,6 +256,17 @@ public final class ClusterState {
         }
     }
 
+    /** Keeps {@code route} even if its generation is not newer than the shard's. */
+    public void replaceShardRoute(ShardRoute route) {
+        setRoute(shards.get(route.shardId()), route);
+        context.writer.putEntry(new StoredMetadata.ShardRecord(route));
+        publisher.restartStream();
+    }
+
+    public ShardHistory getHistory(Shard shard) {
+        return new ShardHistory(recoveryRecords.listLostRanges(shard.id), shard.getSequence());
+    }
+
     /** Returns the shards that the group creates in its first term. Shards that are known to exist are excluded. */
     public List<Integer> listInitialShardIds(Group group) {
         if (group.isCreated() || !cluster.initialGroupIds().contains(group.id)) {
@@ -290,6 +301,11 @@ public final class ClusterState {
         if (shard == null || route.generation() <= shard.getRoute().generation()) {
             return false;
         }
+        setRoute(shard, route);
+        return true;
+    }
+
+    private void setRoute(Shard shard, ShardRoute route) {
         Group formerOwner = groups.get(shard.getRoute().groupId());
         if (formerOwner != null) {
             formerOwner.shardIds.remove(shard.id);
@@ -300,7 +316,6 @@ public final class ClusterState {
         }
         shard.route = route;
         publisher.publishShard(route);
-        return true;
     }
 
     private void indexGroup(Group group) {

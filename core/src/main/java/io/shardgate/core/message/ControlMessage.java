@@ -202,6 +202,8 @@ public sealed interface ControlMessage extends Message {
      * @param recovery present only for a forced recovery
      * @param pools logged with the first entry of the term, so that a new or recovered group never serves without them
      * @param excludedNodeId a follower to exclude together with that entry, or an empty string
+     * @param formatLevel the cluster's level, which that entry logs too
+     * @param restartSequence the clock's bound for sequences if the members' disks may be restored copies, or else 0
      */
     @Tag(79)
     record Appoint(
@@ -212,7 +214,9 @@ public sealed interface ControlMessage extends Message {
             @Tag(5) List<Integer> initialShardIds,
             @Tag(6) @Nullable ForcedRecovery recovery,
             @Tag(7) PoolCatalog pools,
-            @Tag(8) String excludedNodeId)
+            @Tag(8) String excludedNodeId,
+            @Tag(20) int formatLevel,
+            @Tag(value = 21, level = 3) long restartSequence)
             implements ControlMessage {}
 
     /**

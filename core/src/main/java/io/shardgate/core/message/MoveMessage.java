@@ -179,13 +179,24 @@ public sealed interface MoveMessage extends Message {
     record ActivationNotice(@Tag(15) MoveIdentity move) implements MoveMessage {}
 
     /**
-     * The sequences from {@code first} to {@code last}, inclusive, which a forced recovery skipped.
+     * The sequences from {@code first} to {@code last}, inclusive, which a forced recovery or a restart skipped.
      *
      * @param firstRefused at most {@code first}. The writes between the two are kept, but clients may have seen others with
      *     their sequences, so their tokens are refused too
+     * @param isRestart no forced recovery gave up writes here; only a history that a restore has undone can have used the range
      */
     record SequenceRange(
             @Tag(1) long firstRefused,
             @Tag(2) long first,
-            @Tag(3) long last) {}
+            @Tag(3) long last,
+            @Tag(4) boolean isRestart) {
+        public SequenceRange(long firstRefused, long first, long last) {
+            this(firstRefused, first, last, false);
+        }
+
+        /** Returns the range between two consecutive writes. */
+        public static SequenceRange createRestartRange(long previousSequence, long nextSequence) {
+            return new SequenceRange(previousSequence + 1, previousSequence + 1, nextSequence - 1, true);
+        }
+    }
 }

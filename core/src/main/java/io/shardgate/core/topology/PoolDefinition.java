@@ -23,7 +23,7 @@ public record PoolDefinition(
         @Tag(5) List<Integer> initialGroupIds,
         @Tag(6) String region,
         @Tag(7) long bindingVersion,
-        @Tag(8) long initialSequence) {
+        @Tag(value = 8, level = 3) long initialSequence) {
     static final Comparator<PoolDefinition> VERSION_ORDER = Comparator.comparingLong(PoolDefinition::identity)
             .thenComparingLong(PoolDefinition::bindingVersion)
             .thenComparing(PoolDefinition::region)

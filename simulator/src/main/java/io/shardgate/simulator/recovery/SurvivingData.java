@@ -110,8 +110,8 @@ final class SurvivingData implements NetworkObserver {
             }
             if (ShardWrite.isWrite(payload)) {
                 if (ShardWrite.isWriteOf(storeId.shardId(), payload)
-                        && ShardWrite.readSequence(payload) == sequence + 1) {
-                    sequence++;
+                        && ShardWrite.readPreviousSequence(payload) == sequence) {
+                    sequence = ShardWrite.readSequence(payload);
                 }
             } else if (ControlEntry.decodePayload(payload) instanceof RecoveryBegin recovery) {
                 for (RecoveredShard kept : recovery.keptShards()) {

@@ -42,11 +42,19 @@ public sealed interface ControlEntry {
         return ByteBufUtil.getBytes(output);
     }
 
-    /** The first entry of each term. The first entry of a group also creates its shards. */
+    /**
+     * The first entry of each term. The first entry of a group also creates its shards.
+     *
+     * @param formatLevel acts as a {@link FormatLevelRaise}, and applies to this entry too
+     * @param restartSequence if not 0, each shard skips to this clock sequence before its next client write or move
+     */
     @Tag(1)
     record TermBegin(
             @Tag(1) List<Integer> createdShardIds,
-            @Tag(2) @Nullable PoolCatalog pools) implements ControlEntry {}
+            @Tag(2) @Nullable PoolCatalog pools,
+            @Tag(3) int formatLevel,
+            @Tag(value = 4, level = 3) long restartSequence)
+            implements ControlEntry {}
 
     /**
      * Merges {@code pools} into the group's catalog, as a TermBegin also does. The group creates its shards of a new pool only if
@@ -172,12 +180,17 @@ public sealed interface ControlEntry {
         }
     }
 
-    /** Every member holds a checkpoint of the move at or after {@code sequence}; the source's later writes follow. */
+    /**
+     * Every member holds a checkpoint of the move at or after {@code sequence}; the source's later writes follow.
+     *
+     * @param addedRanges the ranges below {@code sequence} that the source has skipped since MoveInPrepare
+     */
     @Tag(9)
     record MoveInBegin(
             @Tag(1) int shardId,
             @Tag(2) long moveId,
-            @Tag(3) long sequence) implements MoveEntry {}
+            @Tag(3) long sequence,
+            @Tag(4) List<SequenceRange> addedRanges) implements MoveEntry {}
 
     @Tag(10)
     record Activate(@Tag(1) int shardId, @Tag(2) long moveId) implements MoveEntry {}

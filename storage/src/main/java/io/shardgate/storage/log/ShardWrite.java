@@ -19,6 +19,9 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
     private static final int SEQUENCE_OFFSET = 5;
     private static final int HEADER_BYTES = 13;
 
+    /** In a restart skip, this byte and the previous sequence replace the changes. No kind of change has this code. */
+    private static final byte RESTART_SKIP_CODE = -1;
+
     public static boolean isWrite(byte[] payload) {
         return payload[0] == 0;
     }
@@ -31,13 +34,31 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
         return ByteBuffer.wrap(payload).getLong(SEQUENCE_OFFSET);
     }
 
-    /** Returns the write that follows the sequences which a forced recovery lost. No other write is without changes. */
+    /** Returns the write that follows the sequences which a forced recovery lost. No other payload ends with its header. */
     public static ShardWrite createGapEnd(int shardId, SequenceRange lostRange) {
         return new ShardWrite(shardId, lostRange.last() + 1, List.of());
     }
 
     public static boolean isGapEnd(byte[] payload) {
         return payload.length == HEADER_BYTES;
+    }
+
+    /** Returns the payload of a write without changes that follows {@code previousSequence}. It needs format level 3. */
+    public static byte[] encodeRestartSkip(int shardId, long previousSequence, long sequence) {
+        return ByteBuffer.allocate(HEADER_BYTES + 1 + Long.BYTES)
+                .put(new ShardWrite(shardId, sequence, List.of()).encodePayload())
+                .put(RESTART_SKIP_CODE)
+                .putLong(previousSequence)
+                .array();
+    }
+
+    public static boolean isRestartSkip(byte[] payload) {
+        return payload.length > HEADER_BYTES && payload[HEADER_BYTES] == RESTART_SKIP_CODE;
+    }
+
+    /** Returns the sequence that the write continues. A {@linkplain #isGapEnd gap end} may also follow a lower one. */
+    public static long readPreviousSequence(byte[] payload) {
+        return isRestartSkip(payload) ? ByteBuffer.wrap(payload).getLong(HEADER_BYTES + 1) : readSequence(payload) - 1;
     }
 
     public static boolean isWriteOf(int shardId, byte[] payload) {
@@ -47,7 +68,7 @@ public record ShardWrite(int shardId, long sequence, List<RowChange> changes) {
     public static ShardWrite decodePayload(byte[] payload) {
         ByteBuf input = Unpooled.wrappedBuffer(payload).skipBytes(HEADER_BYTES);
         List<RowChange> changes = new ArrayList<>(6);
-        while (input.isReadable()) {
+        while (input.isReadable() && !isRestartSkip(payload)) {
             changes.add(new RowChange(
                     RowChange.Kind.fromCode(input.readByte()), Varints.readBytes(input), Varints.readBytes(input)));
         }

@@ -67,11 +67,11 @@ public final class ShardWriteCursor {
                 state = nextIndex > commitIndex ? State.LOG_MISSING : State.READING_DISK;
             } else if (!isUnread(entry)) {
                 nextIndex++;
-            } else if (ShardWrite.readSequence(entry.payload()) > sequence + 1) {
+            } else if (ShardWrite.readPreviousSequence(entry.payload()) > sequence) {
                 state = State.LOG_MISSING;
             } else {
                 nextIndex++;
-                sequence++;
+                sequence = ShardWrite.readSequence(entry.payload());
                 byteCount += entry.payload().length;
                 writes.add(entry.payload());
             }

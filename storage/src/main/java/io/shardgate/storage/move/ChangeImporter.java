@@ -56,7 +56,7 @@ final class ChangeImporter {
         receivedSequence = getReceivedSequence();
         for (byte[] payload : writes) {
             long sequence = ShardWrite.readSequence(payload);
-            if (sequence > receivedSequence + 1 && !ShardWrite.isGapEnd(payload)) {
+            if (ShardWrite.readPreviousSequence(payload) > receivedSequence && !ShardWrite.isGapEnd(payload)) {
                 return false;
             } else if (sequence > receivedSequence) {
                 receivedSequence = sequence;

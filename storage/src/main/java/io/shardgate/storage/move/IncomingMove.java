@@ -9,6 +9,7 @@ import io.shardgate.core.message.MoveMessage.CopyReply;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.MoveMessage.MoveOffer;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
@@ -17,6 +18,7 @@ import io.shardgate.storage.log.ControlEntry.MoveInAbort;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
+import java.util.List;
 
 /**
  * The target primary's part of a move, from the commit of MoveInPrepare to that of Activate or MoveInAbort. It reports
@@ -54,6 +56,7 @@ final class IncomingMove {
     private final ChangeImporter importer;
     private long streamId;
     private long reportedSequence = -1;
+    private List<SequenceRange> offeredRanges = List.of();
 
     IncomingMove(MoveContext context, ShardState shard) {
         this.context = context;
@@ -107,6 +110,9 @@ final class IncomingMove {
     void handleOffer(Peer sender, MoveOffer offer) {
         source.recordContact(sender);
         if (steps.getStep() == Step.COPYING) {
+            if (offer.lostRanges().size() > offeredRanges.size()) {
+                offeredRanges = offer.lostRanges();
+            }
             copy.handleOffer(offer);
         }
     }
@@ -115,7 +121,11 @@ final class IncomingMove {
         long sequence = steps.getStep() == Step.COPYING ? copy.handleReply(reply) : -1;
         if (sequence >= 0 && context.data().replicas().hasReplica(shard.getStoreId(), sequence)) {
             steps.transitionTo(Step.IMPORTING, "all members hold a checkpoint");
-            context.primary().appendControlEntry(new MoveInBegin(plan.shardId(), plan.moveId(), sequence));
+            List<SequenceRange> addedRanges = offeredRanges.stream()
+                    .skip(shard.getLostRanges().size())
+                    .filter(range -> range.last() < sequence)
+                    .toList();
+            context.primary().appendControlEntry(new MoveInBegin(plan.shardId(), plan.moveId(), sequence, addedRanges));
         }
     }
 

@@ -25,10 +25,12 @@ import io.shardgate.storage.log.ControlEntry.MoveInPrepare;
 import io.shardgate.storage.log.ControlEntry.MoveOutAbort;
 import io.shardgate.storage.log.ControlEntry.MoveOutBegin;
 import io.shardgate.storage.replication.Primary;
+import io.shardgate.storage.replication.RestartSkips;
 import io.shardgate.storage.request.RequestHandler;
 import io.shardgate.storage.request.ShardAccess;
 import io.shardgate.storage.request.WriteGate;
 import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.state.GroupState;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
@@ -107,6 +109,9 @@ public final class MoveManager implements ShardAccess {
         } else if (outgoing != null && shard.getPhase() == ShardPhase.HANDED_OFF) {
             outgoing.handleHandoffCommit();
         } else if (outgoing == null && shard.getPhase().isMoveSource()) {
+            if (shard.getPhase() == ShardPhase.EXPORTING) {
+                RestartSkips.appendSkipIfDue(context.primary(), shard);
+            }
             outgoing = new OutgoingMove(context, shard);
             outgoingMoves.put(shardId, outgoing);
             outgoing.handleTick();
@@ -198,7 +203,7 @@ public final class MoveManager implements ShardAccess {
                 || move.sourceTerm() < state.getRecoveryTerm();
         switch (message) {
             case MoveOffer offer
-            when generation <= move.generation()
+            when (generation <= move.generation() || hasUndoneRoute(shard, offer))
                     && (shard == null || !shard.getPhase().isOwner()) ->
                 appendFirstEntry(offer.shardId(), offer.moveId(), new MoveInPrepare(offer.plan(), offer.lostRanges()));
             case ImportStatus status
@@ -214,6 +219,13 @@ public final class MoveManager implements ShardAccess {
             case HandoffNotice _ when generation > move.generation() -> sender.sendMessage(new ActivationNotice(move));
             default -> {}
         }
+    }
+
+    /** Returns whether the group last held {@code shard} at a sequence that the source has skipped after a restore. */
+    private static boolean hasUndoneRoute(@Nullable ShardState shard, MoveOffer offer) {
+        return shard != null
+                && shard.getPhase() == ShardPhase.ABSENT
+                && LostRanges.isSequenceSkipped(offer.lostRanges(), shard.getSequence());
     }
 
     private void preventMove(int shardId, long moveId, MoveState move) {

@@ -18,6 +18,7 @@ import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
 import io.shardgate.storage.log.LogBudget;
 import io.shardgate.storage.move.FreezePolicy.Latencies;
 import io.shardgate.storage.request.WriteGate;
+import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
 import java.util.ArrayList;
@@ -134,8 +135,8 @@ final class OutgoingMove {
             // The remaining writes are all that delays an overdue switch, and the throttle reduces them.
             convergence.updateRates(
                     context.getNanoTime(),
-                    getAppendedSequence(),
-                    importedSequence,
+                    countAppendedWrites(),
+                    countImportedWrites(),
                     (isDrainRateStable && stream.isSaturated()) || isSwitchOverdue());
         }
         if (isHandedOff()) {
@@ -316,7 +317,7 @@ final class OutgoingMove {
         } else if (stream != null && stream.isSaturated()) {
             progress.recordBacklog(
                     nowNanos,
-                    getAppendedSequence() - importedSequence,
+                    countAppendedWrites() - countImportedWrites(),
                     convergence.getDrainedPerSecond() > convergence.getWritesPerSecond() + 1);
         }
         if (newStatus.blockingReason().isEmpty()) {
@@ -369,7 +370,7 @@ final class OutgoingMove {
         CheckpointLocation checkpoint = checkpointSelector.getCheckpoint();
         long totalBytes = checkpoint == null ? 0 : checkpoint.byteCount();
         double writeBytes = stream == null ? 0 : stream.getMeanWriteBytes();
-        long backlog = importedSequence < 0 ? 0 : getAppendedSequence() - importedSequence;
+        long backlog = importedSequence < 0 ? 0 : countAppendedWrites() - countImportedWrites();
         return new MoveProgress(
                 plan,
                 phase,
@@ -395,6 +396,16 @@ final class OutgoingMove {
 
     private long getAppendedSequence() {
         return shard.getReplica().getAppendedSequence();
+    }
+
+    /** The length of a restart skip is known only once it has committed. */
+    private long countAppendedWrites() {
+        return LostRanges.countWrites(
+                shard.getLostRanges(), shard.getRestartSequence() == 0 ? getAppendedSequence() : shard.getSequence());
+    }
+
+    private long countImportedWrites() {
+        return LostRanges.countWrites(shard.getLostRanges(), importedSequence);
     }
 
     private void closeStream() {

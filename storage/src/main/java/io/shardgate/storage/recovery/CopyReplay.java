@@ -73,7 +73,8 @@ final class CopyReplay {
     private void replayWrite(byte[] payload) {
         long sequence = ShardWrite.readSequence(payload);
         shard.getLostRanges().forEach(range -> replica.skipLostRange(range, nextIndex));
-        if (sequence == replica.getCommittedSequence() + 1 && !shard.isSequenceSkipped(sequence)) {
+        if (ShardWrite.readPreviousSequence(payload) == replica.getCommittedSequence()
+                && !shard.isSequenceSkipped(sequence)) {
             replica.commitWrite(payload, nextIndex);
         }
     }

@@ -332,7 +332,7 @@ final class FollowerSession {
             LogEntry entry = entries.get((int) i);
             ControlEntry control =
                     ShardWrite.isWrite(entry.payload()) ? null : ControlEntry.decodePayload(entry.payload());
-            if (control == null && !hasLogSpace()) {
+            if (control == null && !ShardWrite.isRestartSkip(entry.payload()) && !hasLogSpace()) {
                 LOGGER.warn("Not following beyond index={} until there is disk space", matchIndex);
                 isWaitingForSpace = true;
                 break;

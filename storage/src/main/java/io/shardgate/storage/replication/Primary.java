@@ -15,7 +15,6 @@ import io.shardgate.core.runtime.TaskScope;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
-import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.NoOperation;
 import io.shardgate.storage.log.ControlEntry.TermBegin;
@@ -51,8 +50,7 @@ public final class Primary implements Role {
     private final @Nullable RecoveredLog recoveredLog;
 
     private final long term;
-    private final List<Integer> initialShardIds;
-    private final PoolCatalog initialPools;
+    private final Appoint appointment;
     private final String excludedNodeId;
     private final TaskScope tasks;
     private final CoalescedTask flushTask;
@@ -88,8 +86,7 @@ public final class Primary implements Role {
         this.metrics = metrics;
         this.groupClock = new GroupClock(context.environment(), context.clock());
         this.term = appointment.term();
-        this.initialShardIds = appointment.initialShardIds();
-        this.initialPools = appointment.pools();
+        this.appointment = appointment;
         this.excludedNodeId = appointment.excludedNodeId();
         ForcedRecovery recovery = appointment.recovery();
         this.recoveredLog = recovery == null ? null : new RecoveredLog(data, recovery);
@@ -236,7 +233,7 @@ public final class Primary implements Role {
 
     public long appendControlEntry(ControlEntry entry) {
         expediteFlush();
-        return appendEntry(entry.encodePayload(state.getFormatLevel()));
+        return appendEntry(entry.encodePayload(Math.max(appendedFormatLevel, state.getFormatLevel())));
     }
 
     /** Logs {@code formatLevel} unless the group has reached it, or this term has logged it. */
@@ -339,8 +336,12 @@ public final class Primary implements Role {
             return;
         }
         accountedIndex = log.getLastIndex();
-        termBeginIndex =
-                appendControlEntry(new TermBegin(accountedIndex == 0 ? initialShardIds : List.of(), initialPools));
+        appendedFormatLevel = appointment.formatLevel();
+        termBeginIndex = appendControlEntry(new TermBegin(
+                accountedIndex == 0 ? appointment.initialShardIds() : List.of(),
+                appointment.pools(),
+                appointment.formatLevel(),
+                appointment.restartSequence()));
         links.stream()
                 .filter(link -> link.getMember().nodeId().equals(excludedNodeId))
                 .forEach(link ->

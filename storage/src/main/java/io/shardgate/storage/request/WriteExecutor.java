@@ -10,6 +10,7 @@ import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.replication.Primary;
+import io.shardgate.storage.replication.RestartSkips;
 import io.shardgate.storage.shard.CacheMissException;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.MemberData;
@@ -43,6 +44,7 @@ final class WriteExecutor {
 
     /** Logs {@code call}, which has just passed its checks, or else starts the next wait of its {@link WriteOperation}. */
     void executeWrite(StorageRequest call, ShardState shard) {
+        RestartSkips.appendSkipIfDue(appender.primary(), shard);
         WriteLocks.Lock lock = context.locks().findLock(call);
         if (lock != null && !getOperation(call).holdsLock(lock)) {
             getOperation(call).waitForLock(lock);

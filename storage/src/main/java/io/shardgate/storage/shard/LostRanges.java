@@ -4,7 +4,7 @@ import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.row.LostHistory;
 import java.util.List;
 
-/** The sequences that the forced recoveries of a shard have skipped, oldest first. */
+/** The sequences that the forced recoveries and restarts of a shard have skipped, oldest first. */
 public record LostRanges(List<SequenceRange> ranges) implements LostHistory {
     public LostRanges {
         ranges = List.copyOf(ranges);
@@ -12,9 +12,10 @@ public record LostRanges(List<SequenceRange> ranges) implements LostHistory {
 
     /** Returns whether a token with {@code sequence} may stand for a write that is lost. It does not allocate. */
     public static boolean isSequenceLost(List<SequenceRange> ranges, long sequence) {
-        for (int i = 0; i < ranges.size(); i++) {
-            if (ranges.get(i).firstRefused() <= sequence
-                    && sequence <= ranges.get(i).last()) {
+        for (int i = ranges.size() - 1;
+                i >= 0 && sequence > 0 && sequence <= ranges.get(i).last();
+                i--) {
+            if (ranges.get(i).firstRefused() <= sequence) {
                 return true;
             }
         }
@@ -25,9 +26,21 @@ public record LostRanges(List<SequenceRange> ranges) implements LostHistory {
         return ranges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last());
     }
 
+    /** Returns how many of the sequences up to {@code sequence} were not skipped. */
+    public static long countWrites(List<SequenceRange> ranges, long sequence) {
+        return sequence
+                - ranges.stream()
+                        .filter(range -> range.last() < sequence)
+                        .mapToLong(range -> range.last() + 1 - range.first())
+                        .sum();
+    }
+
     @Override
     public boolean hasLossAfter(long sequence) {
-        return !ranges.isEmpty() && sequence <= ranges.getLast().last();
+        return !ranges.isEmpty()
+                && ranges.stream()
+                        .anyMatch(
+                                range -> sequence <= range.last() && (!range.isRestart() || range.first() <= sequence));
     }
 
     /** Maps the versions from {@code firstRefused} to the end of the skipped range, which no history has reached. */

@@ -124,7 +124,7 @@ public final class ShardReplica {
 
     /** Returns whether the replica has every write before that in {@code payload}. */
     public boolean isContinuedBy(byte[] payload) {
-        return ShardWrite.readSequence(payload) <= appendedSequence + 1 || ShardWrite.isGapEnd(payload);
+        return ShardWrite.readPreviousSequence(payload) <= appendedSequence || ShardWrite.isGapEnd(payload);
     }
 
     /** Makes a damaged replica count the writes up to {@code sequence} as committed. */

@@ -54,7 +54,8 @@ public record GroupSnapshot(
             @Tag(9) long pinIndex,
             @Tag(10) List<byte[]> finalWrites,
             @Tag(11) @Nullable MoveState lastMove,
-            @Tag(20) @Nullable ScrubResult scrubResult) {
+            @Tag(20) @Nullable ScrubResult scrubResult,
+            @Tag(value = 30, level = 3) long restartSequence) {
         public StoreId getStoreId() {
             return new StoreId(route.shardId(), storeMoveId);
         }

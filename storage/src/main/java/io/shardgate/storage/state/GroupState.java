@@ -260,11 +260,23 @@ public final class GroupState {
         ShardTransitions.applyControlEntry(control, commitIndex, member.getGroupId(), pools, this::changeShard);
         pools = ShardTransitions.mergePools(pools, control);
         switch (control) {
-            case TermBegin _, ControlEntry.PoolChange _, NoOperation _, MoveEntry _ -> {}
+            case TermBegin entry -> commitTermBegin(entry);
+            case ControlEntry.PoolChange _, NoOperation _, MoveEntry _ -> {}
             case CommitSetChange entry -> exclusion = new Exclusion(term, entry.excludedPosition());
             case FormatLevelRaise entry -> raiseFormatLevel(entry.formatLevel());
             case RecoveryBegin entry -> commitRecovery(entry, term);
             case ControlEntry.ScrubEntry entry -> commitScrubEntry(entry);
+        }
+    }
+
+    private void commitTermBegin(TermBegin entry) {
+        if (entry.formatLevel() > formatLevel) {
+            raiseFormatLevel(entry.formatLevel());
+        }
+        if (entry.restartSequence() != 0) {
+            shards.stream()
+                    .filter(shard -> shard.phase != ShardPhase.ABSENT)
+                    .forEach(shard -> shard.restartSequence = entry.restartSequence());
         }
     }
 

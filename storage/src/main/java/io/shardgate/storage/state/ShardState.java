@@ -28,6 +28,12 @@ public final class ShardState {
     long storeMoveId;
     long sequence;
     List<SequenceRange> lostRanges = List.of();
+
+    /** The clock sequence of the group's last restart, until the shard has skipped to it; otherwise 0. */
+    long restartSequence;
+
+    /** The last term in which this member appended a restart skip. It is neither logged nor saved. */
+    private long skipTerm;
     /** The unfinished move into or out of the group. */
     @Nullable
     MovePlan plan;
@@ -63,6 +69,7 @@ public final class ShardState {
         storeMoveId = saved.storeMoveId();
         sequence = saved.sequence();
         lostRanges = saved.lostRanges();
+        restartSequence = saved.restartSequence();
         plan = saved.plan();
         pinIndex = saved.pinIndex();
         finalWrites.addAll(saved.finalWrites());
@@ -87,7 +94,8 @@ public final class ShardState {
                 pinIndex,
                 List.copyOf(finalWrites),
                 lastMove,
-                scrubResult);
+                scrubResult,
+                restartSequence);
     }
 
     public int getShardId() {
@@ -127,6 +135,17 @@ public final class ShardState {
 
     public List<SequenceRange> getLostRanges() {
         return lostRanges;
+    }
+
+    public long getRestartSequence() {
+        return restartSequence;
+    }
+
+    /** Returns false if {@code term} is recorded already. */
+    public boolean recordSkipTerm(long term) {
+        boolean isNew = term != skipTerm;
+        skipTerm = term;
+        return isNew;
     }
 
     public boolean isSequenceSkipped(long writeSequence) {

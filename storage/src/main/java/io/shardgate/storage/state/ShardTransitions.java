@@ -37,11 +37,18 @@ final class ShardTransitions {
         long sequence = ShardWrite.readSequence(payload);
         if (shard.phase == ShardPhase.IMPORTING && sequence > shard.sequence + 1 && ShardWrite.isGapEnd(payload)) {
             addLostRange(shard, new SequenceRange(shard.sequence + 1, shard.sequence + 1, sequence - 1));
-        } else if (sequence != shard.sequence + 1 || !shard.phase.hasStore()) {
+        } else if (ShardWrite.readPreviousSequence(payload) != shard.sequence || !shard.phase.hasStore()) {
             throw new IllegalStateException("write at index=" + index + " sequence=" + sequence + " found shardId="
                     + shard.getShardId() + " in phase=" + shard.phase + " at sequence=" + shard.sequence);
         } else if (shard.phase == ShardPhase.HANDED_OFF) {
             shard.finalWrites.add(payload);
+        }
+        if (ShardWrite.isRestartSkip(payload)) {
+            addLostRange(shard, SequenceRange.createRestartRange(shard.sequence, sequence));
+            // An imported skip belongs to a restart of the source, which may precede this group's.
+            if (shard.phase != ShardPhase.IMPORTING) {
+                shard.restartSequence = 0;
+            }
         }
         shard.sequence = sequence;
     }
@@ -102,7 +109,7 @@ final class ShardTransitions {
             shard.route = new ShardRoute(shard.getShardId(), 1, groupId);
             shard.phase = ShardPhase.OWNED;
             if (initialSequence > 0) {
-                addLostRange(shard, new SequenceRange(1, 1, initialSequence - 1));
+                addLostRange(shard, SequenceRange.createRestartRange(0, initialSequence));
             }
         }
     }
@@ -183,6 +190,7 @@ final class ShardTransitions {
     private static void beginMoveIn(ShardState shard, MoveInBegin entry) {
         if (shard.isInMove(entry.moveId(), ShardPhase.PREPARING)) {
             shard.phase = ShardPhase.IMPORTING;
+            entry.addedRanges().forEach(range -> addLostRange(shard, range));
             shard.sequence = entry.sequence();
         }
     }

@@ -16,7 +16,7 @@ public record StoreReplay(ShardState shard, ShardReplica replica) {
         }
         skipLostRanges(index);
         if (!replica.isContinuedBy(payload)) {
-            reportMissingWrites(sequence - 1);
+            reportMissingWrites(ShardWrite.readPreviousSequence(payload));
         }
         replica.commitWrite(payload, index);
     }

@@ -1,0 +1,175 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.MoveMessage.CopyRequest;
+import io.shardgate.core.message.MoveMessage.ExportRequest;
+import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.storage.log.ControlEntry.Activate;
+import io.shardgate.storage.log.ControlEntry.Handoff;
+import io.shardgate.storage.log.ControlEntry.MoveInBegin;
+import io.shardgate.storage.log.ControlEntry.MoveOutBegin;
+import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Any restart of a whole group may be a restore that nobody has declared. */
+class RestartSkipTest extends BackupFixture {
+    private record Write(String value, String token, String version) {}
+
+    private int writeCount;
+
+    @Test
+    void powerLossChangesNoTokenOrKeyVersion() {
+        Write first = writeValue();
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            Write last = writeValue();
+            cluster.listStorageHosts().forEach(Host::cutPower);
+            startServers();
+
+            assertKept(last);
+            assertThat(runCommand("SET", "{" + KEY + "}other", "1")).isEqualTo("OK");
+            assertKept(last);
+            assertKept(new Write(last.value(), first.token(), last.version()));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -86_400_000, 86_400_000})
+    void restoreRefusesLostTokensWithAnyClockOffset(long clockOffsetMillis) {
+        Write lost = writeValue();
+        stopServers();
+        cluster.getCoordinators().forEach(host -> host.setClockOffsetMillis(clockOffsetMillis));
+
+        restoreBackup(backup);
+
+        assertLost(lost);
+    }
+
+    @Test
+    void restoresOfSequencesThatAreAheadOfTheClockDiffer() {
+        stopServers();
+        declareRestore();
+        startServers();
+        Backup recoveredBackup = takeBackup();
+        startServers();
+        Write lost = writeValue();
+
+        restoreBackup(recoveredBackup);
+
+        assertLost(lost);
+    }
+
+    @Test
+    void skipSurvivesAChangeOfPrimaryBeforeTheFirstWrite() {
+        assertRestoresDiffer(() -> cluster.runCommand(new AdminCommand.SwitchPrimary(0, ""), AdminResult.Done.class));
+    }
+
+    @Test
+    void skipSurvivesAMoveBeforeTheFirstWrite() {
+        assertRestoresDiffer(() -> moveShard(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            classes = {
+                MoveOutBegin.class,
+                CopyRequest.class,
+                MoveInBegin.class,
+                Handoff.class,
+                HandoffNotice.class,
+                Activate.class,
+                MoveOutEnd.class
+            })
+    void moveOfABackupCompletesAndRefusesLostTokens(Class<?> moveStep) {
+        Write kept = writeValue();
+        boolean[] isReached = {false};
+        cluster.getNetwork().addObserver(envelope -> isReached[0] = isReached[0] || envelope.hasContent(moveStep));
+        cluster.getAdmin().sendCommand(new AdminCommand.MoveShard(0, 1), Durations.SECOND, _ -> {});
+        assertThat(context.scheduler().runUntil(() -> isReached[0], SimulatedCluster.LIVENESS_TIMEOUT_NANOS))
+                .isTrue();
+        Backup movingBackup = takeBackup();
+        startServers();
+        Write lost = writeValue();
+
+        restoreBackup(movingBackup);
+        runForSeconds(10);
+
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isEqualTo(1);
+        assertKept(kept);
+        assertLost(lost);
+    }
+
+    @Test
+    void targetRefusesARangeThatPrecedesItsCheckpoint() {
+        var copyDelay = cluster.getNetwork().dropMessages(envelope -> envelope.hasContent(ExportRequest.class));
+        cluster.getAdmin().sendCommand(new AdminCommand.MoveShard(0, 1), Durations.SECOND, _ -> {});
+        runForSeconds(1);
+        Backup movingBackup = takeBackup();
+        startProcesses();
+        Write lost = writeValue();
+        stopServers();
+        restoreFiles(movingBackup);
+        startProcesses();
+
+        copyDelay.endFault();
+        runForSeconds(10);
+
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isEqualTo(1);
+        assertLost(lost);
+    }
+
+    /** Does not wait for the end of a move. */
+    private void startProcesses() {
+        cluster.getHosts().forEach(Host::startProcess);
+        runForSeconds(4);
+    }
+
+    /** {@code action} runs between each restore and its first write. */
+    private void assertRestoresDiffer(Runnable action) {
+        restoreBackup(backup);
+        action.run();
+        Write lost = writeValue();
+
+        restoreBackup(backup);
+        action.run();
+
+        assertLost(lost);
+    }
+
+    private void restoreBackup(Backup restored) {
+        stopServers();
+        restoreFiles(restored);
+        startServers();
+    }
+
+    private void assertKept(Write write) {
+        assertThat(fetchReply("SESSION", write.token(), "GET", KEY)
+                        .getElement(1)
+                        .getText())
+                .isEqualTo(write.value());
+        assertThat(fetchReply("KEYVERSION", KEY).toString()).isEqualTo(write.version());
+    }
+
+    private void assertLost(Write write) {
+        for (int index = 0; index < 5; index++) {
+            assertThat(fetchReply("SESSION", write.token(), "GET", KEY).toString())
+                    .contains("BADTOKEN");
+            assertThat(writeValue().version()).isNotEqualTo(write.version());
+        }
+    }
+
+    private Write writeValue() {
+        String value = "write-" + writeCount++;
+        String token = fetchReply("SESSION", "NEW", "REQID", value, "SET", KEY, value)
+                .getElement(0)
+                .getText();
+        return new Write(value, token, fetchReply("KEYVERSION", KEY).toString());
+    }
+}

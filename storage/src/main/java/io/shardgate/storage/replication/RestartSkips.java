@@ -1,0 +1,25 @@
+package io.shardgate.storage.replication;
+
+import io.shardgate.core.topology.ClockSequences;
+import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.state.ShardState;
+
+/** Keeps a restarted group, whose disks may be restored copies, from reusing the sequences of writes that they lack. */
+public final class RestartSkips {
+    private RestartSkips() {}
+
+    /** Must precede each client's write to {@code shard}, and each move of it. */
+    public static void appendSkipIfDue(Primary primary, ShardState shard) {
+        long restartSequence = shard.getRestartSequence();
+        if (restartSequence != 0 && shard.recordSkipTerm(primary.getRoute().term())) {
+            ShardReplica replica = shard.getReplica();
+            long lastSequence = replica.getAppendedSequence();
+            byte[] payload = ShardWrite.encodeRestartSkip(
+                    shard.getShardId(),
+                    lastSequence,
+                    ClockSequences.computeNextSequence(lastSequence + 2, restartSequence));
+            replica.appendWrite(ShardWrite.decodePayload(payload), primary.appendEntry(payload));
+        }
+    }
+}
