@@ -66,14 +66,16 @@ public final class Coordinator implements StateMachine {
             if (message instanceof LinkFaultReport report && report.nodeId().equals(settings.nodeId())) {
                 resignIfIsolated(report.faults());
             } else if (message instanceof StallReport report
-                    && report.isUnanswered()
-                    && elected.getIsolationDetector().recordUnansweredNode(sender, report.nodeId())) {
+                    && elected.getIsolationDetector().recordReport(sender, report)) {
                 LOGGER.info(
-                        "coordinator {} resigns: most storage nodes reach only other coordinators", settings.nodeId());
+                        "coordinator {} resigns: another coordinator reaches more groups or storage nodes",
+                        settings.nodeId());
                 store.resignElection();
             }
-        } else if (message instanceof Heartbeat heartbeat && heartbeat.hasJoined()) {
-            relay.recordHeartbeat(heartbeat.nodeId());
+        } else if (message instanceof Heartbeat heartbeat) {
+            relay.recordHeartbeat(heartbeat);
+        } else if (message instanceof StallReport report && !report.isUnanswered() && report.contacts() == null) {
+            relay.recordContact(report.nodeId());
         } else if (message instanceof AdminRequest request) {
             sender.sendMessage(new AdminReply(request.requestId(), new NotElected()));
         }

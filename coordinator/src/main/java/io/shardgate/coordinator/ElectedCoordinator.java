@@ -50,6 +50,7 @@ import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
+import io.shardgate.core.message.SurveyMessage.ObservedCommit;
 import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
 import io.shardgate.core.message.SurveyMessage.SurveyReply;
 import io.shardgate.core.message.TimingMessage.TimingReport;
@@ -167,6 +168,9 @@ final class ElectedCoordinator {
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))
                         .ifPresent(node -> slowPrimaries.handleReport(node, report));
+            case PrimaryAlert alert
+            when alert.lastCommit() instanceof ObservedCommit commit ->
+                findSupervisor(commit.nodeId()).ifPresent(group -> group.handleObservedCommit(commit));
             case PrimaryAlert alert -> reachability.handleAlert(sender, alert);
             case SurveyReply reply -> reachability.handleReply(sender, reply);
             case AdminRequest request -> adminService.handleRequest(sender, request);

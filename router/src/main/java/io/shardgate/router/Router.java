@@ -30,6 +30,7 @@ import io.shardgate.router.dispatch.ResponseHandler;
 import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.router.routing.ClusterContact;
+import io.shardgate.router.routing.CommitReporter;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.MapSubscription;
 import io.shardgate.router.routing.Node;
@@ -58,6 +59,7 @@ public final class Router implements StateMachine {
     private final MapSubscription subscription;
     private final ClusterContact contact;
     private final ReachabilityReporter reachability;
+    private final CommitReporter commits;
     private final CallDispatcher dispatcher;
     private final ResponseHandler responses;
     private final CallMonitor monitor;
@@ -83,6 +85,7 @@ public final class Router implements StateMachine {
         subscription =
                 new MapSubscription(environment, settings.coordinatorAddresses(), routes, this::scheduleContactCheck);
         contact = new ClusterContact(environment, routes, subscription);
+        commits = new CommitReporter(subscription);
         reachability = new ReachabilityReporter(environment, routes, subscription, stallDetector);
         dispatcher = new CallDispatcher(environment, settings, routes, reachability);
         responses = new ResponseHandler(routes, dispatcher);
@@ -222,6 +225,7 @@ public final class Router implements StateMachine {
         switch (message) {
             case DataReply reply -> {
                 node.recordUtilization(reply.hints());
+                commits.recordReply(node, reply.hints());
                 responses.handleReply(node, reply, nowNanos);
                 followHints(node, reply.hints(), nowNanos);
             }
@@ -248,6 +252,7 @@ public final class Router implements StateMachine {
         subscription.handleDisconnect(peer);
         Node node = routes.findNode(peer);
         if (node != null) {
+            commits.handleDisconnect(node);
             monitor.handleDisconnect(node);
         }
     }

@@ -77,6 +77,20 @@ class GroupRebuildTest {
         scenario.checkRecovery();
     }
 
+    /** A later term needs no reply from a blank process, so its list rules none out. */
+    @Test
+    void listedBlankProcessDoesNotCompleteARebuild() {
+        Fault loss = network.dropMessages(hasType(PrimaryAnnouncement.class).or(hasType(CommitSetChange.class)));
+        asyncFollower.replaceImage(new DiskImage());
+        asyncFollower.startProcess();
+        scenario.runUntil(() -> asyncFollower.getStatus().hasJoined());
+        eraseMetadata();
+        assertThat(scenario.fetchGroup(0).problem()).contains("rebuilding");
+
+        loss.endFault();
+        scenario.checkRecovery();
+    }
+
     @Test
     void supersededProcessDoesNotCompleteARebuild() {
         network.dropMessages(hasType(PrimaryAnnouncement.class).and(hasReceiver(asyncFollower)));

@@ -22,12 +22,22 @@ class UndetectedOldDisksTest {
     private final DiskImage oldFollowerImage = follower.getImage().createCopy();
 
     @Test
-    @ExpectedFailure("DurableLog")
     void twoOldDisksThatLackOnlyAWriteAboveTheCommitFloorStopTheGroup() {
+        assertTwoOldDisksStopTheGroup(() -> {});
+    }
+
+    @Test
+    @ExpectedFailure("DurableLog")
+    void twoOldDisksStopTheGroupAlthoughTheRouterOfTheirLastWriteHasFailedToo() {
+        assertTwoOldDisksStopTheGroup(scenario.router::killProcess);
+    }
+
+    private void assertTwoOldDisksStopTheGroup(Runnable faultAfterWrite) {
         DiskImage oldPrimaryImage = primary.getImage().createCopy();
         List<Fault> partitions = List.of(isolateStaleFollower(), scenario.cutFromCoordinators(primary));
         scenario.submitDeposit();
 
+        faultAfterWrite.run();
         primary.replaceImage(oldPrimaryImage);
         follower.replaceImage(oldFollowerImage);
         partitions.forEach(Fault::endFault);

@@ -2,13 +2,20 @@ package io.shardgate.coordinator.health;
 
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.message.ControlMessage.RelayContacts;
+import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.runtime.Peer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Decides whether the unanswered storage nodes that one other coordinator hears outnumber the answered ones. */
+/**
+ * Decides whether one other coordinator could fail over more groups. If it could fail over as many, the unanswered storage nodes that it hears
+ * must outnumber the answered ones.
+ */
 public final class IsolationDetector {
     private static final long CONFIRMATION_MILLIS = 3_000;
     private static final long REPORT_VALIDITY_MILLIS = 2_000;
@@ -25,6 +32,7 @@ public final class IsolationDetector {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final Map<RelayedNode, Outage> outages = new HashMap<>();
+    private final Map<Peer, Set<String>> connectedIdsByRelay = new HashMap<>();
     private long nextEvaluationMillis;
 
     public IsolationDetector(CoordinatorContext context, ClusterState state) {
@@ -33,29 +41,75 @@ public final class IsolationDetector {
     }
 
     /** Records a report of an {@link UnansweredNodeRelay}, and returns whether this coordinator should resign. */
-    public boolean recordUnansweredNode(Peer relay, String nodeId) {
+    public boolean recordReport(Peer relay, StallReport report) {
         long nowMillis = context.getMillis();
+        RelayContacts contacts = report.contacts();
+        if (contacts == null && !report.isUnanswered()) {
+            return false;
+        }
         boolean isEvaluationDue = nowMillis >= nextEvaluationMillis;
         if (isEvaluationDue) {
             nextEvaluationMillis = nowMillis + EVALUATION_INTERVAL_MILLIS;
             outages.values().removeIf(outage -> nowMillis - outage.lastReportMillis() > REPORT_VALIDITY_MILLIS);
+            connectedIdsByRelay
+                    .keySet()
+                    .retainAll(outages.keySet().stream().map(RelayedNode::relay).collect(Collectors.toSet()));
         }
+        if (contacts == null) {
+            recordOutage(relay, report.nodeId(), nowMillis);
+        } else {
+            connectedIdsByRelay.put(relay, Set.copyOf(contacts.connectedNodeIds()));
+            // A refused duplicate of a running node asks every coordinator too.
+            contacts.joiningNodeIds().stream()
+                    .filter(nodeId -> !isRunning(nodeId))
+                    .forEach(nodeId -> recordOutage(relay, nodeId, nowMillis));
+        }
+        return isEvaluationDue && hasBetterRelay();
+    }
+
+    private void recordOutage(Peer relay, String nodeId, long nowMillis) {
         outages.merge(
                 new RelayedNode(relay, nodeId),
                 new Outage(nowMillis, nowMillis),
                 (known, _) -> new Outage(known.firstReportMillis(), nowMillis));
-        return isEvaluationDue && isIsolated();
     }
 
-    private boolean isIsolated() {
+    private boolean hasBetterRelay() {
         Set<String> unansweredIds =
                 outages.keySet().stream().map(RelayedNode::nodeId).collect(Collectors.toSet());
-        long answeredCount = state.getNodes().values().stream()
-                .filter(node -> node.isRunning() && !unansweredIds.contains(node.getId()))
-                .count();
-        Map<Peer, Long> unansweredCountsByRelay = outages.entrySet().stream()
+        Set<String> answeredIds = state.getNodes().keySet().stream()
+                .filter(nodeId -> isRunning(nodeId) && !unansweredIds.contains(nodeId))
+                .collect(Collectors.toSet());
+        Map<Peer, Set<String>> unansweredIdsByRelay = outages.entrySet().stream()
                 .filter(entry -> entry.getValue().isConfirmed())
-                .collect(Collectors.groupingBy(entry -> entry.getKey().relay(), Collectors.counting()));
-        return unansweredCountsByRelay.values().stream().anyMatch(count -> count > answeredCount);
+                .map(Map.Entry::getKey)
+                .collect(Collectors.groupingBy(
+                        RelayedNode::relay, Collectors.mapping(RelayedNode::nodeId, Collectors.toSet())));
+        return unansweredIdsByRelay.entrySet().stream()
+                .anyMatch(entry -> isBetterRelay(entry.getKey(), entry.getValue(), answeredIds));
+    }
+
+    /** The number of groups decides first, so that no two coordinators resign for each other. */
+    private boolean isBetterRelay(Peer relay, Set<String> unansweredIds, Set<String> answeredIds) {
+        Set<String> connectedIds = connectedIdsByRelay.getOrDefault(relay, Set.of());
+        long ownGroupCount = countReachedGroups(answeredIds::contains);
+        long relayGroupCount = countReachedGroups(nodeId ->
+                unansweredIds.contains(nodeId) || (answeredIds.contains(nodeId) && connectedIds.contains(nodeId)));
+        return relayGroupCount == ownGroupCount
+                ? unansweredIds.size() > answeredIds.size()
+                : relayGroupCount > ownGroupCount;
+    }
+
+    /** A failover needs two members. */
+    private long countReachedGroups(Predicate<String> isReached) {
+        return state.getGroups().values().stream()
+                .filter(group ->
+                        group.listMemberIds().stream().filter(isReached).count() >= 2)
+                .count();
+    }
+
+    private boolean isRunning(String nodeId) {
+        Node node = state.getNodes().get(nodeId);
+        return node != null && node.isRunning();
     }
 }

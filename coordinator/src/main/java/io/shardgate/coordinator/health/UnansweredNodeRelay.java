@@ -2,11 +2,15 @@ package io.shardgate.coordinator.health;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.RelayContacts;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 
@@ -17,27 +21,48 @@ import java.util.function.Supplier;
 public final class UnansweredNodeRelay {
     private static final long RELAY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+    /** Above the interval of 5 s at which a node confirms its connection to every coordinator. */
+    private static final long CONTACT_VALIDITY_NANOS = SECONDS.toNanos(7);
+
     private final Environment environment;
     private final Supplier<List<String>> peerAddresses;
     private final CoalescedTask relayTask;
     private final Set<String> nodeIds = new TreeSet<>();
+    private final Set<String> joiningNodeIds = new TreeSet<>();
+    private final Map<String, Long> contactNanosByNodeId = new TreeMap<>();
+    private long lastHeartbeatNanos;
 
     public UnansweredNodeRelay(Environment environment, Supplier<List<String>> peerAddresses) {
         this.environment = environment;
         this.peerAddresses = peerAddresses;
+        this.lastHeartbeatNanos = environment.getNanoTime();
         this.relayTask = new CoalescedTask(environment, this::sendReports);
     }
 
-    public void recordHeartbeat(String nodeId) {
-        nodeIds.add(nodeId);
+    public void recordContact(String nodeId) {
+        contactNanosByNodeId.put(nodeId, environment.getNanoTime());
+    }
+
+    public void recordHeartbeat(Heartbeat heartbeat) {
+        if (environment.getNanoTime() - lastHeartbeatNanos > RELAY_INTERVAL_NANOS) {
+            // The partition that has just begun may have ended these connections too.
+            contactNanosByNodeId.clear();
+        }
+        lastHeartbeatNanos = environment.getNanoTime();
+        (heartbeat.hasJoined() ? nodeIds : joiningNodeIds).add(heartbeat.nodeId());
         relayTask.scheduleRun(RELAY_INTERVAL_NANOS);
     }
 
     private void sendReports() {
+        contactNanosByNodeId.values().removeIf(nanos -> environment.getNanoTime() - nanos > CONTACT_VALIDITY_NANOS);
+        RelayContacts contacts =
+                new RelayContacts(List.copyOf(contactNanosByNodeId.keySet()), List.copyOf(joiningNodeIds));
         for (String address : peerAddresses.get()) {
+            environment.getCoordinatorPeer(address).sendMessage(new StallReport("", false, false, contacts));
             nodeIds.forEach(nodeId ->
                     environment.getCoordinatorPeer(address).sendMessage(new StallReport(nodeId, false, true)));
         }
         nodeIds.clear();
+        joiningNodeIds.clear();
     }
 }

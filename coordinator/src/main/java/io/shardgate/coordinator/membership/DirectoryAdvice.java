@@ -27,6 +27,10 @@ public final class DirectoryAdvice {
         if (storedShardIds == null || node.getHeartbeat().clusterId() != state.getClusterId()) {
             return "keep the directory, because no live group is known to own its shards";
         }
+        Group group = state.findGroupOfDisk(node.getHeartbeat());
+        if (group != null && state.appointments.hasLostCommits(group, node.getHeartbeat())) {
+            return "it holds acknowledged writes that its group lacks, so archive the directory and start the node with a new one";
+        }
         // The log may hold writes of a shard whose store is missing.
         List<Integer> shardIds = Stream.concat(
                         storedShardIds.stream(),

@@ -166,6 +166,7 @@ final class FenceAttempt {
         }
         waitDeadlineMillis = Math.min(waitDeadlineMillis, context.getMillis() + preference.waitMillis());
         boolean couldImprove = isAvoided(best)
+                || !best.isVerified()
                 || !isIntactWithSpace(best)
                 || (!preference.preferredNodeId().isEmpty() && !isPreferred(best));
         if (couldImprove && current.size() < activeNodes.size() && context.getMillis() < waitDeadlineMillis) {

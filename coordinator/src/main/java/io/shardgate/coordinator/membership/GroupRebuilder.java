@@ -92,7 +92,9 @@ final class GroupRebuilder {
     }
 
     private boolean hasConfirmedList(Node node) {
-        return group.hasReported(node) && node.getHeartbeat().minListVersion() >= getRebuiltVersion();
+        return group.hasReported(node)
+                && !node.getHeartbeat().isBlank()
+                && node.getHeartbeat().minListVersion() >= getRebuiltVersion();
     }
 
     private long getRebuiltVersion() {

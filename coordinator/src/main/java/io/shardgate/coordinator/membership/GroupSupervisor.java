@@ -18,6 +18,7 @@ import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.PrepareSwitchover;
 import io.shardgate.core.message.ControlMessage.SwitchoverReady;
+import io.shardgate.core.message.SurveyMessage.ObservedCommit;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.LogPosition;
@@ -116,6 +117,8 @@ public final class GroupSupervisor {
                     new LogPosition(
                             node.getHeartbeat().term(), node.getHeartbeat().commitIndex()),
                     context.getMillis());
+        } else {
+            group.learnCommitOfFollower(node, context.getMillis());
         }
         node.lag.recordHeartbeat(node.getHeartbeat(), commits, context.getMillis());
         if (group.isServing()) {
@@ -125,6 +128,15 @@ public final class GroupSupervisor {
             }
         }
         evaluateGroup();
+    }
+
+    public void handleObservedCommit(ObservedCommit commit) {
+        GroupRoute route = group.getRoute();
+        if (route != null
+                && route.groupIdentity() == commit.groupIdentity()
+                && route.term() == commit.position().term()) {
+            group.raiseCommitFloor(commit.position(), context.getMillis());
+        }
     }
 
     public void handleFenceReply(FenceReply reply) {

@@ -180,6 +180,8 @@ public final class NodeAdmission {
             return "but it was written after a restored backup, in term=" + heartbeat.lastTerm();
         } else if (!diskGroup.equals(group)) {
             return "but is not a member of that group";
+        } else if (state.appointments.hasLostCommits(diskGroup, heartbeat)) {
+            return "but the group has resumed on old disks, without its committed index=" + heartbeat.commitIndex();
         } else if (isLastTermUnconfirmed(heartbeat, diskGroup)) {
             return "but no other member has confirmed its term=" + heartbeat.lastTerm()
                     + ", which may be from after a restored backup";

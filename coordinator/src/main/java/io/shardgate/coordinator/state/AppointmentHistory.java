@@ -124,6 +124,26 @@ public final class AppointmentHistory {
                                 range -> range.first() <= heartbeat.lastTerm() && heartbeat.lastTerm() <= range.last());
     }
 
+    /** Returns whether the sender has committed an entry that the group's current log lacks, although no forced recovery dropped it. */
+    public boolean hasLostCommits(Group group, Heartbeat heartbeat) {
+        LogPosition floor = group.getRecord().commitFloor();
+        if (floor == null || heartbeat.lastTerm() >= floor.term()) {
+            return false;
+        }
+        LogPosition keptEnd = floor;
+        for (Appointment appointment : listAppointments(group).reversed()) {
+            if (appointment.isForced() && appointment.term() > heartbeat.lastTerm()) {
+                return false;
+            }
+            if (appointment.term() == keptEnd.term() && keptEnd.term() > heartbeat.lastTerm()) {
+                keptEnd = appointment.logEnd();
+            }
+        }
+        return !keptEnd.equals(UNKNOWN_LOG_END)
+                && keptEnd.term() <= heartbeat.lastTerm()
+                && keptEnd.index() < heartbeat.commitIndex();
+    }
+
     /** A member that is not admitted yet counts too, unless both other members have joined without confirming its term. */
     private boolean mayHaveCurrentLog(Group group, Node node) {
         return node.isActive()

@@ -39,7 +39,10 @@ public final class AppointmentRule {
         boolean leadsAllThree = voters.size() == 3 && isMostAdvanced(candidate, voters);
         boolean holdsLastTerm = isLastTermConfirmed(voters, group)
                 && (holdsCommitSet(candidate, voters, group) || isLastAppointee(candidate, group));
+        // If the excluded member is ahead of an unverified log, both other disks may be old.
+        boolean mayBeOld = !candidate.isVerified() && voters.size() == 3 && !leadsAllThree;
         return !candidate.isBlank()
+                && !mayBeOld
                 && reachesCommitFloor(candidate, group)
                 && (leadsTwoVerified || leadsAllThree || holdsLastTerm);
     }

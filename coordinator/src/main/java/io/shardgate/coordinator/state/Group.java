@@ -104,6 +104,18 @@ public final class Group {
                 .isEmpty();
     }
 
+    /** The heartbeat lacks the term of the last committed entry, which is at least the floor's if the entry is a later one. */
+    public void learnCommitOfFollower(Node follower, long nowMillis) {
+        LogPosition floor = stored.commitFloor();
+        if (floor != null
+                && follower.isVerified()
+                && !isRecovering()
+                && follower.getHeartbeat().lastTerm() == getAppointedTerm()) {
+            raiseCommitFloor(
+                    new LogPosition(floor.term(), follower.getHeartbeat().commitIndex()), nowMillis);
+        }
+    }
+
     /** The floor applies at once, and is written at intervals. */
     public void raiseCommitFloor(LogPosition committed, long nowMillis) {
         LogPosition floor = stored.commitFloor();

@@ -96,12 +96,28 @@ public sealed interface ControlMessage extends Message {
      * @param isStalled the process is running, but its event loop has not completed an iteration in time. If false, the
      *     message only keeps the connection open
      * @param isUnanswered the sender is a coordinator that is not elected, and has received the node's heartbeats
+     * @param contacts sent by such a coordinator in a report without a node ID
      */
     @Tag(71)
     record StallReport(
             @Tag(1) String nodeId,
             @Tag(2) boolean isStalled,
-            @Tag(3) boolean isUnanswered) implements ControlMessage {}
+            @Tag(3) boolean isUnanswered,
+            @Tag(4) @Nullable RelayContacts contacts)
+            implements ControlMessage {
+        public StallReport(String nodeId, boolean isStalled, boolean isUnanswered) {
+            this(nodeId, isStalled, isUnanswered, null);
+        }
+    }
+
+    /**
+     * The storage nodes that reach a coordinator that is not elected.
+     *
+     * @param connectedNodeIds those that keep a connection open
+     * @param joiningNodeIds those that have sent it a request to join
+     */
+    record RelayContacts(
+            @Tag(1) List<String> connectedNodeIds, @Tag(2) List<String> joiningNodeIds) {}
 
     /**
      * Tells a node that this coordinator is elected. After 1 s without any message from it, the node sends to every

@@ -155,6 +155,7 @@ public sealed interface DataMessage extends Message {
      * @param term with {@code roleVersion}, the version of the node's {@link GroupRoute}
      * @param committedSequence the node's position in the request's shard
      * @param moveTargetGroupId the group that the shard is moving to, or -1
+     * @param commitIndex the commit index of a serving primary, or 0
      */
     record RoutingHints(
             @Tag(1) long term,
@@ -162,7 +163,25 @@ public sealed interface DataMessage extends Message {
             @Tag(3) long committedSequence,
             @Tag(4) boolean isAsyncFollowerLagging,
             @Tag(5) int utilizationPercent,
-            @Tag(6) int moveTargetGroupId) {}
+            @Tag(6) int moveTargetGroupId,
+            @Tag(7) long commitIndex) {
+        public RoutingHints(
+                long term,
+                int roleVersion,
+                long committedSequence,
+                boolean isAsyncFollowerLagging,
+                int utilizationPercent,
+                int moveTargetGroupId) {
+            this(
+                    term,
+                    roleVersion,
+                    committedSequence,
+                    isAsyncFollowerLagging,
+                    utilizationPercent,
+                    moveTargetGroupId,
+                    0);
+        }
+    }
 
     enum RefusalReason {
         /** The epoch is old, or the node is not the shard's primary or owner. Retry with the attached routes. */

@@ -165,6 +165,7 @@ final class RequestPathCodecs {
         writeBoolean(output, 4, hints.isAsyncFollowerLagging());
         writeLong(output, 5, hints.utilizationPercent());
         writeLong(output, 6, hints.moveTargetGroupId());
+        writeLong(output, 7, hints.commitIndex());
         writeEnd(output, 5);
         writeEnd(output, DATA_REPLY);
     }
@@ -183,7 +184,8 @@ final class RequestPathCodecs {
                 readLong(input, 3),
                 readBoolean(input, 4),
                 readInt(input, 5),
-                readInt(input, 6));
+                readInt(input, 6),
+                readLong(input, 7));
         return readEnd(input, 5) ? new DataReply(callId, reply, sequence, isDuplicate, hints) : null;
     }
 

@@ -1,16 +1,29 @@
 package io.shardgate.core.message;
 
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.LogPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages by which the elected coordinator learns how well the routers reach the members of a group. They use the
  * connection of the map subscription, and none is sent while every member answers promptly.
  */
 public sealed interface SurveyMessage extends Message {
-    /** From a router, at most twice a second: the primaries for which its requests wait. */
+    /**
+     * From a router.
+     *
+     * @param primaries those for which its requests wait, at most twice a second
+     * @param lastCommit present when the connection to a primary has ended
+     */
     @Tag(310)
-    record PrimaryAlert(@Tag(1) List<SuspectedPrimary> primaries) implements SurveyMessage {}
+    record PrimaryAlert(
+            @Tag(1) List<SuspectedPrimary> primaries,
+            @Tag(2) @Nullable ObservedCommit lastCommit) implements SurveyMessage {
+        public PrimaryAlert(List<SuspectedPrimary> primaries) {
+            this(primaries, null);
+        }
+    }
 
     /** Asks a router to send a request to each member of the group, and to answer with a {@link SurveyReply}. */
     @Tag(311)
@@ -33,6 +46,12 @@ public sealed interface SurveyMessage extends Message {
     /** Writes have waited for {@code silenceMillis} without any message from the primary of {@code term} */
     record SuspectedPrimary(
             @Tag(1) int groupId, @Tag(2) long term, @Tag(3) long silenceMillis) {}
+
+    /** The commit index in the last reply of the primary {@code nodeId}. */
+    record ObservedCommit(
+            @Tag(1) long groupIdentity,
+            @Tag(2) String nodeId,
+            @Tag(3) LogPosition position) {}
 
     record MemberLatency(@Tag(1) String nodeId, @Tag(2) long roundTripMicros) {}
 }

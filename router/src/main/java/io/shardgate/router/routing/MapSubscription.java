@@ -75,6 +75,10 @@ public final class MapSubscription {
         return electedCoordinator != null;
     }
 
+    long getStreamId() {
+        return streamId;
+    }
+
     /** Drops {@code message} while no elected coordinator is known. */
     public void sendToCoordinator(Message message) {
         if (electedCoordinator != null && electedCoordinator.isWritable()) {

@@ -50,6 +50,11 @@ public final class Node {
     /** Neither a message nor a disconnect has followed the last {@link RouteRequest}. */
     public boolean isRouteRequestUnanswered;
 
+    // The last commit that the node has reported as a primary, and the map's stream at that time. See CommitReporter.
+    long commitTerm;
+    long commitIndex;
+    long commitStreamId;
+
     // The parts of readCount and writeCount that belong to sparse flows.
     private int sparseReadCount;
     private int sparseWriteCount;

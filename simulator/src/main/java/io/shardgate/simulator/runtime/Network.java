@@ -58,6 +58,10 @@ public final class Network {
         observers.add(observer);
     }
 
+    public void removeObserver(NetworkObserver observer) {
+        observers.remove(observer);
+    }
+
     public Host getHost(String address) {
         Host host = hostsByAddress.get(address);
         if (host == null) {

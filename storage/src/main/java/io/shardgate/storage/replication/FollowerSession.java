@@ -18,6 +18,7 @@ import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.DelayInjector;
 import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.log.TermHistory;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.GroupSnapshot;
 import io.shardgate.storage.state.LocalMember;
@@ -170,11 +171,14 @@ final class FollowerSession {
             DiscardedHistoryException.checkLogIsKept(
                     recoveries, new LogPosition(log.getLastTerm(), log.getLastIndex()));
         }
-        if (reply.matchIndex() < data.state().getKnownCommitIndex()) {
+        GroupSnapshot groupSnapshot = snapshot == null
+                ? null
+                : GroupSnapshot.decodeSnapshot(snapshot, context.environment().getMaxFormatLevel());
+        if (reply.matchIndex() < data.state().getKnownCommitIndex()
+                || (groupSnapshot != null && replacesCommittedEntry(groupSnapshot))) {
             LOGGER.error(
-                    "Not following {}: its log matches to index={}, and this member has committed index={}",
+                    "Not following {}: its log lacks the entry that this member has committed at index={}",
                     primary.getRoute().primary().nodeId(),
-                    reply.matchIndex(),
                     data.state().getKnownCommitIndex());
             requestId += 2;
             return;
@@ -182,9 +186,8 @@ final class FollowerSession {
         sessionId = reply.sessionId();
         sessionMessageNanos = context.getNanoTime();
         verificationIndex = Math.min(verificationIndex, reply.logEndIndex());
-        if (snapshot != null) {
-            startSnapshot(
-                    GroupSnapshot.decodeSnapshot(snapshot, context.environment().getMaxFormatLevel()));
+        if (groupSnapshot != null) {
+            startSnapshot(groupSnapshot);
         } else {
             startStreaming(reply);
         }
@@ -286,6 +289,13 @@ final class FollowerSession {
                 member.getIncarnation(),
                 member.getDiskId(),
                 member.getStoredMembership()));
+    }
+
+    private boolean replacesCommittedEntry(GroupSnapshot snapshot) {
+        long commitIndex = data.state().getKnownCommitIndex();
+        long snapshotTerm = new TermHistory(snapshot.termStarts()).getTerm(commitIndex);
+        return snapshotTerm != TermHistory.UNKNOWN
+                && snapshotTerm != log.getTerms().getTerm(commitIndex);
     }
 
     private void startSnapshot(GroupSnapshot snapshot) {

@@ -99,6 +99,7 @@ final class Responder {
                         : 0,
                 role != null && role.isAsyncFollowerLagging(),
                 (int) (context.environment().getUtilization() * 100),
-                plan == null ? -1 : plan.target().groupId());
+                plan == null ? -1 : plan.target().groupId(),
+                roles.findServingPrimary() == null ? 0 : data.state().getCommitIndex());
     }
 }

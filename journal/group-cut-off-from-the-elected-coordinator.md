@@ -1,0 +1,18 @@
+# A group that was cut off from only the elected coordinator had no failover
+
+**Found by** a model's review of `isolated-coordinator-resigns.md`.
+
+**Symptom.** One of three groups lost its links to the elected coordinator. Its crashed primary was never replaced, although the other two coordinators
+reached every node.
+
+**Cause.** The others reported only unanswered nodes, so the elected one could resign safely only for a majority. It did not know whom else they reached.
+
+**Fix.** Every node already confirms a connection to each coordinator every 5 s. While a coordinator hears unanswered nodes, it also reports those
+contacts, and the nodes that ask to join. The elected one resigns if another reaches two members in more groups. The former rule decides only a tie,
+so no two coordinators resign for each other. The first version counted contacts from before the partition, which caused a needless election.
+
+**Remainder.** If every coordinator misses a different group, one group stays without failover. That would need the fences and appointments to be relayed.
+
+**Cost.** `StallReport` has a new, skippable field.
+
+**Test.** `CoordinatorReachTest`.

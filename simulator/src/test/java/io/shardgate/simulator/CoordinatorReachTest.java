@@ -1,0 +1,107 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.message.ControlMessage.StallReport;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.SimulatedProcess;
+import io.shardgate.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Partitions between single coordinators and one of three groups. */
+class CoordinatorReachTest {
+    private final Scenario scenario = new Scenario(3, 3);
+    private final Host elected = scenario.getElectedCoordinator();
+    private final StorageHost primary = scenario.getPrimary(0);
+    private final List<StorageHost> members = scenario.cluster.getGroupHosts(0);
+
+    @BeforeEach
+    void startKeepAlives() {
+        scenario.cluster.listStorageHosts().forEach(host -> sendKeepAlives(host.getProcess()));
+        scenario.submitDeposit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupThatIsCutOffFromTheElectedCoordinatorFailsOver(boolean isWholeGroupCutOff) {
+        cutLinks(elected, isWholeGroupCutOff ? members : List.of(scenario.getAsyncFollower(0)));
+        primary.killProcess();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+        assertNoResignation();
+    }
+
+    @Test
+    void restartedGroupThatIsCutOffFromTheElectedCoordinatorJoins() {
+        cutLinks(elected, members);
+        members.forEach(Host::killProcess);
+        members.forEach(Host::startProcess);
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    @Test
+    @ExpectedFailure("Liveness")
+    void groupFailsOverAlthoughEachCoordinatorMissesAnotherGroup() {
+        cutEachCoordinatorFromOneGroup();
+        StorageHost cutOffPrimary =
+                scenario.getPrimary(scenario.cluster.getCoordinators().indexOf(elected));
+        cutOffPrimary.killProcess();
+
+        scenario.awaitFailover(cutOffPrimary);
+    }
+
+    @Test
+    void coordinatorStaysElectedIfEachOtherOneMissesAGroupToo() {
+        cutEachCoordinatorFromOneGroup();
+
+        assertNoResignation();
+    }
+
+    @Test
+    void stoppedGroupAndRefusedDuplicatesCauseNoResignation() {
+        scenario.cluster
+                .getGroupHosts(1)
+                .forEach(host -> scenario.startDuplicate(host, host.getImage().createCopy(), false));
+        cutLinks(elected, List.of(scenario.getAsyncFollower(2)));
+        assertNoResignation();
+
+        members.forEach(Host::killProcess);
+        assertNoResignation();
+    }
+
+    /** Replaces the transport's StallReporter, which the simulator does not run. */
+    private void sendKeepAlives(SimulatedProcess process) {
+        for (Host coordinator : scenario.cluster.getCoordinators()) {
+            process.getCoordinatorPeer(coordinator.getAddress())
+                    .sendMessage(new StallReport(process.getNodeId(), false, false));
+        }
+        process.scheduleTask(5 * SECOND, () -> sendKeepAlives(process));
+    }
+
+    private void cutEachCoordinatorFromOneGroup() {
+        for (int index = 0; index < 3; index++) {
+            cutLinks(scenario.cluster.getCoordinators().get(index), scenario.cluster.getGroupHosts(index));
+        }
+    }
+
+    private void cutLinks(Host coordinator, List<? extends Host> hosts) {
+        scenario.network.cutLinks((sender, receiver) -> (sender.equals(coordinator) && hosts.contains(receiver))
+                || (receiver.equals(coordinator) && hosts.contains(sender)));
+    }
+
+    private void assertNoResignation() {
+        SimulatedProcess leader = scenario.getElectedCoordinator().getProcess();
+        assertThat(scenario.context
+                        .scheduler()
+                        .runUntil(() -> !scenario.cluster.getMetadata().isLeader(leader), 20 * SECOND))
+                .as("a resignation")
+                .isFalse();
+    }
+}

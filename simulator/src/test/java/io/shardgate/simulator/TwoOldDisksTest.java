@@ -1,0 +1,103 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.Scenario.hasSender;
+import static io.shardgate.simulator.Scenario.hasType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.message.ControlMessage.FenceReply;
+import io.shardgate.core.topology.Membership;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.storage.runtime.ScrubSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The primary and a follower return on disks that lack a write which the primary has reported to no coordinator. */
+class TwoOldDisksTest extends RecoveryFixture {
+    private final StorageHost primary = scenario.getPrimary(0);
+    private final StorageHost follower = scenario.getSyncFollower(0);
+    private final StorageHost thirdMember = scenario.getAsyncFollower(0);
+
+    TwoOldDisksTest() {
+        super(DamageScenario.createScenario(1, 1, ScrubSettings.DEFAULT));
+    }
+
+    @Test
+    void heartbeatOfTheFollowerStopsTheGroup() {
+        Fault lag = stopReplicationTo(thirdMember);
+        Runnable rollback = prepareRollback();
+        Fault partition = scenario.cutFromCoordinators(primary);
+        incrementCounter();
+        scenario.runForMillis(400);
+        scenario.router.killProcess();
+
+        rollback.run();
+        List.of(lag, partition).forEach(Fault::endFault);
+        scenario.runForMillis(10_000);
+
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+    }
+
+    @Test
+    void readmittedMemberSuppliesTheWriteEvenIfItRepliesLast() {
+        String token = loseWriteAfterReadmission(thirdMember::killProcess);
+        Fault delay = scenario.network.holdMessages(hasType(FenceReply.class).and(hasSender(thirdMember)));
+        thirdMember.startProcess();
+        scenario.runUntilSent(hasType(FenceReply.class).and(hasSender(thirdMember)));
+        scenario.runForMillis(50);
+        delay.endFault();
+        scenario.cluster.waitUntilHealthy();
+
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    /** After 100 deposits, the member would need a snapshot. */
+    @ParameterizedTest
+    @CsvSource({"1,true", "100,true", "1,false", "100,false"})
+    void memberThatReturnsLaterKeepsTheWriteAndIsReported(int depositCount, boolean isRestarted) {
+        loseWriteAfterReadmission(isRestarted ? thirdMember::killProcess : () -> thirdMember.setPaused(true));
+        long lastIndex = thirdMember.getImage().getLastLogIndex();
+        scenario.checkers.replication().acceptDataLoss(0, 2);
+        scenario.network.removeObserver(scenario.checkers.shards());
+        scenario.checkers.shards().forgetRows(0, 1);
+        new DamageScenario(scenario).submitDeposits(depositCount);
+        scenario.checkers.shards().forgetRows(0, 1);
+
+        thirdMember.setPaused(false);
+        thirdMember.startProcess();
+        scenario.runForMillis(5_000);
+
+        assertThat(thirdMember.getImage().getLastLogIndex()).isEqualTo(lastIndex);
+        assertThat(scenario.fetchGroup(0).problem()).contains("resumed on old disks", "archive the directory");
+    }
+
+    private String loseWriteAfterReadmission(Runnable thirdMemberFault) {
+        thirdMember.setPaused(true);
+        scenario.runForMillis(3_000);
+        Runnable rollback = prepareRollback();
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        thirdMember.setPaused(false);
+        scenario.runUntil(() -> follower.getStatus().excludedPosition() == Membership.NO_POSITION);
+        String token = incrementCounter();
+        scenario.runForMillis(5_000);
+        thirdMemberFault.run();
+        rollback.run();
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        return token;
+    }
+
+    /** The result restarts both members on their present disks. */
+    private Runnable prepareRollback() {
+        DiskImage primaryImage = primary.getImage().createCopy();
+        DiskImage followerImage = follower.getImage().createCopy();
+        return () -> {
+            primary.replaceImage(primaryImage);
+            follower.replaceImage(followerImage);
+            List.of(primary, follower).forEach(Host::startProcess);
+        };
+    }
+}
