@@ -129,7 +129,7 @@ final class FakeNode extends RecordingPeer {
                 route,
                 isServing,
                 lastIndex,
-                commitStallMillis == 0 ? lastIndex : 0,
+                commitStallMillis == 0 && lastTerm > 0 ? lastIndex : 0,
                 0,
                 silenceMillis,
                 isPrimaryDisconnected,

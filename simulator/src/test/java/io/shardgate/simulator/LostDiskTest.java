@@ -10,6 +10,7 @@ import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
+import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -244,6 +245,31 @@ class LostDiskTest extends RecoveryFixture {
 
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
         scenario.runUntil(asyncFollower::isVerified);
+    }
+
+    @Test
+    void diskThatOldMetadataHasUnlistedJoinsAgain() {
+        Map<String, byte[]> firstMetadata = scenario.cluster.getMetadata().copyContents();
+        Fault loss =
+                scenario.network.dropMessages(hasType(MembershipUpdate.class).or(hasType(JoinGrant.class)));
+        for (int joinCount = 0; joinCount < 2; joinCount++) {
+            asyncFollower.replaceImage(new DiskImage());
+            asyncFollower.startProcess();
+            scenario.runUntilSent(hasType(JoinGrant.class));
+        }
+        Map<String, byte[]> secondMetadata = scenario.cluster.getMetadata().copyContents();
+        asyncFollower.replaceImage(new DiskImage());
+        restartCoordinators(firstMetadata);
+        loss.endFault();
+        asyncFollower.startProcess();
+        scenario.runUntil(asyncFollower::isVerified);
+        scenario.runForMillis(100);
+
+        asyncFollower.killProcess();
+        restartCoordinators(secondMetadata);
+        scenario.runForMillis(3_000);
+
+        scenario.checkRecovery();
     }
 
     private void excludeAsyncFollower() {

@@ -192,13 +192,17 @@ public final class NodeAdmission {
         if (!wasListed || listedDiskId == heartbeat.diskId() || diskGroup.isRecovering()) {
             return "";
         }
+        long ownVersion = heartbeat.membership().getMember(heartbeat.nodeId()).listVersion();
+        long listedVersion =
+                diskGroup.getMembership().getMember(heartbeat.nodeId()).listVersion();
+        if (ownVersion == listedVersion
+                && heartbeat.lastTerm() == diskGroup.getAllocatedTerm()
+                && diskGroup.isServing()) {
+            // Old metadata has issued that version twice, so no disk has replaced this one. It joins as a blank one.
+            return "";
+        }
         // The metadata may be the older one, which only another member's list can show.
-        boolean isAheadOfMetadata = heartbeat
-                        .membership()
-                        .getMember(heartbeat.nodeId())
-                        .listVersion()
-                > diskGroup.getMembership().getMember(heartbeat.nodeId()).listVersion();
-        return isAheadOfMetadata && !diskGroup.isServing()
+        return ownVersion > listedVersion && !diskGroup.isServing()
                 ? "but its diskId=" + heartbeat.diskId()
                         + " is not listed, and no other member has confirmed the list yet"
                 : "but its diskId=" + heartbeat.diskId() + " was replaced by diskId=" + listedDiskId

@@ -36,11 +36,12 @@ public final class AppointmentRule {
         List<FenceReply> verified =
                 voters.stream().filter(FenceReply::isVerified).toList();
         boolean leadsTwoVerified = candidate.isVerified() && countNotAhead(verified, candidate) >= 2;
-        boolean leadsAllThree = voters.size() == 3 && isMostAdvanced(candidate, voters);
+        boolean hasAllVoters = voters.size() == 3;
+        boolean leadsAllThree = hasAllVoters && isMostAdvanced(candidate, voters);
         boolean holdsLastTerm = isLastTermConfirmed(voters, group)
                 && (holdsCommitSet(candidate, voters, group) || isLastAppointee(candidate, group));
         // If the excluded member is ahead of an unverified log, both other disks may be old.
-        boolean mayBeOld = !candidate.isVerified() && voters.size() == 3 && !leadsAllThree;
+        boolean mayBeOld = !candidate.isVerified() && hasAllVoters && !leadsAllThree;
         return !candidate.isBlank()
                 && !mayBeOld
                 && reachesCommitFloor(candidate, group)

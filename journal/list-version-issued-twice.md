@@ -1,0 +1,17 @@
+# Old metadata removed a member's current disk from the list
+
+**Found by** a random simulator run.
+
+**Symptom.** After a disk loss and two rollbacks of the coordinators' metadata, the rebuilt member was refused as a replaced disk. The other two kept serving.
+
+**Cause.** The first rollback had made the coordinator issue a list version again. The second restored the other list of that version, which won the merge.
+
+**Fix.** A disk whose own list has the same version for its position, and whose log ends in the serving term, joins as a blank one and is verified again.
+Preferring a member's list in the merge failed: members can have stored either list.
+
+**Remainder.** Restored metadata with a higher version still wins, because it looks like a change that the members have yet to receive. That member is
+then rebuilt on a new directory.
+
+**Cost.** None.
+
+**Test.** `LostDiskTest.diskThatOldMetadataHasUnlistedJoinsAgain`.
