@@ -176,6 +176,17 @@ class FailoverLivenessTest {
     }
 
     @Test
+    void primaryWhoseDiskHangsIsReplacedWhenAFollowerReturns() {
+        excludeAsyncFollower();
+        primary.getProcess().stallLane(WorkerLane.LOG);
+        asyncFollower.startProcess();
+
+        scenario.submitDeposit();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
+    }
+
+    @Test
     void appointeeWithSlowSyncsIsReplacedBesideARestartedFollower() {
         for (int index = 0; index < 2; index++) {
             StorageHost restarted = scenario.getPrimary(0);

@@ -125,10 +125,12 @@ final class FailureDetector {
         return failure == null && isStalled && syncingCount < 2 ? Failure.STALLED : failure;
     }
 
+    /** A restarted follower may lack the entry, because it gets no session until the primary has stored the member list. */
     private static boolean isOnlyPrimarySyncing(List<Node> followers, Node primary) {
         long neededIndex = getNextCommitIndex(primary);
         return isSyncingNextCommit(primary, primary)
-                && followers.stream().allMatch(node -> node.getHeartbeat().durableIndex() >= neededIndex);
+                && followers.stream().noneMatch(node -> isSyncingNextCommit(node, primary))
+                && followers.stream().anyMatch(node -> node.getHeartbeat().durableIndex() >= neededIndex);
     }
 
     private static boolean isSyncingNextCommit(Node member, Node primary) {
