@@ -10,6 +10,6 @@
 | `RecoveryWithSnapshotTest` | Forced a recovery after a lost disk | Also has a lost disk without an operator. The forced case asserts the double fault, and then completes the move. |
 | `RecoveryFixture` | Accepted an absent group | Requires the group |
 | `RecoverySimulation` | Accepted a ready member | Waits for its verification |
-| `MoveCopyTest` | Had a constant sync delay | Has its former set-up |
+| `MoveCopyTest` | Had a constant sync delay | `MoveCopyRateTest` has the former set-up. Random disk outliers failed 1 of 60 seeds, so it runs 20: all must slow down, and 16 must keep their rate before that. |
 
 The second needed a fix of the system: `exclusion-across-terms.md`. Mutants in `exclusion.toml` show the first.

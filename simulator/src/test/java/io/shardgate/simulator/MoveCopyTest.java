@@ -10,7 +10,6 @@ import io.shardgate.core.message.MoveMessage.ExportReply;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
-import io.shardgate.simulator.runtime.Fault;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -106,32 +105,6 @@ class MoveCopyTest {
 
         assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
         followers.forEach(host -> host.injectLag(0, 0, 0));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void rateFallsWhileTheLogSyncsOfEitherGroupAreSlow(int groupId) {
-        submitDeposits(groupId, 200);
-        Fault copyStall = targetFollowers.getLast().stallCopies();
-        long moveId = scenario.startMove(0, 1);
-        submitDeposits(groupId, 100);
-        assertThat(getRequest(copyRequests.getLast()).bytesPerSecond()).isGreaterThan(100_000_000);
-
-        scenario.cluster.getGroupHosts(groupId).forEach(host -> host.injectLag(0, 0, 10 * MILLISECOND));
-        submitDeposits(groupId, 100);
-
-        assertThat(getRequest(copyRequests.getLast()).bytesPerSecond()).isEqualTo(32_000_000);
-        scenario.cluster.getGroupHosts(groupId).forEach(host -> host.injectLag(0, 0, 0));
-        copyStall.endFault();
-        assertCompletesWithin(moveId, 5_000);
-    }
-
-    private void submitDeposits(int shardId, int depositCount) {
-        for (int index = 0; index < depositCount; index++) {
-            scenario.completeWrite(scenario.createDeposit(
-                    scenario.players.getShardPlayers(shardId).getFirst()));
-            scenario.runForMillis(10);
-        }
     }
 
     private void assertCompletesWithin(long moveId, long durationMillis) {

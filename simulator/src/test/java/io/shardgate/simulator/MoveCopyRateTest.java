@@ -1,0 +1,70 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.message.MoveMessage.CopyRequest;
+import io.shardgate.core.topology.MoveProgress;
+import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rate of the copy in a move of shard 0 from group 0 to group 1. */
+class MoveCopyRateTest {
+    /** The simulated disk's random outliers are slow syncs too, and lower the rate in a few runs of a hundred. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void rateFallsOnlyWhileTheLogSyncsOfEitherGroupAreSlow(int groupId) {
+        List<Long> normalRates = LongStream.rangeClosed(1, 20)
+                .mapToObj(seed -> runMove(new Scenario(seed, ClusterSettings.createDefault(2, 2, 2)), groupId))
+                .toList();
+
+        assertThat(normalRates).filteredOn(rate -> rate > 100_000_000).hasSizeGreaterThanOrEqualTo(16);
+    }
+
+    /** Asserts the rate with slow syncs, and returns the one before them. */
+    private static long runMove(Scenario scenario, int groupId) {
+        List<Envelope> copyRequests = scenario.recordMessages(Scenario.hasType(CopyRequest.class));
+        scenario.submitDeposit();
+        submitDeposits(scenario, groupId, 200);
+        Fault copyStall = Stream.of(scenario.getSyncFollower(1), scenario.getAsyncFollower(1))
+                .max(Comparator.comparing(StorageHost::getNodeId))
+                .orElseThrow()
+                .stallCopies();
+        long moveId = scenario.startMove(0, 1);
+        submitDeposits(scenario, groupId, 100);
+        long normalRate = getLastRate(copyRequests);
+
+        scenario.cluster.getGroupHosts(groupId).forEach(host -> host.injectLag(0, 0, 10 * MILLISECOND));
+        submitDeposits(scenario, groupId, 100);
+        assertThat(getLastRate(copyRequests)).isEqualTo(32_000_000);
+
+        scenario.cluster.getGroupHosts(groupId).forEach(host -> host.injectLag(0, 0, 0));
+        copyStall.endFault();
+        scenario.runForMillis(5_000);
+        assertThat(scenario.runMoveCommand(new AdminCommand.GetMove(moveId)).phase())
+                .isEqualTo(MoveProgress.Phase.COMPLETED);
+        scenario.checkRecovery();
+        return normalRate;
+    }
+
+    private static long getLastRate(List<Envelope> copyRequests) {
+        return ((CopyRequest) copyRequests.getLast().message()).bytesPerSecond();
+    }
+
+    private static void submitDeposits(Scenario scenario, int shardId, int depositCount) {
+        for (int index = 0; index < depositCount; index++) {
+            scenario.completeWrite(scenario.createDeposit(
+                    scenario.players.getShardPlayers(shardId).getFirst()));
+            scenario.runForMillis(10);
+        }
+    }
+}
