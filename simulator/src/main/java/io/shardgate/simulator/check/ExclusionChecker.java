@@ -50,7 +50,7 @@ final class ExclusionChecker implements NetworkObserver {
         long term;
         final EventSeries coordinatorAcks = new EventSeries();
         final EventSeries verifiedAcks = new EventSeries();
-        final EventSeries blankAcks = new EventSeries();
+        final Map<Long, EventSeries> blankAcksBySessionId = new HashMap<>();
         final Map<String, Long> contactNanosByFollowerId = new HashMap<>();
     }
 
@@ -76,7 +76,10 @@ final class ExclusionChecker implements NetworkObserver {
                 && message.term() == history.term) {
             history.contactNanosByFollowerId.put(sender.nodeId(), scheduler.getNowNanos());
             if (message instanceof Ack ack && (sender.isBlank() || ack.isVerified())) {
-                (sender.isBlank() ? history.blankAcks : history.verifiedAcks).recordEvent();
+                (sender.isBlank()
+                                ? history.blankAcksBySessionId.computeIfAbsent(ack.sessionId(), _ -> new EventSeries())
+                                : history.verifiedAcks)
+                        .recordEvent();
             }
         }
     }
@@ -104,7 +107,8 @@ final class ExclusionChecker implements NetworkObserver {
         history.contactNanosByFollowerId
                 .values()
                 .removeIf(nanos -> scheduler.getNowNanos() - nanos > SILENCE_TIMEOUT_NANOS);
-        if (Math.min(contactNanos, history.blankAcks.getDurationNanos()) > BLANK_TIMEOUT_NANOS) {
+        if (history.blankAcksBySessionId.values().stream()
+                .anyMatch(acks -> Math.min(contactNanos, acks.getDurationNanos()) > BLANK_TIMEOUT_NANOS)) {
             throw new InvariantViolation("TimelyExclusion", primary + " has not excluded its blank follower");
         } else if (contactNanos > SILENCE_TIMEOUT_NANOS && history.contactNanosByFollowerId.size() < 2) {
             throw new InvariantViolation("TimelyExclusion", primary + " has not excluded its silent follower");
