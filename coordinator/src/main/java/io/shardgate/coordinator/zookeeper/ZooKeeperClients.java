@@ -50,8 +50,7 @@ final class ZooKeeperClients {
                             new ZooKeeper(connectString, timeoutMillis, watcher, isReadOnly, server, config));
         }
         if (needsAcl(settings)) {
-            String credential = ZooKeeperSecurity.USER_NAME + ":" + ZooKeeperSecurity.deriveKey(settings, "digest");
-            builder.authorization("digest", credential.getBytes(UTF_8));
+            builder.authorization("digest", getCredential(settings).getBytes(UTF_8));
         }
         return builder.build();
     }
@@ -61,7 +60,11 @@ final class ZooKeeperClients {
         return needsAcl(settings) ? ZooDefs.Ids.CREATOR_ALL_ACL : ZooDefs.Ids.OPEN_ACL_UNSAFE;
     }
 
-    private static boolean needsAcl(ZooKeeperSettings settings) {
+    static String getCredential(ZooKeeperSettings settings) {
+        return ZooKeeperSecurity.USER_NAME + ":" + ZooKeeperSecurity.deriveKey(settings, "digest");
+    }
+
+    static boolean needsAcl(ZooKeeperSettings settings) {
         return settings.externalConnectString() != null && settings.clusterSecret() != null;
     }
 

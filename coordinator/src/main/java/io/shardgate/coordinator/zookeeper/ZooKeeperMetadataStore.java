@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperMetadataStore.class);
-    private static final String ELECTION_PATH = "/shardgate/election";
+    static final String ELECTION_PATH = "/shardgate/election";
     private static final String FORMAT_PATH = FencedSession.METADATA_PATH + "/" + FORMAT_KEY;
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final int MAX_MISSING_NODE_SECONDS = 3;
@@ -192,6 +192,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                 EnsembleSupervisor server = supervisor) {
             if (server != null) {
                 server.startServer();
+            } else if (ZooKeeperClients.needsAcl(settings)) {
+                AclMigration.acquireAccess(settings);
             }
             runClient(listener);
         } catch (Throwable e) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings.TlsKeys;
-import io.shardgate.testing.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -153,7 +152,6 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
     }
 
     @Test
-    @ExpectedFailure("election with the new secret")
     void existingEnsembleSurvivesAChangeOfTheClusterSecret() throws Exception {
         TestCandidate host = startMember(0, 1, null, null);
         awaitElected(1);
@@ -165,20 +163,36 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
         try (TestCandidate tenant = new TestCandidate(former)) {
             createAwait().until(() -> tenant.writeEntries(Map.of("a", "1")));
         }
-        try (TestCandidate tenant = new TestCandidate(new ZooKeeperSettings(
+        ZooKeeperSettings other = createSettings(2, 3, former.externalConnectString(), "former secret", null);
+        try (TestCandidate tenant = new TestCandidate(other)) {
+            createAwait().until(() -> tenant.contentsAtElection != null);
+            try (TestCandidate _ = new TestCandidate(replaceSecret(former, "mistyped secret"))) {
+                createAwait().during(Duration.ofSeconds(2)).until(() -> tenant.writeEntries(Map.of("b", "2")));
+            }
+        }
+        try (TestCandidate tenant = new TestCandidate(replaceSecret(former, "new secret"));
+                CuratorFramework formerClient = ZooKeeperClients.createClient(former)) {
+            createAwait()
+                    .alias("election with the new secret")
+                    .atMost(Duration.ofSeconds(10))
+                    .until(() -> tenant.contentsAtElection != null);
+            assertThat(tenant.contentsAtElection).containsKeys("a", "b");
+            formerClient.start();
+            assertThatThrownBy(() -> formerClient.getData().forPath(FencedSession.METADATA_PATH + "/a"))
+                    .isInstanceOf(KeeperException.NoAuthException.class);
+        }
+    }
+
+    private static ZooKeeperSettings replaceSecret(ZooKeeperSettings former, String clusterSecret) {
+        return new ZooKeeperSettings(
                 former.dataDirectory(),
                 HOST,
                 former.listenPort(),
                 former.advertisedAddress(),
                 former.coordinatorAddresses(),
                 former.externalConnectString(),
-                "new secret",
-                null))) {
-            createAwait()
-                    .alias("election with the new secret")
-                    .atMost(Duration.ofSeconds(10))
-                    .until(() -> tenant.contentsAtElection != null);
-        }
+                clusterSecret,
+                null);
     }
 
     @Test

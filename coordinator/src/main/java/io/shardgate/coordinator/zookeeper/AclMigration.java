@@ -1,0 +1,90 @@
+package io.shardgate.coordinator.zookeeper;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shardgate.core.file.DurableFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZKUtil;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.server.auth.DigestAuthenticationProvider;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Transfers the nodes in an existing ensemble to a changed cluster secret. The data directory keeps the last credential that had
+ * access, because only that can change the ACL.
+ */
+final class AclMigration {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AclMigration.class);
+    private static final String ROOT_PATH = "/shardgate";
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+
+    private AclMigration() {}
+
+    /** Returns once the credential of {@code settings} has access. */
+    static void acquireAccess(ZooKeeperSettings settings) throws Exception {
+        Path directory = settings.dataDirectory().resolve("zookeeper-access");
+        Path file = directory.resolve("credential");
+        byte[] credential = ZooKeeperClients.getCredential(settings).getBytes(UTF_8);
+        byte[] formerCredential = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+        if (Arrays.equals(credential, formerCredential)) {
+            return;
+        }
+        while (!tryMigration(settings, formerCredential)) {
+            Thread.sleep(RETRY_INTERVAL);
+        }
+        DurableFiles.createDirectories(directory);
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+        DurableFiles.replaceFile(file, credential);
+    }
+
+    private static boolean tryMigration(ZooKeeperSettings settings, byte[] formerCredential) throws Exception {
+        String digest = DigestAuthenticationProvider.generateDigest(ZooKeeperClients.getCredential(settings));
+        // ZooKeeper calls contains(null), which an immutable list refuses.
+        List<ACL> acl = Arrays.asList(new ACL(ZooDefs.Perms.ALL, new Id("digest", digest)));
+        try (CuratorFramework client = ZooKeeperClients.createClient(settings)) {
+            client.start();
+            client.blockUntilConnected();
+            ZooKeeper handle = client.getZookeeperClient().getZooKeeper();
+            if (formerCredential.length > 0) {
+                handle.addAuthInfo("digest", formerCredential);
+            }
+            if (handle.exists(ROOT_PATH, false) == null) {
+                return true;
+            }
+            List<String> paths = ZKUtil.listSubTreeBFS(handle, ROOT_PATH);
+            if (formerCredential.length == 0 || handle.getACL(ROOT_PATH, null).equals(acl)) {
+                return true;
+            } else if (paths.stream().anyMatch(path -> path.startsWith(ZooKeeperMetadataStore.ELECTION_PATH + "/"))) {
+                LOGGER.error(
+                        "the cluster secret has changed; waiting until every coordinator with the former one has stopped");
+                return false;
+            }
+            // The root is last, so its ACL shows that the migration is complete.
+            for (String path : paths.reversed()) {
+                handle.setACL(path, acl, -1);
+            }
+            LOGGER.info("gave the changed cluster secret exclusive access to path={}", ROOT_PATH);
+            return true;
+        } catch (KeeperException.NoAuthException e) {
+            LOGGER.error(
+                    "ZooKeeper's path={} belongs to another cluster secret; restore that secret, or start a coordinator"
+                            + " that last ran with it",
+                    ROOT_PATH);
+            return false;
+        } catch (KeeperException e) {
+            LOGGER.warn("cannot check the ACL of path={}: {}", ROOT_PATH, e.getMessage());
+            return false;
+        }
+    }
+}
