@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.coordinator.zookeeper.EnsembleFile;
@@ -8,7 +9,7 @@ import io.shardgate.transport.CoordinatorDirectory;
 import io.shardgate.transport.CoordinatorDirectory.Entry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +36,9 @@ public final class LearnedCoordinators {
     private static final String ADOPTED_KEY = "adopted";
     private static final String DIAL_KEY = "dial";
     private static final String MEMBERS_KEY = "members";
+
+    /** The checksum is in a comment, which an earlier release drops when it changes the addresses. */
+    private static final String CHECKSUM_PREFIX = "crc32c=";
 
     private final Path file;
     private final List<String> configuredAddresses;
@@ -140,7 +146,7 @@ public final class LearnedCoordinators {
     private void writeProperties(Properties properties) throws IOException {
         properties.setProperty(OWNER_KEY, owner);
         ByteArrayOutputStream content = new ByteArrayOutputStream();
-        properties.store(content, null);
+        properties.store(content, properties.containsKey(DIAL_KEY) ? formatChecksum(properties) : null);
         DurableFiles.createDirectories(
                 Objects.requireNonNull(file.toAbsolutePath().getParent()));
         DurableFiles.replaceFile(file, content.toByteArray());
@@ -148,14 +154,28 @@ public final class LearnedCoordinators {
 
     private static Properties readProperties(Path file) {
         Properties properties = new Properties();
-        if (Files.exists(file)) {
-            try (InputStream input = Files.newInputStream(file)) {
-                properties.load(input);
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot read file=" + file + ": " + e, e);
-            }
+        if (!Files.exists(file)) {
+            return properties;
         }
-        return properties;
+        try {
+            String content = Files.readString(file, ISO_8859_1);
+            properties.load(new StringReader(content));
+            if (!content.contains(CHECKSUM_PREFIX) || content.contains(formatChecksum(properties))) {
+                return properties;
+            }
+            LOGGER.warn("Ignoring file={}, because its checksum is wrong", file);
+        } catch (IllegalArgumentException e) {
+            LOGGER.warn("Ignoring file={}: {}", file, e.getMessage());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read file=" + file + ": " + e, e);
+        }
+        return new Properties();
+    }
+
+    private static String formatChecksum(Properties properties) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(new TreeMap<>(properties).toString().getBytes(UTF_8));
+        return CHECKSUM_PREFIX + "%08x".formatted(checksum.getValue());
     }
 
     private static List<String> getList(Properties properties, String key) {

@@ -2,7 +2,6 @@ package io.shardgate.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +49,6 @@ class LearnedCoordinatorsTest {
     }
 
     @Test
-    @ExpectedFailure("the member addresses from a damaged file")
     void flippedBitInTheMemberAddressesIsDetected() throws IOException {
         // These starts make the node rewrite the file in its current format.
         startNode("node", true, "a", "b", "c");
