@@ -15,9 +15,9 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Failed;
 import io.shardgate.core.admin.AdminResult.Pending;
+import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.ControlMessage.InjectLag;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,14 +197,14 @@ class ConcurrentCommandTest {
     }
 
     @Test
-    @ExpectedFailure("the balancer after the repetition")
     void repeatedSettingKeepsLaterSettingAfterManyCommands() {
         AdminRequest enabling = startRequest(new SetBalancer(true));
         for (int index = 0; index < 300; index++) {
             cluster.executeCommand(new SetBalancer(false));
         }
 
-        repeatRequest(enabling, false);
+        assertFailed(repeatRequest(enabling, false), "too many later commands");
+        assertFailed(repeatRequest(enabling, true), "too many later commands");
 
         assertThat(cluster.getStatus().balancer().isEnabled())
                 .as("the balancer after the repetition")
@@ -233,7 +233,11 @@ class ConcurrentCommandTest {
     }
 
     private AdminRequest startRequest(AdminCommand command) {
-        return sendAttempt(new AdminRequest(++lastRequestId, command));
+        AdminRequest request = new AdminRequest(++lastRequestId, command, AdminRequest.UNKNOWN_SEQUENCE);
+        RecordingPeer client = new RecordingPeer();
+        cluster.coordinator.handleMessage(client, request);
+        cluster.advanceTime(10);
+        return sendAttempt(request.withFirstSequence(((AdminReply) client.messages.getFirst()).firstSequence()));
     }
 
     /** Sends one attempt, and disconnects, so that the coordinator executes the command only once. */

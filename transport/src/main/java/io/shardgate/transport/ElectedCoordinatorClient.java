@@ -7,7 +7,9 @@ import io.shardgate.core.message.AdminMessage.AdminRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
@@ -16,6 +18,7 @@ public final class ElectedCoordinatorClient implements AutoCloseable {
     private final AdminClient client;
     private final Supplier<List<String>> addressSource;
     private final Duration callTimeout;
+    private final Map<Long, Long> firstSequencesByRequestId = new HashMap<>();
     private int addressIndex;
 
     /** Takes the ownership of {@code client}. */
@@ -27,7 +30,7 @@ public final class ElectedCoordinatorClient implements AutoCloseable {
 
     /** Returns a request that takes effect once, however often it is sent. */
     public static AdminRequest createRequest(AdminCommand command) {
-        return new AdminRequest(ThreadLocalRandom.current().nextLong() | 1, command);
+        return new AdminRequest(ThreadLocalRandom.current().nextLong() | 1, command, AdminRequest.UNKNOWN_SEQUENCE);
     }
 
     /**
@@ -42,7 +45,7 @@ public final class ElectedCoordinatorClient implements AutoCloseable {
         while (failures.size() < addresses.size()) {
             String address = addresses.get(addressIndex % addresses.size());
             try {
-                AdminResult result = ((AdminReply) client.sendRequest(address, request, callTimeout)).result();
+                AdminResult result = sendAttempt(address, request);
                 if (!(result instanceof AdminResult.NotElected)) {
                     return result;
                 }
@@ -56,6 +59,17 @@ public final class ElectedCoordinatorClient implements AutoCloseable {
         }
         String description = String.join("; ", failures);
         throw haveAllRefused ? new HandshakeException(description) : new IOException(description);
+    }
+
+    private AdminResult sendAttempt(String address, AdminRequest request) throws IOException {
+        long firstSequence = firstSequencesByRequestId.getOrDefault(request.requestId(), request.firstSequence());
+        AdminReply reply =
+                (AdminReply) client.sendRequest(address, request.withFirstSequence(firstSequence), callTimeout);
+        if (reply.firstSequence() > 0 && firstSequence == AdminRequest.UNKNOWN_SEQUENCE) {
+            firstSequencesByRequestId.put(request.requestId(), reply.firstSequence());
+            return sendAttempt(address, request);
+        }
+        return reply.result();
     }
 
     @Override

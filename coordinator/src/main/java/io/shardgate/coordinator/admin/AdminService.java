@@ -115,6 +115,12 @@ public final class AdminService {
             sender.sendMessage(new AdminReply(request.requestId(), new Failed(reason)));
             return;
         }
+        if (request.firstSequence() == AdminRequest.UNKNOWN_SEQUENCE && !isQuery(request.command())) {
+            AdminReply reply = new AdminReply(
+                    request.requestId(), new Pending("the command has not begun"), requestLog.getNextSequence());
+            context.writer.runWhenDurable(() -> sender.sendMessage(reply));
+            return;
+        }
         OpenRequest open = new OpenRequest(sender, request, context.getMillis() + POLL_TIMEOUT_MILLIS);
         if (unansweredRequests.add(open)) {
             pollRequest(open);
@@ -147,7 +153,7 @@ public final class AdminService {
 
     private void pollRequest(OpenRequest open) {
         AdminCommand command = open.request().command();
-        AdminResult result = executeRequest(open.request().requestId(), command);
+        AdminResult result = executeRequest(open.request());
         boolean isUnfinished = result instanceof Pending
                 || (command instanceof AwaitMove
                         && result instanceof AdminResult.Move move
@@ -176,7 +182,12 @@ public final class AdminService {
         open.sender().sendMessage(new AdminReply(open.request().requestId(), result));
     }
 
-    private AdminResult executeRequest(long requestId, AdminCommand command) {
+    private AdminResult executeRequest(AdminRequest request) {
+        long requestId = request.requestId();
+        AdminCommand command = request.command();
+        if (request.firstSequence() > 0 && requestLog.mayHaveEvicted(requestId, request.firstSequence())) {
+            return new Failed("too many later commands have run to tell whether this one took effect; check 'status'");
+        }
         AdminResult result = requestLog.findResult(requestId);
         if (command instanceof DrainGroup(int groupId) && requestLog.findOperation(requestId) == null) {
             // A cancellation must also end a drain that has yet to begin.

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,21 @@ public final class RequestLog {
     public @Nullable Operation findOperation(long requestId) {
         RequestRecord stored = recordsByRequestId.get(requestId);
         return stored == null ? null : stored.operation();
+    }
+
+    public long getNextSequence() {
+        return lastSequence + 1;
+    }
+
+    /** Returns whether the request has no record, and one at or after {@code firstSequence} may have been evicted. */
+    public boolean mayHaveEvicted(long requestId, long firstSequence) {
+        return !recordsByRequestId.containsKey(requestId)
+                && recordsByRequestId.values().stream()
+                        .filter(stored -> stored.sequence() > firstSequence)
+                        .collect(Collectors.partitioningBy(RequestRecord::isRunning, Collectors.counting()))
+                        .values()
+                        .stream()
+                        .anyMatch(recordCount -> recordCount >= MAX_RECORD_COUNT);
     }
 
     public boolean wasStartedBeforeElection(long requestId) {
