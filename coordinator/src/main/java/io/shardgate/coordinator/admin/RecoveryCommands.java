@@ -18,6 +18,7 @@ import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.admin.RecoveryPreview;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.ShardRoute;
@@ -33,11 +34,14 @@ public final class RecoveryCommands {
     /** Lets a member restart during a recovery without failing the command. */
     private static final long BLOCKED_TIMEOUT_MILLIS = 30_000;
 
+    private static final long DISCOVERY_TIMEOUT_MILLIS = 5_000;
+
     private final CoordinatorContext context;
     private final ClusterState state;
     private final GroupSupervisors supervisors;
     private final GroupRecoveries recoveries;
     private final Map<Integer, Long> blockedSinceMillisByGroupId = new HashMap<>();
+    private long discoveryDeadlineMillis;
 
     public RecoveryCommands(
             CoordinatorContext context, ClusterState state, GroupSupervisors supervisors, GroupRecoveries recoveries) {
@@ -48,6 +52,9 @@ public final class RecoveryCommands {
     }
 
     AdminResult previewRecovery(PreviewRecovery command) throws AdminCommandException {
+        if (discoverGroup(command.groupId())) {
+            return SURVEY_PENDING;
+        }
         GroupRecovery recovery = recoveries.getRecovery(requireGroup(command.groupId()));
         RecoveryPreview preview = recovery.findPreview();
         recovery.discardPreview();
@@ -55,6 +62,9 @@ public final class RecoveryCommands {
     }
 
     AdminResult recoverGroup(long requestId, RecoverGroup command) throws AdminCommandException {
+        if (discoverGroup(command.groupId())) {
+            return SURVEY_PENDING;
+        }
         Group group = requireGroup(command.groupId());
         GroupRecovery recovery = recoveries.getRecovery(group);
         if (state.requestLog.findOperation(requestId) instanceof ForcedRecovery) {
@@ -124,6 +134,33 @@ public final class RecoveryCommands {
                                 && node.isPrimaryOf(group.getAllocatedTerm())
                                 && node.getHeartbeat().commitStallMillis() >= maxStallMillis)
                         .isEmpty();
+    }
+
+    /**
+     * Makes empty coordinators adopt the cluster of a group's only surviving disk, which by itself could be a disk of another
+     * cluster. Returns whether the next heartbeat of that disk will add the group.
+     */
+    private boolean discoverGroup(int groupId) throws AdminCommandException {
+        if (state.getGroups().containsKey(groupId)) {
+            return false;
+        }
+        List<Long> clusterIds = state.getNodes().values().stream()
+                .filter(Node::isRunning)
+                .map(Node::getHeartbeat)
+                .filter(heartbeat -> heartbeat.groupId() == groupId && heartbeat.clusterId() != 0)
+                .map(Heartbeat::clusterId)
+                .distinct()
+                .sorted()
+                .toList();
+        if (!state.isInitialized() && state.getGroups().isEmpty() && !clusterIds.isEmpty()) {
+            if (clusterIds.size() > 1) {
+                throw new AdminCommandException("the data directories of groupId=" + groupId + " have clusterIds="
+                        + clusterIds + "; stop the nodes of the other clusters");
+            }
+            state.adoptClusterId(clusterIds.getFirst());
+            discoveryDeadlineMillis = context.getMillis() + DISCOVERY_TIMEOUT_MILLIS;
+        }
+        return context.getMillis() < discoveryDeadlineMillis;
     }
 
     private Group requireGroup(int groupId) throws AdminCommandException {

@@ -115,6 +115,12 @@ public final class ClusterState {
         context.writer.runWhenDurable(() -> publisher.publishClusterId(newCluster.clusterId()));
     }
 
+    /** Takes the ID that data directories report. Their groups then restore the pools and the shard map. */
+    public void adoptClusterId(long clusterId) {
+        savePools(PoolsRecord.EMPTY);
+        saveCluster(cluster.withClusterId(clusterId).withPlacement(List.of()));
+    }
+
     public PoolsRecord getPoolsRecord() {
         return pools;
     }
