@@ -1,6 +1,7 @@
 package io.shardgate.acceptance.faults;
 
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -36,7 +37,7 @@ class OldMetadataTest {
             COORDINATOR_IDS.forEach(cluster::resumeNode);
             cluster.pauseNode(staleId);
             cluster.startNode(blankId);
-            writeItem(jedis, "sword");
+            String token = writeItem(jedis, "sword");
 
             List.of(primaryId, blankId).forEach(cluster::killNode);
             COORDINATOR_IDS.forEach(cluster::killNode);
@@ -54,13 +55,25 @@ class OldMetadataTest {
                     .assertSuccess();
             cluster.waitUntilHealthy();
             assertThat(jedis.get("item")).isEqualTo("sword");
+            assertThat(runSessionCommand(jedis, token, "GET", "item").getLast()).isEqualTo("sword");
         }
     }
 
-    private static void writeItem(Jedis jedis, String value) {
-        await().atMost(WAIT_TIMEOUT)
+    /** Returns the token of the write. */
+    private static String writeItem(Jedis jedis, String value) {
+        return await().atMost(WAIT_TIMEOUT)
                 .ignoreException(JedisDataException.class)
-                .until(() -> jedis.set("item", value).equals("OK"));
+                .until(
+                        () -> runSessionCommand(jedis, "NEW", "REQID", value, "SET", "item", value),
+                        reply -> reply.getLast().equals("OK"))
+                .getFirst();
+    }
+
+    private static List<String> runSessionCommand(Jedis jedis, String... arguments) {
+        List<?> reply = (List<?>) jedis.sendCommand(() -> "SESSION".getBytes(UTF_8), arguments);
+        return reply.stream()
+                .map(element -> new String((byte[]) element, UTF_8))
+                .toList();
     }
 
     private static void assertGroupWaits(ClusterFixture cluster, String expectedAdvice) {
