@@ -17,7 +17,7 @@ Within six days of a recovery, the fixed skip of 2^40 exceeded the clock's bound
 sequence. The next sequence is now always congruent to the clock's bound modulo 2^40.
 
 Skipping at every start of a whole group would need no step. It was rejected, because every power loss would then end the moves, and
-shrink the tokens of every cluster from 60 or more shards to about 40.
+shrink the tokens of every cluster from 60 or more shards to about 40. [undeclared-restore.md](undeclared-restore.md) revises that decision.
 
 ## Cost
 
