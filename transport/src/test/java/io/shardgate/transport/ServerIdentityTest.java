@@ -6,6 +6,7 @@ import static io.shardgate.transport.TestNode.takeElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.topology.CoordinatorAddresses;
+import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.Greeting.ServerName;
 import io.shardgate.transport.Handshake.Status;
 import io.shardgate.transport.security.Secret;
@@ -80,6 +81,18 @@ class ServerIdentityTest {
         assertThat(List.of(1L, 100L, 199L, 200L))
                 .map(incarnation -> identity.compareServer(Service.STORAGE, createName(incarnation)))
                 .containsExactly(Status.ACCEPTED, Status.OTHER_COORDINATORS, Status.ACCEPTED, Status.ACCEPTED);
+    }
+
+    /** The node cannot be told from one of a restored copy of the cluster. */
+    @Test
+    @ExpectedFailure("the handshake of the isolated router")
+    void restartedNodeAcceptsARouterThatKnowsOnlyFormerCoordinatorProcesses() {
+        ProcessIdentity restartedNode = new ProcessIdentity(NODE_ID);
+        restartedNode.recordCoordinator("c0:1", createName(2));
+
+        assertThat(restartedNode.compareServer(Service.STORAGE, createName(1)))
+                .as("the handshake of the isolated router")
+                .isEqualTo(Status.ACCEPTED);
     }
 
     @Test

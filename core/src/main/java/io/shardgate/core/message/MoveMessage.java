@@ -129,6 +129,7 @@ public sealed interface MoveMessage extends Message {
      * @param peakCommitLatencyNanos the slowest recent commit of the target, discounted by its age
      * @param probeNanos repeats that of the {@link ChangeBatch} which this status answers directly; otherwise 0
      * @param isPreloading the target is still loading the shard's active records, and the switch waits for that
+     * @param isHandoffKnown the target has received a {@link HandoffNotice}
      */
     @Tag(45)
     record ImportStatus(
@@ -142,7 +143,8 @@ public sealed interface MoveMessage extends Message {
             @Tag(9) String blockingReason,
             @Tag(10) long medianCommitLatencyNanos,
             @Tag(11) long probeNanos,
-            @Tag(12) boolean isPreloading)
+            @Tag(12) boolean isPreloading,
+            @Tag(20) boolean isHandoffKnown)
             implements MoveMessage {}
 
     /**

@@ -32,10 +32,10 @@ final class Format1Handoffs {
 
     /**
      * Returns the notice that makes the target activate with the writes that it has, after the sequences that format 1 would
-     * have skipped. Returns null if the source does not know the shard's owner; only another forced recovery decides then.
+     * have skipped. Returns null while neither group knows that the handoff committed, because the move may have aborted.
      */
     static @Nullable HandoffNotice createNotice(GroupState state, ImportStatus status, long wallClockMillis) {
-        if (state.findShard(status.shardId()) == null || status.committedSequence() < 0) {
+        if ((state.findShard(status.shardId()) == null && !status.isHandoffKnown()) || status.committedSequence() < 0) {
             return null;
         }
         long first = status.receivedSequence() + 1;

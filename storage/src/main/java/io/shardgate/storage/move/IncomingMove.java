@@ -55,6 +55,7 @@ final class IncomingMove {
     private final GroupCopy copy;
     private final ChangeImporter importer;
     private long streamId;
+    private boolean isHandoffKnown;
     private long reportedSequence = -1;
     private List<SequenceRange> offeredRanges = List.of();
 
@@ -147,6 +148,7 @@ final class IncomingMove {
 
     /** A primary without an intact store waits for its repair or its successor, so that the source's move stays unfinished. */
     void handleHandoff(HandoffNotice notice) {
+        isHandoffKnown = true;
         if (isTakingWrites() && !shard.isDamaged() && importer.queueWrites(notice.finalWrites(), notice.sequence())) {
             importer.flushQueue();
             steps.transitionTo(Step.ACTIVATING, "the handoff has committed, and its last write is logged");
@@ -204,7 +206,8 @@ final class IncomingMove {
                 blockingReason,
                 context.primary().getMedianCommitLatencyNanos(),
                 probeNanos,
-                isImporting() && context.data().replicas().isPreloading(shard.getReplica())));
+                isImporting() && context.data().replicas().isPreloading(shard.getReplica()),
+                isHandoffKnown));
     }
 
     private boolean isImporting() {
