@@ -93,9 +93,9 @@ class Soak:
             "disk_mib": measure_disk_mebibytes(self.cluster_directory / "data" / node["id"]),
         }
 
-    def run_load(self, minutes: int) -> tuple[int, dict[tuple[str, str], list[float]]]:
+    def run_load(self, minutes: int, rate: int) -> tuple[int, dict[tuple[str, str], list[float]]]:
         """Returns the exit code of `bench`, and the samples by node ID and figure."""
-        load_options = ["--rate=6000", "--write-share=0.5", "--value-size=2KB", "--moves", f"--duration={minutes}m"]
+        load_options = [f"--rate={rate}", "--write-share=0.5", "--value-size=2KB", "--moves", f"--duration={minutes}m"]
         series: dict[tuple[str, str], list[float]] = defaultdict(list)
         with (self.output_directory / "bench.txt").open("w") as report_file:
             bench = subprocess.Popen(self.build_command("bench", *load_options), stdout=report_file, stderr=report_file)
@@ -142,6 +142,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output-directory", type=Path, required=True, help="must not exist")
     parser.add_argument("--minutes", type=int, default=30)
+    parser.add_argument("--rate", type=int, default=6000, help="operations per second")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--launcher", type=Path, default=Path(__file__).parents[1] / "bin/shardgate")
@@ -160,7 +161,7 @@ def main() -> int:
     cluster_options = ["--routers=2", "--memory=7600MiB", "--request-id-retention=1m"]
     soak.run_command("cluster", "up", "--detach", f"--base-port={arguments.base_port}", *cluster_options)
     try:
-        bench_exit_code, series = soak.run_load(arguments.minutes)
+        bench_exit_code, series = soak.run_load(arguments.minutes, arguments.rate)
     finally:
         soak.run_command("cluster", "down")
     print(f"faults: {dict(soak.fault_counts)}; exit code of bench: {bench_exit_code}")
