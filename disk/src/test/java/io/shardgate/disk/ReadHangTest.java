@@ -10,15 +10,20 @@ import static org.awaitility.Awaitility.await;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.row.RowTables;
 import java.io.RandomAccessFile;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The attribution of hanging reads to a store. A named pipe in place of a store's file makes its read hang. */
 class ReadHangTest {
@@ -38,6 +43,27 @@ class ReadHangTest {
                     .isInstanceOf(StoreDamageException.class)
                     .hasMessageContaining("hung in two processes");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void storeIsDamagedAfterItsSecondHungScan(int visitedRowCount) throws Exception {
+        recordHungScan(List.of(STORE_ID), visitedRowCount);
+        recordHungScan(List.of(STORE_ID), visitedRowCount);
+
+        try (FileDisk disk = openDisk(directory)) {
+            assertThatThrownBy(() -> disk.openStore(STORE_ID))
+                    .isInstanceOf(StoreDamageException.class)
+                    .hasMessageContaining("hung in two processes");
+        }
+    }
+
+    @Test
+    void storeStaysIfTheScanOfAnotherOneHangsToo() throws Exception {
+        recordHungScan(List.of(OTHER_STORE_ID, STORE_ID), 0);
+        recordHungScan(List.of(OTHER_STORE_ID, STORE_ID), 0);
+
+        assertStoreIsIntact();
     }
 
     @Test
@@ -101,6 +127,34 @@ class ReadHangTest {
         try (FileDisk disk = openDisk(directory)) {
             storeIds.forEach(storeId -> writeRow(disk, storeId).closeStore());
             blockReadsAndRecordHang(disk, storeIds, minCallDuration);
+        }
+    }
+
+    /** Blocks a scan of each store in turn, at the lock that the store takes for an oversized row, and records the last one. */
+    private void recordHungScan(List<StoreId> storeIds, int visitedRowCount) throws Exception {
+        Field lockField = Class.forName("io.shardgate.disk.store.RowLoader").getDeclaredField("FOLDING_LOCK");
+        lockField.setAccessible(true);
+        List<Thread> readers = new ArrayList<>();
+        try (FileDisk disk = openDisk(directory)) {
+            synchronized (lockField.get(null)) {
+                for (StoreId storeId : storeIds) {
+                    ShardStore store = disk.openStore(storeId);
+                    for (byte index = 0; index <= visitedRowCount; index++) {
+                        byte[] row = new byte[index < visitedRowCount ? 1 : 1 << 20];
+                        store.applyBatch(
+                                List.of(DiskFixtures.createPut(new byte[] {RowTables.HEADS, index}, row)), index + 1L);
+                    }
+                    store.flushStore();
+                    Thread reader = Thread.ofPlatform().daemon().start(() -> DiskFixtures.listKeys(store));
+                    readers.add(reader);
+                    await().until(() -> reader.getState() == Thread.State.BLOCKED
+                            && reader.getStackTrace()[0].getMethodName().equals("takeStoredValue"));
+                }
+                disk.recordHang(readers.getLast(), Duration.ZERO);
+            }
+            for (Thread reader : readers) {
+                reader.join();
+            }
         }
     }
 
