@@ -1,30 +1,31 @@
 # The time of a command
 
-**Found by** an independent tester of the data path. One `HMGET` of 1,000,000 fields got `TRYAGAIN`, and 60 s later the watchdog ended all three
+**Found by** an independent model tester of the data path. One `HMGET` of 1,000,000 fields got `TRYAGAIN`, and 60 s later the watchdog ended all three
 members. A `TXN` of backtracking `SCAN` steps did the same.
 
-**Cause.** The limits counted logical bytes, not work. `HMGET` read a page for each field, patterns and listings were bounded for each step only, and
-nothing stopped a worker. The router sends a slow read to every member.
+**Cause.** The limits counted logical bytes, not work. `HMGET` read a page for each field, a pattern took up to 4,096 steps for each byte, listed pages
+did not count as examined, and the watchdog took a long task for a hung one. The router sends a slow read to every member.
 
 **Fix.**
 
-- `CommandTimer` ends every execution on a worker: a read at the router's request timeout, which the request now carries, and a write after 10 s.
-  If the command's own CPU time exceeds half of that, its reply is `TOOLARGE`, early enough to reach the router. Otherwise it has merely expired.
-  A write stores the error, so no other attempt with its ID can apply it later.
-- The small size classes also have a CPU limit, so work that no counter knows of cannot occupy all read threads.
-- A command retains the tail since its snapshot. Once that is nearly full, it expires after 750 ms, so that the group's writes continue.
-- A write that has got `TOOLARGE` on outdated rows gets only 1.5 s for its repetition, because its shard waits for that. At first every write with `SCAN` or its own
-  `KEYVERSION` had this limit. An independent model tester showed that another player's write then gave a valid bulk write a stored `TOOLARGE`.
-- `HMGET` sorts many fields by page. Listed pages and the bytes that a pattern rereads count as examined data.
+- A running command reports its progress to the watchdog. The small size classes have a CPU limit, so that no work can occupy all read threads.
+  The last class has none: the stated limits on the request and on the examined data bound its work.
+- `HMGET` sorts many fields by page. Listed pages and the values that `HSCAN` passes count as examined data, as the manual always said.
+- A pattern tracks its partial matches in a bit vector, at most 65 words for each byte.
+- A router answers within its timeout, so a slower read would fail at every attempt. The node keeps such a result, behind a soft reference, and compares
+  later writes with the rows that it has read. A retry gets it if none has changed, which makes it the current result.
 
-Rejected: a fixed limit on work would refuse commands that finish on faster machines or with a longer timeout. A limit on wall time would turn a pause
-into a final error. Cancelling with `EXPIRED` alone would tell the client to retry forever.
+**The attempt that failed.** The first fix gave `TOOLARGE` to a command whose CPU time exceeded half of its timeout, and counted backtracking as examined
+data. That lowered the stated limits: on a slow machine, `HKEYS` of 1,000,000 fields was refused for good, and a write stored the error.
 
-**Cost.** A clock reading for each lookup on a worker, and a skippable field in reads. A write whose execution needs more than 7.5 s of CPU time now fails.
-A read within a quarter of the timeout of finishing may get either its reply or `TOOLARGE`. Reads from routers of the earlier release have the limit of a write.
+Rejected: extending the router's deadline while a node computes, because clients rely on an answer within the timeout. Cancelling a read that nobody has
+repeated, because a small node refuses the repetition of a large request before it can recognize it.
 
-**What remains.** A long write whose rows have changed meanwhile executes again while its shard waits, for up to 10 s. A shorter limit would fail
-valid bulk writes at random. A long write may expire at each attempt while other writes keep filling the tail.
+**Cost.** Every command runs to its end, and meanwhile other commands beyond 9 MiB wait or get `TRYAGAIN` on that node. Results take up to 128 MiB of
+otherwise free heap.
+
+**What cannot be fixed.** A read must see the writes before it, and be answered within the timeout. If it takes longer and its keys change between any
+two attempts, only a longer timeout helps. The same holds if the transfer alone outlasts the timeout.
 
 **Tests.** `CommandLimitsTest` sends the most expensive form of each command to real processes with the smallest heaps: alone, in `TXN`, `MULTI` and `CALL`,
-and on 12 connections. `CommandTimerTest` and `CommandWorkTest` cover the rules.
+and on 12 connections. Each case names its reply. `LongCommandTest`, `CommandTimerTest` and `CommandWorkTest` cover the rules.

@@ -139,6 +139,7 @@ public final class CommandEngine {
         RowBuffer rows = keyspace.getRows();
         keyspace.setLoggedValues(request.chunkedValues);
         byte[] reply;
+        CommandExecution execution = new CommandExecution(keyspace);
         try {
             DataCommand command = request.getCommand();
             Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
@@ -146,24 +147,26 @@ public final class CommandEngine {
                 return answerDuplicate(lookup.storedRecord(), request);
             }
             reply = RequestBatch.isBatch(command)
-                    ? executeBatch(keyspace, command, time)
-                    : new CommandExecution(keyspace).executeCommand(command);
+                    ? executeBatch(rows, execution, command, time)
+                    : execution.executeCommand(command);
             lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
         } catch (CommandException refusal) {
             reply = RespWriter.encodeError(refusal.getMessage());
         }
         List<RowChange> changes = rows.collectChanges();
         long sequence = rows.getSequence() + (changes.isEmpty() ? 0 : 1);
-        return new WriteResult(reply, changes, sequence, false, keyspace.hasExposedWriteSequence());
+        // The records of a batch each have a part of the reply.
+        boolean dependsOnSequence = keyspace.hasExposedWriteSequence()
+                || (!execution.getSequenceOffsets().isEmpty() && RequestBatch.isBatch(request.getCommand()));
+        return new WriteResult(reply, changes, sequence, false, dependsOnSequence, execution.getSequenceOffsets());
     }
 
-    private byte[] executeBatch(Keyspace keyspace, DataCommand command, TimeBounds time) {
-        RowBuffer rows = keyspace.getRows();
+    private byte[] executeBatch(RowBuffer rows, CommandExecution execution, DataCommand command, TimeBounds time) {
         RequestBatch batch = RequestBatch.admitBatch(
                 command, (requestId, write) -> admission.admitRequestId(rows, requestId, write, time));
         if (batch != null) {
             int savepoint = rows.getSavepoint();
-            byte[] reply = new CommandExecution(keyspace).executeCommand(command);
+            byte[] reply = execution.executeCommand(command);
             if (reply[0] == '*' && reply.length <= RequestBatch.MAX_REPLY_BYTES) {
                 batch.saveRecords(rows, reply);
                 return reply;
@@ -180,7 +183,7 @@ public final class CommandEngine {
                 && !RequestDigests.matchesFormat1Digest(request.getCommand(), original.digest())) {
             throw new CommandException("REQIDREUSED the request ID was already used for a different command");
         }
-        return new WriteResult(original.reply(), List.of(), original.sequence(), true, false);
+        return new WriteResult(original.reply(), List.of(), original.sequence(), true, false, List.of());
     }
 
     static DataCommand parseCommand(byte[][] arguments, boolean isWriteExpected) {

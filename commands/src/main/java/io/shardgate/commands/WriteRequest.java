@@ -5,6 +5,7 @@ import io.shardgate.commands.keyspace.ChunkedValue;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.Arguments;
+import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.DataCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +41,12 @@ public final class WriteRequest {
 
     /** Returns a hash of the first key's hash tag, without parsing the command. It is arbitrary for an invalid one. */
     public long estimateTagHash() {
-        boolean hasSteps = arguments.length > 3
-                && (Arguments.isKeyword(arguments[0], "TXN") || Arguments.isKeyword(arguments[0], "SHARDEXEC"));
-        return arguments.length < 2 ? 0 : RowKey.computeHash(Slots.getHashTag(arguments[hasSteps ? 3 : 1]));
+        return RowKey.computeHash(Slots.getHashTag(estimateFirstKey()));
+    }
+
+    /** Returns the slot, without parsing the command. It is arbitrary for an invalid one. */
+    public int estimateSlot() {
+        return Slots.computeSlot(estimateFirstKey());
     }
 
     /** Returns whether the write is more than a deletion. An execution must have found the arguments valid. */
@@ -62,5 +66,23 @@ public final class WriteRequest {
     /** Valid after {@link #getCommand}. */
     long getDigest() {
         return digest;
+    }
+
+    /** Each step of a transaction begins with its argument count. The first argument of two kinds of steps is not a key. */
+    private byte[] estimateFirstKey() {
+        boolean hasSteps = arguments.length > 3
+                && (Arguments.isKeyword(arguments[0], "TXN") || Arguments.isKeyword(arguments[0], "SHARDEXEC"));
+        int keyIndex = hasSteps ? 3 : 1;
+        try {
+            while (hasSteps
+                    && keyIndex < arguments.length
+                    && (Arguments.isKeyword(arguments[keyIndex - 1], "SCAN")
+                            || Arguments.isKeyword(arguments[keyIndex - 1], "REQUESTID"))) {
+                keyIndex += 1 + Math.clamp(Arguments.parseInteger(arguments[keyIndex - 2]), 0, arguments.length);
+            }
+        } catch (CommandException invalidCount) {
+            return requestId;
+        }
+        return keyIndex < arguments.length ? arguments[keyIndex] : requestId;
     }
 }

@@ -5,6 +5,7 @@ import io.shardgate.commands.keyspace.KeyHead;
 import io.shardgate.commands.keyspace.LastDeletions;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.command.Arguments;
 import java.util.List;
 
 /**
@@ -12,20 +13,34 @@ import java.util.List;
  *
  * @param changes the entry to log at {@code sequence}; empty for a duplicate, and for a refusal that is not stored
  * @param sequence the reader's sequence + 1; for a duplicate, that of the original; otherwise, without changes, the reader's
- * @param dependsOnSequence whether the reply or a guard has used {@code sequence}, so that {@link #rebaseResult} is invalid
+ * @param dependsOnSequence whether a guard has used {@code sequence}
+ * @param sequenceOffsets where {@code reply} has the digits of {@code sequence}
  */
 public record WriteResult(
-        byte[] reply, List<RowChange> changes, long sequence, boolean isDuplicate, boolean dependsOnSequence) {
+        byte[] reply,
+        List<RowChange> changes,
+        long sequence,
+        boolean isDuplicate,
+        boolean dependsOnSequence,
+        List<Integer> sequenceOffsets) {
+    public boolean isRebasableTo(long newSequence) {
+        return newSequence == sequence
+                || (!dependsOnSequence
+                        && (sequenceOffsets.isEmpty()
+                                || Arguments.formatInteger(newSequence).length
+                                        == Arguments.formatInteger(sequence).length));
+    }
+
     /**
      * Returns the result that the write has at {@code newSequence}, provided that no row that it read has changed. It rewrites
-     * the sequences in the values of {@code changes} in place, which keeps their sizes.
+     * the sequences in {@code reply} and {@code changes} in place, which keeps their sizes.
      */
     public WriteResult rebaseResult(long newSequence) {
         if (isDuplicate || newSequence == sequence) {
             return this;
         } else if (changes.isEmpty()) {
-            return new WriteResult(reply, changes, newSequence - 1, false, false);
-        } else if (dependsOnSequence) {
+            return new WriteResult(reply, changes, newSequence - 1, false, false, List.of());
+        } else if (!isRebasableTo(newSequence)) {
             throw new IllegalStateException("the result of sequence=" + sequence + " is invalid at " + newSequence);
         }
         for (RowChange change : changes) {
@@ -36,8 +51,18 @@ public record WriteResult(
                 LastDeletions.replaceSequence(change.value(), sequence, newSequence);
             } else if (RowTables.isRequestRecord(key)) {
                 RequestRecord.replaceSequence(key, change.value(), newSequence);
+                replaceDigits(change.value(), newSequence);
             }
         }
-        return new WriteResult(reply, changes, newSequence, isDuplicate, false);
+        replaceDigits(reply, newSequence);
+        return new WriteResult(reply, changes, newSequence, isDuplicate, false, sequenceOffsets);
+    }
+
+    /** {@code bytes} ends with the reply. */
+    private void replaceDigits(byte[] bytes, long newSequence) {
+        for (int offset : sequenceOffsets) {
+            byte[] digits = Arguments.formatInteger(newSequence);
+            System.arraycopy(digits, 0, bytes, bytes.length - reply.length + offset, digits.length);
+        }
     }
 }

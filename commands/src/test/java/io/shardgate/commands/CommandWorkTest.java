@@ -16,13 +16,13 @@ class CommandWorkTest {
     private final InMemoryShard shard = new InMemoryShard();
 
     @Test
-    void reportsTheUsageOfRepeatedNamesAndOfBacktracking() {
+    void reportsTheUsageOfRepeatedNamesAndOfPatterns() {
         shard.runLine("SET {t}s " + "v".repeat(4_000));
         shard.runLine("HSET {t}h f " + PAGE_VALUE + " " + "a".repeat(4_000) + " 1");
         for (String command : List.of(
                 "MGET" + " {t}s".repeat(2_000),
                 "HMGET {t}h" + " f".repeat(1_000),
-                "HSCAN {t}h 0 MATCH *" + "a".repeat(2_000) + "b",
+                "TXN" + (" 5 HSCAN {t}h 0 MATCH *" + "a".repeat(2_000) + "b").repeat(16),
                 "TXN 4 HSET {t}own f " + PAGE_VALUE + " 2 EXISTS {t}own".repeat(2_000))) {
             shard.peakUsedBytes = 0;
             shard.runLine(command);
@@ -31,13 +31,20 @@ class CommandWorkTest {
     }
 
     @Test
-    void limitsTheDataThatTheStepsOfAWriteListOrMatch() {
+    void limitsTheDataThatTheStepsOfAWriteList() {
         shard.runLine("HSET {t}h" + joinNames(0, 100, " " + PAGE_VALUE));
-        shard.runLine("SET {t}" + "a".repeat(4_000) + " 1");
-        for (String step : List.of(" 2 HKEYS {t}h", " 4 SCAN 0 MATCH {t}*" + "a".repeat(2_000) + "b")) {
+        for (String step : List.of(" 2 HKEYS {t}h", " 7 HSCAN {t}h 0 COUNT 100 MATCH x")) {
             assertThat(shard.runLine("TXN 2 INCR {t}n" + step.repeat(100)))
                     .startsWith("-TOOLARGE the data that a write examines");
         }
+    }
+
+    @Test
+    void patternWithManyPartialMatchesExaminesEachNameOnce() {
+        shard.runLine("SET {t}" + "a".repeat(4_000) + " 1");
+
+        assertThat(shard.runLine("TXN 2 INCR {t}n" + (" 4 SCAN 0 MATCH {t}*" + "a".repeat(2_000) + "b").repeat(100)))
+                .isEqualTo("*2 :1 *101 :1" + " *2 $1 0 *0".repeat(100));
     }
 
     @Test

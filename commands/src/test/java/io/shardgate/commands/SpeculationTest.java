@@ -52,6 +52,17 @@ class SpeculationTest {
     }
 
     @Test
+    void writeThatRepliesWithItsOwnVersionIsNotExecutedAgain() {
+        PreparedWrite write = prepareWrite(createTxn("SET {p}save 1", "KEYVERSION {p}save"));
+        shard.runLine("SET other 1");
+        shard.lookupCount = 0;
+
+        assertThat(executeWrite(write)).isEqualTo("*2 :1 *2 +OK :2");
+        assertThat(formatReply(write.result().reply())).isEqualTo("*2 :1 *2 +OK :2");
+        assertThat(shard.lookupCount).isZero();
+    }
+
+    @Test
     void speculationsAtOneSequenceGetDistinctObjects() {
         shard.runLine("SET other 1");
         PreparedWrite first = prepareWrite(("HSET a x 1 " + MANY_FIELDS).split(" "));
@@ -153,6 +164,7 @@ class SpeculationTest {
     /** Reuses the result under the conditions that a primary checks, and then sends the write again. */
     private String executeWrite(PreparedWrite write) {
         if (write.result() != null
+                && write.result().isRebasableTo(shard.sequence + 1)
                 && write.examinedRows().entrySet().stream()
                         .allMatch(
                                 row -> Arrays.equals(shard.rows.get(row.getKey().bytes()), row.getValue()))) {

@@ -95,15 +95,9 @@ class SlowWriteTest {
 
     /** The two hash tags share a slot, and the transaction locks only the first. A stalled worker makes its execution long. */
     @Test
-    @ExpectedFailure("another player's write")
     void repeatedExecutionOfALongWriteBlocksNoOtherPlayer() {
         Scenario scenario = new Scenario(1, 1);
-        int slot = Slots.computeSlot("save".getBytes(StandardCharsets.UTF_8));
-        String counterKey = IntStream.iterate(0, index -> index + 1)
-                .mapToObj(index -> "counter:" + index)
-                .filter(key -> Slots.computeSlot(key.getBytes(StandardCharsets.UTF_8)) == slot)
-                .findFirst()
-                .orElseThrow();
+        String counterKey = findKeyInSlotOf("save");
         scenario.runCommand("INCR", counterKey);
         scenario.runCommand("INCR", "other");
         List<String> transaction = new ArrayList<>(List.of("TXN", "4002", "HSET", "save"));
@@ -123,5 +117,14 @@ class SlowWriteTest {
         assertThat(scenario.runCommand("INCR", "other").getText())
                 .as("another player's write")
                 .isEqualTo("2");
+    }
+
+    static String findKeyInSlotOf(String otherKey) {
+        int slot = Slots.computeSlot(otherKey.getBytes(StandardCharsets.UTF_8));
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "counter:" + index)
+                .filter(key -> Slots.computeSlot(key.getBytes(StandardCharsets.UTF_8)) == slot)
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -259,6 +259,7 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
         }
     }
 
+    @Override
     public boolean isStopped() {
         return isStopped.get();
     }
@@ -283,6 +284,11 @@ public final class NettyEnvironment implements Environment, Executor, AutoClosea
     @Override
     public long getThreadCpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public void reportTaskProgress() {
+        WorkerThread.reportProgress();
     }
 
     @Override

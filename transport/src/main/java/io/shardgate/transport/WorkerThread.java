@@ -43,6 +43,12 @@ final class WorkerThread extends Thread {
         };
     }
 
+    /** Makes the rest of the calling thread's task count as a new one. */
+    static void reportProgress() {
+        countTransition();
+        countTransition();
+    }
+
     Optional<Watchdog.Task> findRunningTask() {
         long count = transitionCount.get();
         return count % 2 == 0

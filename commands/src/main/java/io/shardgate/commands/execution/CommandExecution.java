@@ -4,7 +4,6 @@ import io.shardgate.commands.keyspace.Keyspace;
 import io.shardgate.commands.keyspace.LimitExceededException;
 import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.commands.keyspace.StoredHash;
-import io.shardgate.core.row.TimeLimitExceededException;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
@@ -37,10 +36,16 @@ public final class CommandExecution {
             dispatchCommand(command);
             saveOpenHash();
             return reply.takeBytes();
-        } catch (CommandException | LimitExceededException | TimeLimitExceededException error) {
+        } catch (CommandException | LimitExceededException error) {
             rows.rollBack(savepoint);
+            reply.getSequenceOffsets().clear();
             return RespWriter.encodeError(String.valueOf(error.getMessage()));
         }
+    }
+
+    /** Returns the offsets in the reply at which the digits of the write's own sequence begin. */
+    public List<Integer> getSequenceOffsets() {
+        return reply.getSequenceOffsets();
     }
 
     public int getScannedKeyCount() {
@@ -126,7 +131,7 @@ public final class CommandExecution {
             reply.writeOk();
             return step.type() == CommandType.REQUIRE
                     ? HashCommands.evaluateGuard(arguments, loadHash(arguments[1]))
-                    : getSavedKeyspace().loadVersion(arguments[1]) == Arguments.parseInteger(arguments[2]);
+                    : getSavedKeyspace().hasVersion(arguments[1], Arguments.parseInteger(arguments[2]));
         } catch (CommandException error) {
             throw new CommandException("TXNABORT " + index + " " + error.getMessage());
         }

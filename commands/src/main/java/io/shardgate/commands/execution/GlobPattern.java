@@ -2,6 +2,7 @@ package io.shardgate.commands.execution;
 
 import io.shardgate.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -12,13 +13,16 @@ final class GlobPattern {
 
     /** The pattern without its stars: the bytes that each element accepts. */
     private final List<BitSet> elements = new ArrayList<>();
-    /** The indexes of the elements that follow a star; the element count for a final star. */
-    private final BitSet starIndexes = new BitSet();
+    /** A bit for each element that follows a star, and one at the element count for a final star. */
+    private final long[] starMask;
+    /** For each byte value that has occurred, a bit for each element that accepts it. */
+    private final long[][] acceptingMasks = new long[BYTE_VALUE_COUNT][];
     /** In Redis, no other pattern matches an empty name, not even two stars. */
     private final boolean isEmptyNameMatch;
 
     GlobPattern(byte[] pattern) {
         isEmptyNameMatch = pattern.length == 0 || (pattern.length == 1 && pattern[0] == '*');
+        BitSet starIndexes = new BitSet();
         int offset = 0;
         // More elements than a name has bytes match nothing, whatever follows.
         while (offset < pattern.length && elements.size() <= Limits.MAX_NAME_BYTES) {
@@ -29,34 +33,52 @@ final class GlobPattern {
                 offset = parseElement(pattern, offset);
             }
         }
+        starMask = Arrays.copyOf(starIndexes.toLongArray(), elements.size() / Long.SIZE + 1);
     }
 
-    /** Backtracks only to the last star, and each time passes {@code backtrackListener} the number of bytes that it rereads. */
-    boolean matchesName(byte[] name, IntConsumer backtrackListener) {
+    /**
+     * Tracks all partial matches at once, so it never backtracks: bit {@code i} of the state is set if the name so far matches the
+     * first {@code i} elements. {@code extraStepListener} gets the number of steps beyond one for each byte.
+     */
+    boolean matchesName(byte[] name, IntConsumer extraStepListener) {
         if (name.length == 0) {
             return isEmptyNameMatch;
         }
-        int elementIndex = 0;
-        int nameIndex = 0;
-        int starElementIndex = -1;
-        int starNameIndex = 0;
-        while (nameIndex < name.length) {
-            if (elementIndex > starElementIndex && starIndexes.get(elementIndex)) {
-                starElementIndex = elementIndex;
-                starNameIndex = nameIndex;
+        long[] state = new long[starMask.length];
+        state[0] = 1;
+        // The words outside this range are 0.
+        int startIndex = 0;
+        int endIndex = 1;
+        int extraStepCount = 0;
+        for (int nameIndex = 0; nameIndex < name.length && startIndex < endIndex; nameIndex++) {
+            long[] acceptingMask = getAcceptingMask(name[nameIndex] & 0xFF);
+            long carryBit = 0;
+            extraStepCount += endIndex - startIndex - 1;
+            for (int i = startIndex; i < endIndex; i++) {
+                long advancedBits = state[i] & acceptingMask[i];
+                state[i] = (advancedBits << 1) | carryBit | (state[i] & starMask[i]);
+                carryBit = advancedBits >>> (Long.SIZE - 1);
             }
-            if (elementIndex < elements.size() && elements.get(elementIndex).get(name[nameIndex] & 0xFF)) {
-                elementIndex++;
-                nameIndex++;
-            } else if (starElementIndex >= 0) {
-                backtrackListener.accept(nameIndex - starNameIndex);
-                elementIndex = starElementIndex;
-                nameIndex = ++starNameIndex;
-            } else {
-                return false;
+            if (carryBit != 0) {
+                state[endIndex++] = carryBit;
+            }
+            while (startIndex < endIndex && state[startIndex] == 0) {
+                startIndex++;
             }
         }
-        return elementIndex == elements.size();
+        extraStepListener.accept(extraStepCount);
+        return (state[state.length - 1] & (1L << (elements.size() % Long.SIZE))) != 0;
+    }
+
+    private long[] getAcceptingMask(int byteValue) {
+        if (acceptingMasks[byteValue] == null) {
+            long[] mask = new long[starMask.length];
+            for (int i = 0; i < elements.size(); i++) {
+                mask[i / Long.SIZE] |= elements.get(i).get(byteValue) ? 1L << (i % Long.SIZE) : 0;
+            }
+            acceptingMasks[byteValue] = mask;
+        }
+        return acceptingMasks[byteValue];
     }
 
     /** Adds the element at {@code offset} and returns the offset after it. */

@@ -41,7 +41,13 @@ final class KeyCommands {
                         .writeSimpleString(
                                 head == null ? "none" : head.encoding().getTypeName());
             }
-            case KEYVERSION -> reply.writeInteger(keyspace.loadVersion(arguments[1]));
+            case KEYVERSION -> {
+                long version = keyspace.loadVersion(arguments[1]);
+                if (version == keyspace.getWriteSequence()) {
+                    reply.getSequenceOffsets().add(reply.getSize() + 1);
+                }
+                reply.writeInteger(version);
+            }
             case SHARDWATCH -> {
                 keyspace.observeShard();
                 reply.writeInteger(keyspace.getRows().getSequence());

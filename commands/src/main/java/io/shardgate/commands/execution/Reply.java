@@ -20,6 +20,7 @@ final class Reply {
     private final RespWriter writer = new RespWriter();
     private final CommandBudget budget;
     private final List<DeferredBodies> deferredBodies = new ArrayList<>();
+    private final List<Integer> sequenceOffsets = new ArrayList<>();
     private int deferredBytes;
 
     Reply(CommandBudget budget) {
@@ -33,6 +34,11 @@ final class Reply {
 
     CommandBudget getBudget() {
         return budget;
+    }
+
+    /** See {@link CommandExecution#getSequenceOffsets}. */
+    List<Integer> getSequenceOffsets() {
+        return sequenceOffsets;
     }
 
     /** Writes a bulk string, or a null. */
@@ -93,6 +99,9 @@ final class Reply {
     /** Discards what was written after {@link #getSize} returned {@code newSize}. */
     void truncateOutput(int newSize) {
         budget.addWork(getSize() - newSize);
+        while (!sequenceOffsets.isEmpty() && sequenceOffsets.getLast() >= newSize) {
+            sequenceOffsets.removeLast();
+        }
         while (!deferredBodies.isEmpty() && deferredBodies.getLast().writerOffset() + deferredBytes > newSize) {
             deferredBytes -= deferredBodies.removeLast().byteCount();
         }

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class ScanPage {
     public static final int MAX_EXAMINED_ROWS = 10_000;
 
-    /** In bytes examined, including those that the glob rereads. */
+    /** In bytes examined plus steps of the glob. */
     private static final long MAX_COST = 8 << 20;
 
-    /** Matching a byte takes about as long as copying this many. */
-    private static final int GLOB_WORK_PER_BYTE = 16;
+    /** A step of the glob takes about as long as copying this many bytes. */
+    private static final int GLOB_STEP_WORK_BYTES = 16;
 
     private final ScanOptions options;
     private final CommandBudget budget;
@@ -63,7 +63,7 @@ public final class ScanPage {
     /** Adds a key or field if it matches the pattern. {@code value} is null for a key. */
     void addEntry(byte[] name, byte @Nullable [] value) {
         cost += name.length + (value == null ? 0 : value.length);
-        if (pattern == null || pattern.matchesName(name, this::addRereadBytes)) {
+        if (pattern == null || pattern.matchesName(name, this::addGlobSteps)) {
             elements.add(name);
             if (value != null && options.hasValues()) {
                 elements.add(value);
@@ -83,9 +83,8 @@ public final class ScanPage {
         elements.forEach(reply::writeValue);
     }
 
-    private void addRereadBytes(int byteCount) {
-        addCost(byteCount);
-        budget.addExaminedBytes(byteCount);
-        budget.addWork(GLOB_WORK_PER_BYTE * byteCount);
+    private void addGlobSteps(int stepCount) {
+        addCost(stepCount);
+        budget.addWork(GLOB_STEP_WORK_BYTES * stepCount);
     }
 }

@@ -89,12 +89,16 @@ public final class Keyspace {
     }
 
     public long loadVersion(byte[] key) {
-        long version = loadKey(key).getVersion();
-        hasExposedWriteSequence |= version == getWriteSequence();
-        return rows.getLostHistory().translateVersion(version);
+        return rows.getLostHistory().translateVersion(loadKey(key).getVersion());
     }
 
-    /** Returns whether the reply or a guard depends on the sequence that the write gets. */
+    public boolean hasVersion(byte[] key, long expectedVersion) {
+        long version = loadVersion(key);
+        hasExposedWriteSequence |= version == getWriteSequence();
+        return version == expectedVersion;
+    }
+
+    /** Returns whether a guard depends on the sequence that the write gets. */
     public boolean hasExposedWriteSequence() {
         return hasExposedWriteSequence;
     }
@@ -197,7 +201,8 @@ public final class Keyspace {
         }
     }
 
-    private long getWriteSequence() {
+    /** Returns the version of the keys that the command changes. */
+    public long getWriteSequence() {
         return rows.getSequence() + 1;
     }
 }

@@ -267,6 +267,7 @@ final class PagedFields {
                     loadNextPage();
                 } else {
                     PositionedField next = fields.remove();
+                    rows.getBudget().addExaminedBytes(next.field().value().length);
                     isRunning = visitor.visitField(next.position(), next.field().name(), () -> loadValue(next.field()));
                 }
             }

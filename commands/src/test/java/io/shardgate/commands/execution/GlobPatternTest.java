@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,15 @@ class GlobPatternTest {
             @ForAll @Chars({'a', 'b'}) @StringLength(min = 1, max = 8) String name) {
         assertThat(matchesName(pattern, name))
                 .isEqualTo(name.matches(pattern.replace("?", ".").replace("*", ".*")));
+    }
+
+    @Property(tries = 2_000, seed = "1")
+    void wildcardsMatchAcrossTheWordsOfTheState(
+            @ForAll @IntRange(min = 55, max = 130) int prefixLength,
+            @ForAll @Chars({'a', 'b', '*', '?'}) @StringLength(max = 8) String pattern,
+            @ForAll @Chars({'a', 'b'}) @StringLength(min = 1, max = 8) String name) {
+        String prefix = "c".repeat(prefixLength);
+        assertThat(matchesName(prefix + pattern, prefix + name)).isEqualTo(matchesName(pattern, name));
     }
 
     /** A recursive matcher would not finish. */

@@ -21,6 +21,14 @@ public interface Environment {
         return 0;
     }
 
+    /** Tells the watchdog that the blocking task of the calling worker thread does not hang. */
+    default void reportTaskProgress() {}
+
+    /** Returns whether the state machine receives no further event. It may be called on a worker thread. */
+    default boolean isStopped() {
+        return false;
+    }
+
     /** Returns milliseconds since the Unix epoch. The value may jump in either direction. */
     long getWallClockMillis();
 

@@ -40,6 +40,7 @@ final class ReadExecutor {
     private final Responder responder;
     private final RoleManager roles;
     private final WorkerQueues workers;
+    private final SlowReadResults slowResults;
     private final LongConsumer readCounter;
     private final LongConsumer primaryReadCounter;
     private final LongConsumer workerReadCounter;
@@ -48,6 +49,7 @@ final class ReadExecutor {
             NodeContext context, CommandEngine engine, Responder responder, RoleManager roles, WorkerQueues workers) {
         this.environment = context.environment();
         this.workers = workers;
+        this.slowResults = new SlowReadResults(environment);
         this.engine = engine;
         this.responder = responder;
         this.roles = roles;
@@ -101,7 +103,15 @@ final class ReadExecutor {
         boolean retriesCache = miss != null && (workers.isBusy(sizeClass) || !call.router.isWritable());
         replica.retainStore();
         Consumer<WorkerQueues.Permit> start = permit -> {
-            if (retriesCache && !replica.isDamaged() && readFromCache(call, shard, replica) == null) {
+            ReadResult retained = slowResults.findResult(call, replica);
+            if (retained != null && retained.reply().length > sizeClass.maxBytes) {
+                // The classes also bound the replies in a connection's send buffer.
+                submitToWorker(call, shard, replica, sizeClass.getNextClass(), miss);
+                permit.releasePermit(0);
+            } else if (retained != null) {
+                sendResult(call, shard, replica.getCommittedSequence(), retained);
+                permit.releasePermit(retained.reply().length);
+            } else if (retriesCache && !replica.isDamaged() && readFromCache(call, shard, replica) == null) {
                 permit.releasePermit(0);
             } else {
                 readOnWorker(call, shard, replica, permit, miss);
@@ -131,19 +141,18 @@ final class ReadExecutor {
         if (isCaching && miss != null) {
             view.enablePrefetching(miss);
         }
-        CommandTimer timer = new CommandTimer(
-                environment,
-                call.readNanos - call.requestBytes * TRANSFER_NANOS_PER_BYTE,
-                call.request.requestTimeoutMillis(),
-                permit.sizeClass.maxCpuNanos);
+        CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
         view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments), result -> {
             if (result.isPresent()) {
                 sendResult(call, shard, view.getSequence(), result.get());
+                // The reply of a watch is the sequence itself, which changes without its rows.
+                if (!isCommand(arguments, "SHARDWATCH")) {
+                    slowResults.offerResult(call, replica, view, result.get());
+                }
             } else if (replica.isDamaged()) {
                 responder.sendRefusal(call, RefusalReason.DAMAGED);
-            } else if (timer.isExpired()) {
-                responder.sendRefusal(call, RefusalReason.EXPIRED);
             } else {
+                call.recordProgress(environment.getNanoTime());
                 submitToWorker(call, shard, replica, permit.sizeClass.getNextClass(), miss);
             }
             if (result.isPresent() && isCaching && view.getReadBytes() <= StoreView.MAX_ORDINARY_BYTES) {

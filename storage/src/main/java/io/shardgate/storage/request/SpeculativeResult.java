@@ -3,7 +3,6 @@ package io.shardgate.storage.request;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreView;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param payload the log entry of {@code result} at the sequence after that of {@code view}
  */
 record SpeculativeResult(StoreView view, @Nullable WriteResult result, byte[] payload) {
-    /** Returns whether the write has exceeded a limit, such as that of its time. */
-    boolean isTooLarge() {
-        return result != null
-                && result.reply()[0] == '-'
-                && new String(result.reply(), StandardCharsets.ISO_8859_1).startsWith("-TOOLARGE");
+    boolean dependsOnSequence() {
+        return result != null && result.dependsOnSequence();
     }
 
     /** Returns whether executing the write on the appended rows of {@code replica} would have the same outcome. */
     boolean isValidIn(ShardReplica replica) {
         return result != null
                 && view.isUnchangedIn(replica)
-                && (!result.dependsOnSequence() || view.getSequence() == replica.getAppendedSequence());
+                && (view.getSequence() == replica.getAppendedSequence()
+                        || result.isRebasableTo(replica.getAppendedSequence() + 1));
     }
 }

@@ -9,25 +9,32 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes writes wait while another write of their hash tag, or rarely of their whole shard, executes on a worker thread. That
+ * Makes writes wait while another write of their hash tag, or rarely of their slot or whole shard, executes on a worker thread. That
  * execution then stays valid, and the waiting writes find its records cached. Safety does not depend on these locks.
  */
 final class WriteLocks {
     private static final int MAX_WAITING_COUNT = AdmissionLimits.MAX_QUEUE_LENGTH;
 
-    private record Scope(int shardId, boolean isWholeShard, long tagHash) {
+    private enum Level {
+        SHARD,
+        SLOT,
+        HASH_TAG
+    }
+
+    /** {@code identifier} is the slot, or a hash of the hash tag. */
+    private record Scope(int shardId, Level level, long identifier) {
         // The generated methods would be linked on their first use, which takes milliseconds and may fall in a freeze.
         @Override
         public boolean equals(@Nullable Object other) {
             return other instanceof Scope scope
                     && shardId == scope.shardId
-                    && isWholeShard == scope.isWholeShard
-                    && tagHash == scope.tagHash;
+                    && level == scope.level
+                    && identifier == scope.identifier;
         }
 
         @Override
         public int hashCode() {
-            return shardId + (int) tagHash;
+            return shardId + (int) identifier;
         }
     }
 
@@ -53,6 +60,7 @@ final class WriteLocks {
         }
 
         void releaseLock() {
+            slotLockCount -= scope.level == Level.SLOT ? 1 : 0;
             if (--holdCount > 0) {
                 return;
             }
@@ -65,6 +73,7 @@ final class WriteLocks {
     private final Responder responder;
     private final Map<Scope, Lock> locksByScope = new HashMap<>();
     private int waitingCount;
+    private int slotLockCount;
 
     WriteLocks(Responder responder) {
         this.responder = responder;
@@ -76,17 +85,26 @@ final class WriteLocks {
         if (locksByScope.isEmpty()) {
             return null;
         }
-        Lock shardLock = locksByScope.get(new Scope(call.getShardId(), true, 0));
-        return shardLock != null ? shardLock : locksByScope.get(createTagScope(call));
+        Lock lock = locksByScope.get(new Scope(call.getShardId(), Level.SHARD, 0));
+        if (lock == null && slotLockCount > 0) {
+            lock = locksByScope.get(createSlotScope(call));
+        }
+        return lock != null ? lock : locksByScope.get(createTagScope(call));
     }
 
     boolean isShardLocked(int shardId) {
-        return locksByScope.containsKey(new Scope(shardId, true, 0));
+        return locksByScope.containsKey(new Scope(shardId, Level.SHARD, 0));
     }
 
     /** No other write may hold that lock. */
     Lock lockShard(int shardId) {
-        return acquireLock(new Scope(shardId, true, 0));
+        return acquireLock(new Scope(shardId, Level.SHARD, 0));
+    }
+
+    /** No other write may hold that lock. */
+    Lock lockSlot(StorageRequest call) {
+        slotLockCount++;
+        return acquireLock(createSlotScope(call));
     }
 
     /** No other write may hold that lock. */
@@ -101,6 +119,11 @@ final class WriteLocks {
     }
 
     private static Scope createTagScope(StorageRequest call) {
-        return new Scope(call.getShardId(), false, call.getWriteRequest().estimateTagHash());
+        return new Scope(
+                call.getShardId(), Level.HASH_TAG, call.getWriteRequest().estimateTagHash());
+    }
+
+    private static Scope createSlotScope(StorageRequest call) {
+        return new Scope(call.getShardId(), Level.SLOT, call.getWriteRequest().estimateSlot());
     }
 }

@@ -26,7 +26,8 @@ record WriteMetrics(
                 metrics.createCounter("shardgate_duplicate_writes_total", "Retries answered with a stored reply"),
                 metrics.createCounter("shardgate_write_prefetches_total", "Small writes that missed the cache"),
                 metrics.createCounter("shardgate_worker_writes_total", "Large writes that ran on a worker thread"),
-                metrics.createCounter("shardgate_exclusive_writes_total", "Writes for which a whole shard waited"),
+                metrics.createCounter(
+                        "shardgate_exclusive_writes_total", "Repeated writes for which a whole slot or shard waited"),
                 metrics.createCounter("shardgate_converted_keys_total", "Keys converted from format 1 as primary"),
                 metrics.createCounter("shardgate_staged_chunks_total", "Chunks of long values logged as primary"),
                 metrics.createCounter("shardgate_logged_bytes_total", "Bytes of the writes logged as primary"),

@@ -5,10 +5,8 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import io.shardgate.commands.WriteRequest;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.commands.idempotency.TimeBounds;
-import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.core.runtime.WorkerLane;
-import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.request.WorkerQueues.Permit;
 import io.shardgate.storage.request.WriteLocks.Lock;
@@ -27,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteOperation {
     /** A fixed interval, unlike a wait for each commit, bounds the duration of a write in a group with slow commits. */
     private static final long CHUNK_INTERVAL_NANOS = MILLISECOND;
+
+    /** With the lock of its slot, only the rare changes of the shard's own rows can invalidate a result. */
+    private static final int MAX_SLOT_REPETITION_COUNT = 2;
 
     enum Phase {
         /** The dispatcher, or one of its queues, has the write. The operation holds nothing. */
@@ -76,6 +77,7 @@ final class WriteOperation {
     private final WriteContext context;
     private final StorageRequest call;
     private Phase phase = Phase.DISPATCHING;
+    private int repetitionCount;
     /** The set that lists this operation for as long as its logged chunks are in use. */
     private @Nullable Set<WriteOperation> chunkOwners;
 
@@ -117,26 +119,26 @@ final class WriteOperation {
     }
 
     /**
-     * Executes the write on a worker thread. If the result of its last execution there has just proved outdated, the whole shard
-     * waits for this one, which therefore succeeds, and takes over the permit so that it starts at once.
+     * Executes the write on a worker thread. If the result of its last execution there has just proved outdated, it takes over the
+     * permit so that it starts at once, and a wider lock: that of its slot, and then that of the shard, with which it succeeds.
      */
     void executeOnWorker(ShardReplica replica, TimeBounds time, @Nullable CacheMissException miss) {
         Permit permit = heldPermit;
         heldPermit = null;
-        Lock lock = null;
-        if (permit != null) {
-            lock = context.locks().lockShard(call.getShardId());
-        } else if (miss == null || !miss.isRequestRecord()) {
+        if (permit == null) {
             // The lookup of a request ID caches nothing for the hash tag's other writes, so those need not wait for it.
-            lock = context.locks().lockHashTag(call);
+            Lock lock =
+                    miss == null || !miss.isRequestRecord() ? context.locks().lockHashTag(call) : null;
+            waitForWorker(new Attempt(replica, time, miss, lock), SizeClass.findClass(call.requestBytes));
+            return;
         }
-        Attempt attempt = new Attempt(replica, time, miss, lock);
-        if (permit != null) {
-            context.metrics().exclusiveWriteCounter().accept(1);
-            startAttempt(attempt, permit, true);
-        } else {
-            waitForWorker(attempt, SizeClass.findClass(call.requestBytes));
-        }
+        boolean isExclusive =
+                ++repetitionCount > MAX_SLOT_REPETITION_COUNT || (result != null && result.dependsOnSequence());
+        Lock lock = isExclusive
+                ? context.locks().lockShard(call.getShardId())
+                : context.locks().lockSlot(call);
+        context.metrics().exclusiveWriteCounter().accept(1);
+        startAttempt(new Attempt(replica, time, miss, lock), permit, isExclusive);
     }
 
     /** Runs when the write is answered or refused. */
@@ -177,19 +179,13 @@ final class WriteOperation {
             view.enablePrefetching(attempt.miss());
         }
         WriteRequest request = call.getWriteRequest();
-        // Such a write has had its full time, so its repetition must end before the writes that wait for it time out.
-        long timeoutMillis =
-                result != null && result.isTooLarge() ? AdmissionLimits.REQUEST_TIMEOUT_NANOS / MILLISECOND : 0;
         CommandTimer timer = new CommandTimer(
-                context.node().environment(),
-                context.node().getNanoTime(),
-                timeoutMillis,
-                isExclusive ? Long.MAX_VALUE : permit.sizeClass.maxCpuNanos);
+                context.node().environment(), isExclusive ? Long.MAX_VALUE : permit.sizeClass.maxCpuNanos);
         view.runCommand(
                 isExclusive || attempt.miss() == null ? WorkerLane.WRITE : WorkerLane.READ,
                 timer,
                 () -> speculateWrite(view, request, attempt.time()),
-                outcome -> finishAttempt(attempt, permit, view, timer.isExpired(), outcome.orElse(null)));
+                outcome -> finishAttempt(attempt, permit, view, outcome.orElse(null)));
     }
 
     private SpeculativeResult speculateWrite(StoreView view, WriteRequest request, TimeBounds time) {
@@ -199,17 +195,11 @@ final class WriteOperation {
                 view, outcome, new ShardWrite(call.getShardId(), view.getSequence() + 1, changes).encodePayload());
     }
 
-    /** {@code outcome} is null if the write has expired, exceeded its size class, or met damage, for which the dispatcher refuses it. */
-    private void finishAttempt(
-            Attempt attempt, Permit permit, StoreView view, boolean isExpired, @Nullable SpeculativeResult outcome) {
+    /** {@code outcome} is null if the write has exceeded its size class, or met damage, for which the dispatcher refuses it. */
+    private void finishAttempt(Attempt attempt, Permit permit, StoreView view, @Nullable SpeculativeResult outcome) {
         call.recordProgress(context.node().getNanoTime());
         if (outcome == null && !attempt.replica().isDamaged()) {
-            if (isExpired) {
-                context.responder().sendRefusal(call, RefusalReason.EXPIRED);
-                attempt.releaseLock();
-            } else {
-                waitForWorker(attempt, permit.sizeClass.getNextClass());
-            }
+            waitForWorker(attempt, permit.sizeClass.getNextClass());
             view.closeView();
             permit.releasePermit(view.getReadBytes());
             return;

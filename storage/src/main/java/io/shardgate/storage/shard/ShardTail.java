@@ -5,6 +5,7 @@ import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.cache.HeadFilter;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,6 +18,8 @@ final class ShardTail {
     private final ArrayDeque<TailWrite> storedWrites = new ArrayDeque<>();
     private final ArrayDeque<TailWrite> appliedWrites = new ArrayDeque<>();
     private final ArrayDeque<TailWrite> unappliedWrites = new ArrayDeque<>();
+
+    private final List<ConflictDetector> detectors = new ArrayList<>();
 
     private TailIndex index = new TailIndex();
     private long appliedBytes;
@@ -44,9 +47,26 @@ final class ShardTail {
         return appliedWrites;
     }
 
-    /** Returns whether the tails of all replicas together are close to their limit. */
-    boolean isNearlyFull() {
-        return usage.isAbove(0.75);
+    /** Returns whether the tails of all replicas together exceed {@code fractionOfLimit}. */
+    boolean isUsageAbove(double fractionOfLimit) {
+        return usage.isAbove(fractionOfLimit);
+    }
+
+    /** Gives {@code detector} the present and future writes after {@code sequence}, for which a snapshot must retain the tail. */
+    void addDetector(ConflictDetector detector, long sequence) {
+        for (ArrayDeque<TailWrite> writes : List.of(unappliedWrites, appliedWrites, storedWrites)) {
+            for (TailWrite write : writes.reversed()) {
+                if (write.sequence <= sequence) {
+                    break;
+                }
+                detector.addWrite(write);
+            }
+        }
+        detectors.add(detector);
+    }
+
+    void removeDetector(ConflictDetector detector) {
+        detectors.remove(detector);
     }
 
     long getAppliedBytes() {
@@ -73,6 +93,9 @@ final class ShardTail {
             added.sizeBytes += TailWrite.CHANGE_OVERHEAD_BYTES + key.length + change.value().length;
         }
         unappliedWrites.add(added);
+        for (int i = 0; i < detectors.size(); i++) {
+            detectors.get(i).addWrite(added);
+        }
         usage.addBytes(added.sizeBytes);
         return added;
     }

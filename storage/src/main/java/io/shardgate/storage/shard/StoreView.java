@@ -41,13 +41,15 @@ public final class StoreView implements RecordReader {
     private final int readerNumber;
 
     private final boolean mayHaveFormat1Rows;
-    /** The rows that a write has looked up, other than pages and chunks, which change only together with their head. */
-    private final List<RowKey> examinedKeys = new ArrayList<>();
-
+    private final boolean isOrdinary;
+    private final ReadSet readSet = new ReadSet();
     private final List<Integer> claimedTagPrefixes = new ArrayList<>();
 
     private @Nullable CommandTimer timer;
-    private boolean hasScannedHeads;
+    private @Nullable ConflictDetector conflicts;
+    /** The tail may lack later writes, so the loaded records cannot be brought up to date. */
+    private boolean isDetached;
+
     private boolean loadsWholeHashes;
     private boolean loadsNextHashTag;
     private byte @Nullable [] missingHeadKey;
@@ -59,10 +61,10 @@ public final class StoreView implements RecordReader {
         replica.retainStore();
         snapshot = replica.getRows().snapshots().retainNewest();
         tail = replica.getRows().tail().getIndex().createView();
+        tail.removeChangesUpTo(snapshot.sequence);
+        isOrdinary = maxBytes <= MAX_ORDINARY_BYTES;
         loadedRows = new LoadedRows(
-                snapshot.rows,
-                maxBytes,
-                maxBytes <= MAX_ORDINARY_BYTES ? replica.getContext().viewMemory() : null);
+                snapshot.rows, maxBytes, isOrdinary ? replica.getContext().viewMemory() : null);
         lostHistory = replica.getLostHistory();
         discardCount = replica.getDiscardCount();
         mayHaveFormat1Rows = replica.mayHaveFormat1Rows();
@@ -112,7 +114,9 @@ public final class StoreView implements RecordReader {
     public <T> void runTask(WorkerLane lane, Supplier<T> task, Consumer<Optional<T>> callback) {
         Function<ShardStore, Optional<T>> limitedTask = _ -> {
             try {
-                return Optional.of(task.get());
+                T result = task.get();
+                readSet.sortHashes();
+                return Optional.of(result);
             } catch (ReadLimitExceededException e) {
                 return Optional.empty();
             }
@@ -125,7 +129,14 @@ public final class StoreView implements RecordReader {
     public <T> void runCommand(
             WorkerLane lane, CommandTimer commandTimer, Supplier<T> task, Consumer<Optional<T>> callback) {
         timer = commandTimer;
-        runTask(lane, () -> commandTimer.callTask(task), callback);
+        // A detached view keeps its part of the tail without accounting, which only the few large commands may do.
+        if (!isOrdinary) {
+            snapshot.detachableViews.add(this);
+        }
+        runTask(lane, () -> commandTimer.callTask(task), result -> {
+            snapshot.detachableViews.remove(this);
+            callback.accept(result);
+        });
     }
 
     public long getReadBytes() {
@@ -139,15 +150,14 @@ public final class StoreView implements RecordReader {
         } else if (sequence == current.getAppendedSequence()) {
             return true;
         }
-        TailIndex currentTail = current.getRows().tail().getIndex();
-        for (RowKey key : examinedKeys) {
-            if (!currentTail
-                    .listChanges(key.bytes(), key.hash(), sequence, Long.MAX_VALUE, _ -> true)
-                    .isEmpty()) {
-                return false;
-            }
-        }
-        return !hasScannedHeads;
+        return !detectConflicts().hasConflict();
+    }
+
+    /** Returns a detector for the finished command that outlasts this view. The caller must close it. */
+    public ConflictDetector takeConflictDetector() {
+        ConflictDetector detector = detectConflicts();
+        conflicts = null;
+        return detector;
     }
 
     /** Moves the loaded records into the cache, in steps if they are large. Then it runs {@code callback} and closes the view. */
@@ -159,6 +169,12 @@ public final class StoreView implements RecordReader {
         claimedTagPrefixes.forEach(replica.getRows().cache()::releaseLoad);
         replica.getContext().loadedBytesCounter().accept(getReadBytes());
         loadedRows.releaseMemory();
+        if (conflicts != null) {
+            conflicts.closeDetector();
+        }
+        if (!isDetached) {
+            replica.getRows().snapshots().releaseTail(snapshot);
+        }
         replica.getRows().snapshots().releaseSnapshot(snapshot);
         replica.releaseStore();
     }
@@ -187,9 +203,7 @@ public final class StoreView implements RecordReader {
     public @Nullable ByteBuffer findRecord(byte[] key) {
         checkTime();
         RowKey rowKey = new RowKey(key);
-        if (readerNumber > 0 && key[0] != RowTables.PAGES && key[0] != RowTables.CHUNKS) {
-            examinedKeys.add(rowKey);
-        }
+        readSet.addRow(rowKey);
         if (loadsNextHashTag
                 && key[0] == RowTables.HEADS
                 && (missingHeadKey == null || Arrays.equals(key, missingHeadKey))) {
@@ -205,7 +219,11 @@ public final class StoreView implements RecordReader {
     @Override
     public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
         checkTime();
-        hasScannedHeads |= fromKey[0] == RowTables.HEADS;
+        if (fromKey[0] == RowTables.HEADS && mayHaveFormat1Rows) {
+            readSet.addAllRows();
+        } else if (fromKey[0] == RowTables.HEADS) {
+            readSet.addHeadRange(fromKey, toKey);
+        }
         MergingVisitor.mergeRows(
                 tail.listChangesInRange(fromKey, toKey, snapshot.sequence, sequence),
                 merger -> snapshot.rows.scanRows(fromKey, toKey, merger),
@@ -233,20 +251,41 @@ public final class StoreView implements RecordReader {
         return loadedRows;
     }
 
+    /** Returns whether the tail of {@code other} has all later changes of the loaded records. */
     boolean belongsTo(ShardReplica other) {
-        return replica == other;
+        return replica == other && !isDetached;
+    }
+
+    /** Lets the tail free the later writes while the command is running. */
+    void detachFromTail() {
+        conflicts = new ConflictDetector(replica, lostHistory);
+        replica.getRows().tail().addDetector(conflicts, sequence);
+        isDetached = true;
+        snapshot.detachableViews.remove(this);
+        replica.getRows().snapshots().releaseTail(snapshot);
+    }
+
+    private ConflictDetector detectConflicts() {
+        if (conflicts == null) {
+            conflicts = new ConflictDetector(replica, lostHistory);
+            conflicts.setReadSet(readSet);
+            replica.getRows().tail().addDetector(conflicts, sequence);
+        } else {
+            conflicts.setReadSet(readSet);
+        }
+        return conflicts;
     }
 
     private void checkTime() {
         if (timer != null) {
-            timer.checkTime(snapshot.isDelayingWrites);
+            timer.checkTime(isOrdinary && snapshot.isDelayingWrites);
         }
     }
 
     private void cacheNextRecords(Iterator<RowKey> keys, Runnable callback) {
         ReplicaRows rows = replica.getRows();
         long remainingBytes = replica.getContext().applyScheduler().getStepBytes();
-        while (keys.hasNext() && !replica.isDamaged()) {
+        while (keys.hasNext() && !isDetached && !replica.isDamaged()) {
             if (remainingBytes <= 0) {
                 replica.getContext().node().environment().scheduleTask(0, () -> cacheNextRecords(keys, callback));
                 return;

@@ -1,0 +1,120 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.runtime.Fault;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commands whose execution outlasts the router's timeout. A stalled worker lane makes an execution long. */
+class LongCommandTest {
+    private static final String[] SLOW_READ = "TXN 2 GET {t}gold 4 SCAN 0 MATCH {t}*".split(" ", -1);
+
+    private final Scenario scenario = new Scenario(1, 1);
+
+    @Test
+    void retryGetsTheResultOfAReadThatOutlastsEachTimeout() {
+        scenario.runCommand("SET", "{t}gold", "500");
+        assertThat(runWithStalledWorkers(SLOW_READ).getText()).startsWith("TRYAGAIN");
+        scenario.runCommand("SET", "other", "1");
+
+        Reply reply = runWithStalledWorkers(SLOW_READ);
+
+        assertThat(reply.isError()).as("reply=%s", reply).isFalse();
+        assertThat(reply.getElement(1).getElement(0).getText()).isEqualTo("500");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET {t}gold 400", "SET {t}shield 1", "DEL {t}sword"})
+    void retryDoesNotGetAResultWhoseRowsHaveChanged(String write) {
+        scenario.runCommand("SET", "{t}gold", "500");
+        scenario.runCommand("SET", "{t}sword", "1");
+        runWithStalledWorkers(SLOW_READ);
+        String formerReply = scenario.runCommand(SLOW_READ).toString();
+        assertThat(scenario.runCommand(SLOW_READ)).hasToString(formerReply);
+
+        scenario.runCommand(write.split(" ", -1));
+
+        Reply reply = scenario.runCommand(SLOW_READ);
+        assertThat(reply.isError()).isFalse();
+        assertThat(reply.toString()).isNotEqualTo(formerReply);
+    }
+
+    /** The long write reads a counter of another hash tag of its slot, which may change before or after the tail is freed. */
+    @ParameterizedTest
+    @CsvSource({"-1,2", "0,3", "150,3"})
+    void longWriteAndOtherWritesOfSeveralTailsAllSucceed(int conflictingIndex, String expectedCount) {
+        String counterKey = SlowWriteTest.findKeyInSlotOf("save");
+        scenario.runCommand("INCR", counterKey);
+        List<String> write =
+                new ArrayList<>(List.of("SESSION", "NEW", "REQID", "save-1", "TXN", "1102", "HDEL", "save"));
+        write.addAll(listLongNames(""));
+        write.addAll(List.of("2", "INCR", counterKey));
+        Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.WRITE);
+        assertThat(scenario.runCommand(write.toArray(String[]::new)).getText()).startsWith("TIMEOUT");
+
+        for (int index = 0; index < 300; index++) {
+            if (index == conflictingIndex) {
+                assertThat(scenario.runCommand("INCR", counterKey).getText()).isEqualTo("2");
+            }
+            writeOtherValues(8);
+        }
+        stall.endFault();
+        scenario.runForMillis(1_000);
+
+        assertThat(scenario.runCommand("GET", counterKey).getText()).isEqualTo(expectedCount);
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void longReadCachesNoOutdatedRecord() {
+        scenario.runCommand("SET", "{t}gold", "500");
+        scenario.runForMillis(1_000);
+        List<String> read = new ArrayList<>(List.of("EXISTS", "{t}gold"));
+        read.addAll(listLongNames("{t}"));
+        List<Fault> stalls = List.of(
+                scenario.getSyncFollower(0).getProcess().stallLane(WorkerLane.READ),
+                scenario.getAsyncFollower(0).getProcess().stallLane(WorkerLane.READ));
+        scenario.runCommand(read.toArray(String[]::new));
+        scenario.runCommand("SET", "{t}gold", "400");
+        writeOtherValues(2_000);
+
+        stalls.forEach(Fault::endFault);
+        scenario.runForMillis(1_000);
+
+        for (int index = 0; index < 20; index++) {
+            assertThat(scenario.runCommand("GET", "{t}gold").getText()).isEqualTo("400");
+        }
+    }
+
+    /** Returns so many bytes that a command with them starts beyond the ordinary size class. */
+    private static List<String> listLongNames(String prefix) {
+        return Collections.nCopies(1_100, prefix + "n".repeat(4_000));
+    }
+
+    private void writeOtherValues(int writeCount) {
+        for (int index = 0; index < writeCount; index++) {
+            assertThat(scenario.runCommand("SET", "other:" + index, "x".repeat(20_000))
+                            .getText())
+                    .as("another player's write")
+                    .isEqualTo("OK");
+        }
+    }
+
+    private Reply runWithStalledWorkers(String... command) {
+        List<Fault> stalls = scenario.cluster.getGroupHosts(0).stream()
+                .map(host -> host.getProcess().stallLane(WorkerLane.READ))
+                .toList();
+        Reply reply = scenario.runCommand(command);
+        stalls.forEach(Fault::endFault);
+        scenario.runForMillis(1_000);
+        return reply;
+    }
+}

@@ -1,0 +1,61 @@
+package io.shardgate.storage.shard;
+
+import io.shardgate.core.row.LostHistory;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds whether the writes after a {@link StoreView} have changed a row that it has read, without retaining those writes. */
+public final class ConflictDetector {
+    /** Bounds the memory of a detector whose command is still running. Further changes count as a conflict. */
+    private static final int MAX_PENDING_HASH_COUNT = 1 << 19;
+
+    private final ShardReplica replica;
+    private final LostHistory lostHistory;
+    private LongStream.Builder pendingHashes = LongStream.builder();
+    private int pendingHashCount;
+    private @Nullable ReadSet readSet;
+    private boolean hasConflict;
+
+    ConflictDetector(ShardReplica replica, LostHistory lostHistory) {
+        this.replica = replica;
+        this.lostHistory = lostHistory;
+    }
+
+    /** Returns whether the command would have the same result on the committed rows of {@code current}. */
+    public boolean isResultValidIn(ShardReplica current) {
+        return current == replica
+                && !current.isDamaged()
+                && !hasConflict()
+                && current.getLostHistory().equals(lostHistory);
+    }
+
+    public void closeDetector() {
+        replica.getRows().tail().removeDetector(this);
+    }
+
+    boolean hasConflict() {
+        return hasConflict;
+    }
+
+    /** Sets the rows of the finished command, and compares the writes so far with them. */
+    void setReadSet(ReadSet rows) {
+        readSet = rows;
+        hasConflict |= pendingHashCount > 0 && pendingHashes.build().anyMatch(rows::hasHash);
+        pendingHashes = LongStream.builder();
+    }
+
+    void addWrite(TailWrite write) {
+        for (int i = 0; i < write.changes.size() && !hasConflict; i++) {
+            ReadSet.visitHashes(write.changes.get(i), this::addHash);
+        }
+    }
+
+    private void addHash(long hash) {
+        if (readSet != null) {
+            hasConflict |= readSet.hasHash(hash);
+        } else {
+            pendingHashes.add(hash);
+            hasConflict |= ++pendingHashCount > MAX_PENDING_HASH_COUNT;
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.shardgate.storage.shard;
+
+import io.shardgate.core.row.RowKey;
+import io.shardgate.core.row.RowTables;
+import io.shardgate.storage.cache.HeadFilter;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+
+/** The rows on which a command's result depends, as hashes. A collision only reports a conflict that does not exist. */
+final class ReadSet {
+    private long[] hashes = new long[8];
+    private int hashCount;
+    private boolean hasAllRows;
+
+    /** Passes {@code consumer} each hash with which a read set may cover {@code change}. */
+    static void visitHashes(TailChange change, LongConsumer consumer) {
+        if (!changesWithItsHead(change.key)) {
+            consumer.accept(change.keyHash);
+        }
+        if (change.key[0] == RowTables.HEADS) {
+            consumer.accept(RowTables.getTagPrefix(change.key));
+        }
+    }
+
+    void addRow(RowKey key) {
+        if (!changesWithItsHead(key.bytes())) {
+            addHash(key.hash());
+        }
+    }
+
+    /** Adds the heads from {@code fromKey}, inclusive, to {@code toKey}, exclusive, whether they exist or not. */
+    void addHeadRange(byte[] fromKey, byte[] toKey) {
+        int tagPrefix = RowTables.getTagPrefix(fromKey);
+        addHash(tagPrefix);
+        hasAllRows |= Arrays.compareUnsigned(toKey, RowTables.createPrefixEnd(HeadFilter.createKey(tagPrefix))) > 0;
+    }
+
+    void addAllRows() {
+        hasAllRows = true;
+    }
+
+    /** Must follow the last addition, and precede {@link #hasHash}. */
+    void sortHashes() {
+        Arrays.sort(hashes, 0, hashCount);
+    }
+
+    boolean hasHash(long hash) {
+        return hasAllRows || Arrays.binarySearch(hashes, 0, hashCount, hash) >= 0;
+    }
+
+    private static boolean changesWithItsHead(byte[] key) {
+        return key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS;
+    }
+
+    private void addHash(long hash) {
+        if (hashCount == hashes.length) {
+            hashes = Arrays.copyOf(hashes, 2 * hashCount);
+        }
+        hashes[hashCount++] = hash;
+    }
+}
