@@ -12,7 +12,6 @@ import io.shardgate.simulator.cluster.StorageLimits;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.SimulatedProcess;
-import io.shardgate.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +71,6 @@ class SlowWriteTest {
     }
 
     @Test
-    @ExpectedFailure("a write 30 s after the primary's tail filled")
     void primaryWhoseStoreAppliesNothingIsReplaced() {
         Scenario scenario = new Scenario(1, 1);
         scenario.getPrimary(0).injectLag(600 * Durations.SECOND, 0, 0);

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Times this member's disk, core and peers in the same way in every role, so that the coordinator can compare the members. */
 final class TimingReporter {
@@ -36,6 +37,7 @@ final class TimingReporter {
     private final Map<Member, PeerPinger> pingersByMember = new LinkedHashMap<>();
     private boolean hasNewActivity;
     private long activeUntilNanos;
+    private long lastTailSpaceNanos;
 
     /** Keeps at most one ping to a peer unanswered. */
     private final class PeerPinger {
@@ -82,6 +84,7 @@ final class TimingReporter {
         this.data = data;
         this.coordinator = coordinator;
         this.activeUntilNanos = context.getNanoTime();
+        this.lastTailSpaceNanos = activeUntilNanos;
     }
 
     void recordActivity() {
@@ -94,6 +97,9 @@ final class TimingReporter {
 
     void handleTick() {
         long nowNanos = context.getNanoTime();
+        if (!data.replicas().isTailAbove(1)) {
+            lastTailSpaceNanos = nowNanos;
+        }
         if (hasNewActivity) {
             hasNewActivity = false;
             activeUntilNanos = nowNanos + ACTIVE_PERIOD_NANOS;
@@ -102,9 +108,12 @@ final class TimingReporter {
             pingersByMember.clear();
             return;
         }
+        long laneWaitMicros =
+                Math.max(probeLane(WorkerLane.READ, readLaneWait), probeLane(WorkerLane.APPLY, applyLaneWait));
         coordinator.sendMessage(new TimingReport(
                 data.log().getSyncDuration().takePeakMicros(nowNanos),
-                Math.max(probeLane(WorkerLane.READ, readLaneWait), probeLane(WorkerLane.APPLY, applyLaneWait)),
+                // Behind a full tail, writes wait for the stores without reaching a lane or the log.
+                Math.max(laneWaitMicros, TimeUnit.NANOSECONDS.toMicros(nowNanos - lastTailSpaceNanos)),
                 (int) (100 * context.environment().getUtilization()),
                 (int) (100 * context.environment().measureLostCpuFraction()),
                 pingPeers()));
