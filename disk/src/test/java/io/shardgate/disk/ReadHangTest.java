@@ -10,9 +10,10 @@ import static org.awaitility.Awaitility.await;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.row.Field;
+import io.shardgate.core.row.FieldRows;
 import io.shardgate.core.row.RowTables;
 import java.io.RandomAccessFile;
-import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -132,7 +133,7 @@ class ReadHangTest {
 
     /** Blocks a scan of each store in turn, at the lock that the store takes for an oversized row, and records the last one. */
     private void recordHungScan(List<StoreId> storeIds, int visitedRowCount) throws Exception {
-        Field lockField = Class.forName("io.shardgate.disk.store.RowLoader").getDeclaredField("FOLDING_LOCK");
+        var lockField = Class.forName("io.shardgate.disk.store.RowLoader").getDeclaredField("FOLDING_LOCK");
         lockField.setAccessible(true);
         List<Thread> readers = new ArrayList<>();
         try (FileDisk disk = openDisk(directory)) {
@@ -140,15 +141,20 @@ class ReadHangTest {
                 for (StoreId storeId : storeIds) {
                     ShardStore store = disk.openStore(storeId);
                     for (byte index = 0; index <= visitedRowCount; index++) {
-                        byte[] row = new byte[index < visitedRowCount ? 1 : 1 << 20];
+                        byte[] row = FieldRows.encodeFragment(
+                                new byte[1],
+                                List.of(Field.createValue(
+                                        new byte[1], new byte[index < visitedRowCount ? 1 : 1 << 20])));
                         store.applyBatch(
                                 List.of(DiskFixtures.createPut(new byte[] {RowTables.HEADS, index}, row)), index + 1L);
                     }
                     store.flushStore();
                     Thread reader = Thread.ofPlatform().daemon().start(() -> DiskFixtures.listKeys(store));
                     readers.add(reader);
-                    await().until(() -> reader.getState() == Thread.State.BLOCKED
-                            && reader.getStackTrace()[0].getMethodName().equals("takeStoredValue"));
+                    await().during(Duration.ofMillis(300))
+                            .until(
+                                    () -> reader.getState() + " " + List.of(reader.getStackTrace()),
+                                    state -> state.matches("BLOCKED .*takeStoredValue.*"));
                 }
                 disk.recordHang(readers.getLast(), Duration.ZERO);
             }
