@@ -63,6 +63,14 @@ class SpeculationTest {
     }
 
     @Test
+    void guardOnTheWritesOwnVersionIsEvaluatedAtItsSequence() {
+        PreparedWrite write = prepareWrite(createTxn("SET {p}save 1", "REQUIREVERSION {p}save 1"));
+        shard.runLine("SET other 1");
+
+        assertThat(executeWrite(write)).isEqualTo("*2 :0 :1");
+    }
+
+    @Test
     void speculationsAtOneSequenceGetDistinctObjects() {
         shard.runLine("SET other 1");
         PreparedWrite first = prepareWrite(("HSET a x 1 " + MANY_FIELDS).split(" "));

@@ -89,7 +89,8 @@ public final class Keyspace {
     }
 
     public long loadVersion(byte[] key) {
-        return rows.getLostHistory().translateVersion(loadKey(key).getVersion());
+        long version = loadKey(key).getVersion();
+        return rows.getLostHistory().translateVersion(version);
     }
 
     public boolean hasVersion(byte[] key, long expectedVersion) {
