@@ -12,7 +12,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -75,6 +77,9 @@ final class CallDispatcher {
 
     /** The routers without a connection, least recently tried first. */
     private final Queue<InetSocketAddress> unusedRouters;
+
+    /** When the last connection to each router was drained because of its refusals. */
+    private final Map<InetSocketAddress, Long> drainNanosByRouter = new HashMap<>();
 
     private final @Nullable ShardAffinity affinity;
     private String lastConnectionError = "no connection attempt has ended";
@@ -435,7 +440,7 @@ final class CallDispatcher {
         for (RouterConnection connection : connections) {
             connection.checkTimeouts(nowNanos);
         }
-        drainRefusingConnection();
+        drainRefusingConnection(nowNanos);
         if (nowNanos - nextConnectionNanos >= 0) {
             openConnections();
         }
@@ -445,15 +450,28 @@ final class CallDispatcher {
     }
 
     /** Only one drains at a time, because during an outage of the cluster every router refuses. */
-    private void drainRefusingConnection() {
+    private void drainRefusingConnection(long nowNanos) {
         for (RouterConnection connection : connections) {
-            if (connection.isRefusing() && !unusedRouters.isEmpty() && !hasDrainingConnection()) {
+            if (connection.isRefusing() && !hasDrainingConnection() && hasReplacementRouter(nowNanos)) {
+                drainNanosByRouter.put(connection.getAddress(), nowNanos);
                 connection.startDrain();
                 if (affinity != null) {
                     affinity.removeConnection(connection);
                 }
             }
         }
+    }
+
+    /** A router that refused recently is a replacement only if no connection works, because it would again delay its first calls. */
+    private boolean hasReplacementRouter(long nowNanos) {
+        boolean hasWorkingConnection =
+                connections.stream().anyMatch(connection -> connection.canSendCall() && !connection.isRefusing());
+        return unusedRouters.stream().anyMatch(router -> {
+            Long drainNanos = drainNanosByRouter.get(router);
+            return drainNanos == null
+                    || !hasWorkingConnection
+                    || nowNanos - drainNanos > RouterConnection.PROBE_INTERVAL_NANOS;
+        });
     }
 
     private boolean hasDrainingConnection() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A multiplexed connection. A call's ID is its index in a table, and is reused only after its reply. */
 final class RouterConnection extends RespConnection {
     private static final int POOL_PUSH_ELEMENT_COUNT = 2;
-    private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+    static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final CallDispatcher dispatcher;
     private final long routerTimeoutNanos;

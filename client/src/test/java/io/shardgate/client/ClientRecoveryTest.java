@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A temporary fault must leave no lasting failure in the client. */
 class ClientRecoveryTest extends FakeRouterFixture {
@@ -119,16 +121,21 @@ class ClientRecoveryTest extends FakeRouterFixture {
         return session.submitCommand(WRITE).exceptionallyCompose(failure -> repeatWrite(session));
     }
 
-    @Test
-    void avoidsARefusingRouterThatHasNoReplacement() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void avoidsARefusingRouterThatHasNoReplacement(int isolatedCount) throws Exception {
         AtomicInteger refusalCount = new AtomicInteger();
-        FakeRouter isolated = new FakeRouter(call -> {
-            refusalCount.incrementAndGet();
-            call.sendReply(-1, "-TRYAGAIN x");
-        });
-        FakeRouter healthy = new FakeRouter(call -> call.sendReply(1, ":1"));
-        resources.addAll(List.of(isolated, healthy));
-        Session session = connectClient(createSettings(isolated, healthy).setRouterTimeout(Duration.ofSeconds(1)))
+        FakeRouter[] routers = new FakeRouter[isolatedCount + 1];
+        for (int index = 0; index < isolatedCount; index++) {
+            routers[index] = new FakeRouter(call -> {
+                refusalCount.incrementAndGet();
+                call.sendReply(-1, "-TRYAGAIN x");
+            });
+        }
+        routers[isolatedCount] = new FakeRouter(call -> call.sendReply(1, ":1"));
+        resources.addAll(List.of(routers));
+        Session session = connectClient(
+                        createSettings(routers).setConnectionsPerThread(2).setRouterTimeout(Duration.ofSeconds(1)))
                 .createSession();
         for (int directCount = 0; directCount < 50; ) {
             int formerCount = refusalCount.get();
