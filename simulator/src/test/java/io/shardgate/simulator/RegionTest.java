@@ -19,7 +19,6 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.storage.log.ControlEntry;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -199,7 +198,6 @@ class RegionTest extends PoolScenario {
     }
 
     @Test
-    @ExpectedFailure("the moves during an export")
     void exportFromAnotherRegionMovesNothing() {
         createCluster(2, new PoolSpecification("roaming", 1, ODD_REGION));
         completeCommand(new BindPool("roaming", ""));

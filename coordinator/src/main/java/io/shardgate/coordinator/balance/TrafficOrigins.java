@@ -76,6 +76,8 @@ final class TrafficOrigins {
             // Routers that cannot reach this coordinator send no report, but the shard's group still counts their
             // requests.
             double totalCount = Math.max(reportedCount, shard.load.sustained.getLatestRate() * intervalMillis / 1000);
+            // Routers do not tell an export from other requests, so it may have come from the top region.
+            topCount -= shard.load.sustained.getLatestExportRate() * intervalMillis / 1000;
             Group owner = state.getGroups().get(shard.getRoute().groupId());
             if (!shard.getBoundRegion().isEmpty()
                     || owner == null

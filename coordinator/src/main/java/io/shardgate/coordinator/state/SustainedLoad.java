@@ -21,9 +21,13 @@ public final class SustainedLoad {
     /** A ring buffer of operations per second. An interval before the election counts as idle. */
     private final double[] rates = new double[INTERVAL_COUNT];
 
+    /** The same for the operations that were attributed to exports. */
+    private final double[] exportRates = new double[INTERVAL_COUNT];
+
     private int latestIndex;
     private double sustainedRate;
     private double operationCount;
+    private double exportOperationCount;
     private long sampledMillis;
 
     /** The number of further operations that the recently scanned keys can explain. */
@@ -36,6 +40,7 @@ public final class SustainedLoad {
         double exportCount = Math.clamp(newOperationCount - sustainedRate * elapsedMillis / 1000, 0, scanAllowance);
         scanAllowance -= exportCount;
         operationCount += newOperationCount - exportCount;
+        exportOperationCount += exportCount;
         sampledMillis += elapsedMillis;
     }
 
@@ -46,7 +51,9 @@ public final class SustainedLoad {
         }
         latestIndex = (latestIndex + 1) % INTERVAL_COUNT;
         rates[latestIndex] = operationCount * 1000 / sampledMillis;
+        exportRates[latestIndex] = exportOperationCount * 1000 / sampledMillis;
         operationCount = 0;
+        exportOperationCount = 0;
         sampledMillis = 0;
         double[] sortedRates = rates.clone();
         Arrays.sort(sortedRates);
@@ -64,10 +71,18 @@ public final class SustainedLoad {
         return sustainedRate;
     }
 
-    /** Followers report their reads in batches, which makes a single interval noisy. */
     public double getLatestRate() {
+        return averageLatestRates(rates);
+    }
+
+    public double getLatestExportRate() {
+        return averageLatestRates(exportRates);
+    }
+
+    /** Followers report their reads in batches, which makes a single interval noisy. */
+    private double averageLatestRates(double[] intervalRates) {
         return IntStream.range(0, LATEST_INTERVAL_COUNT)
-                .mapToDouble(age -> rates[Math.floorMod(latestIndex - age, INTERVAL_COUNT)])
+                .mapToDouble(age -> intervalRates[Math.floorMod(latestIndex - age, INTERVAL_COUNT)])
                 .average()
                 .orElseThrow();
     }
