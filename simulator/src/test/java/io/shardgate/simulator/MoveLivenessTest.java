@@ -13,7 +13,6 @@ import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -77,7 +76,6 @@ class MoveLivenessTest {
     }
 
     @Test
-    @ExpectedFailure("the phase of a move that only the primary can send")
     void primarySendsTheCopyIfTheTargetReachesNeitherFollower() {
         scenario.submitDeposit();
         List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
@@ -91,7 +89,6 @@ class MoveLivenessTest {
     }
 
     @Test
-    @ExpectedFailure("the phase of a move to a degraded group")
     void moveAbortsIfATargetMemberDiesDuringTheCatchUp() {
         StorageHost follower = scenario.getAsyncFollower(1);
         scenario.submitDeposit();
@@ -112,7 +109,6 @@ class MoveLivenessTest {
 
     /** The target's workers lack CPU time, which limits its import rate. The load requires each write to succeed. */
     @Test
-    @ExpectedFailure("TRYAGAIN a move is throttling")
     void slowImportOfAHotShardFailsNoWrite() {
         Fault copyDelay = scenario.network.holdMessages(Scenario.hasType(MoveMessage.CopyReply.class));
         scenario.cluster.getGroupHosts(1).forEach(host -> host.setTaskDelayNanos(40 * MILLISECOND));

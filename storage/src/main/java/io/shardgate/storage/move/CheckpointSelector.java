@@ -143,7 +143,8 @@ final class CheckpointSelector {
                 .anyMatch(
                         rate -> Math.max(rate, bytesPerSecond) <= SIMILAR_RATE_FACTOR * Math.min(rate, bytesPerSecond));
         slowRatesByNodeId.put(checkpoint.nodeId(), bytesPerSecond);
-        if (!isOtherSenderSimilar) {
+        // Two unreachable senders say nothing about the third.
+        if (!isOtherSenderSimilar || bytesPerSecond == 0) {
             listCandidates().stream()
                     .max(Comparator.comparingLong(
                             member -> slowRatesByNodeId.getOrDefault(member.nodeId(), Long.MAX_VALUE)))

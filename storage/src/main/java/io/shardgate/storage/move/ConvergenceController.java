@@ -16,11 +16,20 @@ final class ConvergenceController {
     /** The throttle ends when the earlier write rate is below this fraction of the drain rate. */
     private static final double RECOVERED_RATIO = 0.7;
 
+    /** Below this fraction of the write rate, a drain would need a throttle that refuses over three quarters of the writes. */
+    private static final double MIN_DRAIN_RATIO = 0.4;
+
+    /** A throttle has no effect if writes still arrive at more than this multiple of its limit. */
+    private static final double INEFFECTIVE_RATIO = 0.9 / THROTTLED_RATIO;
+
+    private static final int MAX_UNTHROTTLED_SECONDS = 60;
+    private static final int MAX_INEFFECTIVE_WINDOWS = 30;
     private static final int MIN_WINDOWS_BEFORE_THROTTLE = 5;
     private static final int MAX_WINDOWS_BEFORE_THROTTLE = 100;
     private static final int WINDOWS_BEFORE_RELEASE = 10;
 
     private final DoubleConsumer limitSetter;
+    private final boolean isThrottleOptional;
     private long windowStartNanos;
     private long windowAppendedSequence = -1;
     private long windowImportedSequence;
@@ -30,10 +39,20 @@ final class ConvergenceController {
     private double unthrottledPerSecond;
     private int divergingWindowCount;
     private int recoveredWindowCount;
+    private int ineffectiveWindowCount;
 
-    /** {@code limitSetter} gets the admitted writes per second, or 0 for no limit. */
-    ConvergenceController(DoubleConsumer limitSetter) {
+    /**
+     * {@code limitSetter} gets the admitted writes per second, or 0 for no limit. With {@code isThrottleOptional}, there is no
+     * throttle if the catch-up ends soon without one, or if the drain is below {@link #MIN_DRAIN_RATIO}.
+     */
+    ConvergenceController(DoubleConsumer limitSetter, boolean isThrottleOptional) {
         this.limitSetter = limitSetter;
+        this.isThrottleOptional = isThrottleOptional;
+    }
+
+    /** Returns whether the writes that cannot be refused any longer keep the backlog from shrinking. */
+    boolean isThrottleIneffective() {
+        return ineffectiveWindowCount >= MAX_INEFFECTIVE_WINDOWS;
     }
 
     double getWritesPerSecond() {
@@ -59,15 +78,26 @@ final class ConvergenceController {
             long drainedCount = importedSequence - windowImportedSequence;
             drainedPerSecond = smoothRate(drainedPerSecond, drainedCount, elapsedNanos);
             // A target that drains nothing has failed, and no throttle would help.
-            adjustThrottle(isSaturated && drainedCount > 0, appendedSequence - importedSequence);
+            adjustThrottle(
+                    isSaturated && drainedCount > 0 && !isDrainBelowFloor(), appendedSequence - importedSequence);
+            boolean isIneffective = admittedPerSecond > 0 && writesPerSecond > INEFFECTIVE_RATIO * admittedPerSecond;
+            ineffectiveWindowCount = Math.max(0, ineffectiveWindowCount + (isIneffective ? 1 : -1));
         }
         windowStartNanos = nowNanos;
         windowAppendedSequence = appendedSequence;
         windowImportedSequence = importedSequence;
     }
 
+    private boolean isDrainBelowFloor() {
+        return isThrottleOptional
+                && drainedPerSecond
+                        < MIN_DRAIN_RATIO * (admittedPerSecond > 0 ? unthrottledPerSecond : writesPerSecond);
+    }
+
     private void adjustThrottle(boolean isDrainLimited, long backlogWriteCount) {
-        boolean isDiverging = writesPerSecond > CONVERGING_RATIO * drainedPerSecond;
+        boolean endsSoon = isThrottleOptional
+                && backlogWriteCount < MAX_UNTHROTTLED_SECONDS * (drainedPerSecond - writesPerSecond);
+        boolean isDiverging = !endsSoon && writesPerSecond > CONVERGING_RATIO * drainedPerSecond;
         divergingWindowCount = isDrainLimited ? Math.max(0, divergingWindowCount + (isDiverging ? 1 : -1)) : 0;
         boolean isRecovered = !isDrainLimited || unthrottledPerSecond < RECOVERED_RATIO * drainedPerSecond;
         recoveredWindowCount = admittedPerSecond > 0 && isRecovered ? recoveredWindowCount + 1 : 0;

@@ -120,10 +120,20 @@ final class GroupCopy {
     String describeBlocker() {
         for (Map.Entry<String, MemberCopy> copy : copiesByNodeId.entrySet()) {
             if (copy.getValue().getSequence() < 0 && copy.getValue().getSilenceNanos(context.getNanoTime()) > SECOND) {
-                return "target member " + copy.getKey() + " does not answer";
+                return describeSilence(copy.getKey());
             }
         }
         return "";
+    }
+
+    /** Returns why the group should not take the shard after the copy, or an empty string. */
+    String describeSilentFollower() {
+        Member follower = context.primary().findSilentFollower(SECOND);
+        return follower == null ? "" : describeSilence(follower.nodeId());
+    }
+
+    private static String describeSilence(String nodeId) {
+        return "target member " + nodeId + " does not answer";
     }
 
     /** The order does not depend on the followers' roles, which swap often. */
@@ -172,8 +182,9 @@ final class GroupCopy {
         double remainingSeconds = (double) (sender.byteCount() - reply.copiedBytes()) / slowness.bytesPerSecond();
         if ((double) slowness.durationNanos() / SECOND > repetitionSeconds
                 && remainingSeconds > (double) sender.byteCount() / expectedRate + MIN_SAVED_SECONDS) {
-            source.sendMessage(
-                    new SlowSenderReport(plan.getIdentity(), sender.checkpointId(), slowness.bytesPerSecond()));
+            // The rate 0 means that the sender is unreachable.
+            source.sendMessage(new SlowSenderReport(
+                    plan.getIdentity(), sender.checkpointId(), Math.max(1, slowness.bytesPerSecond())));
         }
     }
 }

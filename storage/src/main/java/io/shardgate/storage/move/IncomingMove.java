@@ -191,7 +191,7 @@ final class IncomingMove {
 
     private void sendStatus(long probeNanos) {
         reportedSequence = isImporting() ? shard.getSequence() : -1;
-        String blockingReason = isImporting() ? "" : copy.describeBlocker();
+        String blockingReason = isImporting() ? copy.describeSilentFollower() : copy.describeBlocker();
         if (blockingReason.isEmpty() && shard.hasDamagedMember()) {
             blockingReason = "a target member's copy is damaged";
         }

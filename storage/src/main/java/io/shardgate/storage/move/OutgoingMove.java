@@ -98,7 +98,8 @@ final class OutgoingMove {
         this.announcer = new HandoffAnnouncer(context, shard, plan);
         this.initialMedianCommitNanos = context.primary().getMedianCommitLatencyNanos();
         this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos());
-        this.convergence = new ConvergenceController(gate::setWritesPerSecond);
+        this.convergence = new ConvergenceController(
+                gate::setWritesPerSecond, !plan.isMandatory() && plan.catchUpBytesPerSecond() == 0);
         long nowNanos = context.getNanoTime();
         this.progress = new ProgressTimer(nowNanos);
 
@@ -346,6 +347,8 @@ final class OutgoingMove {
             return "the source's new primary lacks the start of the change log";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();
+        } else if (convergence.isThrottleIneffective()) {
+            return "the shard's writes exceed the target's import rate, and a longer throttle would make them fail";
         } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {
             String blocker = describeBlocker();
             return "no progress for " + progressTimeoutNanos / SECOND + " s"

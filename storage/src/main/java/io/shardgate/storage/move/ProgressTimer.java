@@ -9,6 +9,10 @@ final class ProgressTimer {
     /** A longer interval between two statuses of the target is an outage. */
     private static final long MAX_STATUS_INTERVAL_NANOS = SECOND;
 
+    /** One for each member of the source. */
+    private static final int MAX_CHECKPOINT_COUNT = 3;
+
+    private int checkpointCount;
     private long maxCopiedBytes;
     private long minBacklogWriteCount = Long.MAX_VALUE;
     private long progressNanos;
@@ -44,6 +48,9 @@ final class ProgressTimer {
     /** Lets the copied bytes start again once, because the new checkpoint may have none of the copied files. */
     void recordCheckpointChange() {
         isCheckpointReplaced = maxCopiedBytes > 0;
+        if (++checkpointCount <= MAX_CHECKPOINT_COUNT) {
+            progressNanos = lastStatusNanos;
+        }
     }
 
     void recordCopiedBytes(long nowNanos, long copiedBytes) {

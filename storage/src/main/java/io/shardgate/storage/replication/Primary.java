@@ -201,6 +201,16 @@ public final class Primary implements Role {
         return followerRoles.listResponsiveFollowers();
     }
 
+    /** Returns null if both followers have sent a message within {@code maxSilenceNanos}. */
+    public @Nullable Member findSilentFollower(long maxSilenceNanos) {
+        for (FollowerLink link : links) {
+            if (link.getSilenceNanos() > maxSilenceNanos) {
+                return link.getMember();
+            }
+        }
+        return null;
+    }
+
     public boolean hasWholeLog(String nodeId) {
         return links.stream()
                 .anyMatch(link ->

@@ -28,6 +28,7 @@ public final class WriteGate {
     private final long maxThrottleWaitNanos;
     private final CoalescedTask releaseTask;
     private final ArrayDeque<StorageRequest> queuedCalls = new ArrayDeque<>();
+    private final ThrottledWrites throttledWrites = new ThrottledWrites();
     private State state = State.OPEN;
     private long freezeStartNanos;
     /** The time between admitted writes; 0 without a throttle. */
@@ -81,6 +82,7 @@ public final class WriteGate {
         }
         if (state != State.FROZEN && (call.isAdmitted || (queuedCalls.isEmpty() && takeAdmission(nowNanos)))) {
             call.isAdmitted = true;
+            throttledWrites.recordAdmission(call.request);
             if (intervalNanos > 0 && call.getWriteRequest().findIncompleteValue() != null) {
                 // The limit counts log entries. Later writes wait for this chunk, so that no write is refused halfway.
                 chargeEntry(nowNanos);
@@ -89,6 +91,10 @@ public final class WriteGate {
         }
         long waitNanos = nextAdmissionNanos - nowNanos + queuedCalls.size() * intervalNanos;
         if (state != State.FROZEN && waitNanos > maxThrottleWaitNanos) {
+            if (!throttledWrites.tryRefuseWrite(call.request, nowNanos)) {
+                call.isAdmitted = true;
+                return admitCall(call, isLarge, uncommittedBytes);
+            }
             responder.sendRefusal(call, RefusalReason.THROTTLED);
         } else if (queuedCalls.size() >= MAX_QUEUED_CALLS) {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);

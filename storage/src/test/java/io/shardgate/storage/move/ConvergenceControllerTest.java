@@ -11,7 +11,8 @@ class ConvergenceControllerTest {
     private static final int LONG_BACKLOG_WRITES = 300 * WRITES_PER_SECOND;
 
     private double admittedPerSecond;
-    private final ConvergenceController controller = new ConvergenceController(limit -> admittedPerSecond = limit);
+    private final ConvergenceController controller =
+            new ConvergenceController(limit -> admittedPerSecond = limit, true);
     private long nowNanos;
     private long appendedSequence;
     private long importedSequence;
@@ -41,6 +42,12 @@ class ConvergenceControllerTest {
         runCatchUp(2, 12_000);
         assertThat(admittedPerSecond).isZero();
         assertThat(importedSequence).isLessThan(appendedSequence);
+    }
+
+    @Test
+    void verySlowDrainGetsNoThrottle() {
+        runCatchUp(5, 1_000);
+        assertThat(admittedPerSecond).isZero();
     }
 
     private void runCatchUp(int seconds, int drainedPerSecond) {
