@@ -121,7 +121,7 @@ final class Call<T extends @Nullable Object> {
         T result;
         try {
             result = command.decoder.decodeReply(reply);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             failCall(ShardgateException.BADREPLY + " " + e, newSequence);
             return;
         }
@@ -131,8 +131,8 @@ final class Call<T extends @Nullable Object> {
         }
         try {
             callback.handleResult(result);
-        } catch (RuntimeException | Error e) {
-            LOGGER.log(Level.ERROR, "Callback.handleResult threw an exception", e);
+        } catch (Throwable e) {
+            logCallbackFailure("handleResult", e);
         }
     }
 
@@ -238,8 +238,16 @@ final class Call<T extends @Nullable Object> {
     private void deliverFailure(ShardgateException failure) {
         try {
             callback.handleFailure(failure);
-        } catch (RuntimeException | Error e) {
-            LOGGER.log(Level.ERROR, "Callback.handleFailure threw an exception", e);
+        } catch (Throwable e) {
+            logCallbackFailure("handleFailure", e);
+        }
+    }
+
+    private static void logCallbackFailure(String methodName, Throwable failure) {
+        try {
+            LOGGER.log(Level.ERROR, "Callback." + methodName + " threw an exception", failure);
+        } catch (RuntimeException | Error loggingFailure) {
+            // A logger without a free file descriptor cannot initialize, and nothing else could report that.
         }
     }
 
