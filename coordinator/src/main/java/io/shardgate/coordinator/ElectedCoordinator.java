@@ -49,6 +49,7 @@ import io.shardgate.core.message.FaultMessage.LinkFaultReport;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.SurveyMessage.ObservedCommit;
 import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
@@ -164,6 +165,7 @@ final class ElectedCoordinator {
                 publisher.handleSubscribe(sender, request);
                 reachability.addRouter(sender, request.routerId());
             }
+            case HandoffNotice notice -> tracker.relayHandoff(notice);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))

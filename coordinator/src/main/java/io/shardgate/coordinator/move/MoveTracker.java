@@ -298,11 +298,17 @@ public final class MoveTracker {
 
     /** Carries a committed handoff to the target, and its activation back, in case they cannot reach each other. */
     private void relayOutcome(Group source, Shard shard, ShardReport report, MovePlan plan) {
-        Group target = state.getGroups().get(plan.target().groupId());
         if (shard.getActivatedGeneration() > plan.generation()) {
             source.sendToPrimary(new ActivationNotice(plan.getIdentity()));
-        } else if (target != null) {
-            target.sendToPrimary(new HandoffNotice(plan.getIdentity(), report.sequence(), List.of()));
+        } else {
+            relayHandoff(new HandoffNotice(plan.getIdentity(), report.sequence(), List.of()));
+        }
+    }
+
+    public void relayHandoff(HandoffNotice notice) {
+        Group target = state.getGroups().get(notice.move().targetGroupId());
+        if (target != null) {
+            target.sendToPrimary(notice);
         }
     }
 
