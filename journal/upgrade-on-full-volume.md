@@ -6,6 +6,7 @@
 
 **Cause.** The data directory had no copy of the native libraries yet, and their extraction did not use the reserve.
 
-**Fix.** The extraction releases the size of each library from the reserve, up to 18 MB in all.
+**Fix.** The extraction releases the size of each library from the reserve, up to 18 MB in all. If the reserve is too small for a library, it keeps that space, and the node
+loads both from `/dev/shm`. That fails if `/dev/shm` is missing or mounted with `noexec`. A file from `memfd_create` was not tried, because RocksDB loads only a fixed file name.
 
-**Test.** None in the project. An upgrade on a full 400 MiB volume was checked with real processes. A reserve below about 19 MB does not suffice.
+**Test.** `SmallVolumeTest.membersStartOnFullVolumesWithoutTheirLibraries`.

@@ -18,10 +18,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisDataException;
 
@@ -76,6 +79,25 @@ class SmallVolumeTest {
         startMembersWithTemporaryDirectory("second");
 
         assertThat(jedis.get("{b}:item")).isEqualTo("sword");
+    }
+
+    /** As after an upgrade, no data directory has the native libraries. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void membersStartOnFullVolumesWithoutTheirLibraries(boolean isReserveLarge) throws IOException {
+        MEMBER_IDS.forEach(cluster::killNode);
+        for (Path mountPoint : mountPoints) {
+            assertThat(mountPoint.resolve("data/native")).doesNotExist();
+            Files.write(mountPoint.resolve("data/reserve"), new byte[(isReserveLarge ? 30 : 4) << 20]);
+            SmallVolumes.fillVolume(mountPoint);
+        }
+
+        startMembersWithTemporaryDirectory("temporary");
+
+        assertThat(jedis.get("{b}:item")).isEqualTo("sword");
+        try (Stream<Path> files = Files.walk(mountPoints.getFirst().resolve("data/native"))) {
+            assertThat(files.filter(file -> file.toString().endsWith(".so"))).hasSize(isReserveLarge ? 2 : 0);
+        }
     }
 
     @Test

@@ -69,6 +69,15 @@ public final class SpaceReserve {
         releaseDeficit(byteCount, METADATA_RESERVE_BYTES);
     }
 
+    /** Like {@link #releaseForData}, but releases nothing and returns false if {@code byteCount} bytes would still not fit. */
+    public boolean releaseIfSufficient(long byteCount) throws IOException {
+        boolean isSufficient = computeDeficit(byteCount) <= Math.max(0, sizeBytes - METADATA_RESERVE_BYTES);
+        if (isSufficient) {
+            releaseForData(byteCount);
+        }
+        return isSufficient;
+    }
+
     /** Like {@link #releaseForData}, but keeps {@code keptBytes}. */
     public void releaseForCompaction(long byteCount, long keptBytes) {
         releaseDeficit(byteCount, Math.max(keptBytes, METADATA_RESERVE_BYTES));

@@ -23,9 +23,9 @@ import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 import org.slf4j.Logger;
@@ -48,6 +48,7 @@ public enum NativeLibrary {
     private static final Logger LOGGER = LoggerFactory.getLogger(NativeLibrary.class);
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
     private static final long MIN_TEMPORARY_FREE_BYTES = 64 << 20;
+    private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
 
     private static boolean isLoaded;
 
@@ -61,13 +62,13 @@ public enum NativeLibrary {
 
     /**
      * Loads the libraries of a node, which must be able to start on a full volume. If java.io.tmpdir is on that volume, {@code
-     * dataDirectory} keeps a copy of them, because the temporary directory may be emptied between two starts.
+     * dataDirectory} keeps a copy of them, because the temporary directory may be emptied between two starts. If that copy does not fit either, they are loaded from shared memory.
      */
     public static void loadForNode(Path dataDirectory) {
         Path parent = getTemporaryDirectory();
         Path keptParent = dataDirectory.resolve(DIRECTORY_NAME);
+        boolean isSpaceLow = parent.toFile().getUsableSpace() < MIN_TEMPORARY_FREE_BYTES;
         try {
-            boolean isSpaceLow = parent.toFile().getUsableSpace() < MIN_TEMPORARY_FREE_BYTES;
             boolean needsCopy = isSpaceLow
                     || Files.getAttribute(parent, "unix:dev")
                             .equals(Files.getAttribute(DurableFiles.createDirectories(dataDirectory), "unix:dev"));
@@ -75,8 +76,7 @@ public enum NativeLibrary {
             for (NativeLibrary library : values()) {
                 if (needsCopy) {
                     reserve.releaseForMetadata(0);
-                    Path _ =
-                            library.extractLibrary(DurableFiles.createDirectories(keptParent), reserve::releaseForData);
+                    Path _ = library.extractLibrary(DurableFiles.createDirectories(keptParent), reserve);
                 } else {
                     library.deleteCopies(keptParent);
                 }
@@ -84,6 +84,7 @@ public enum NativeLibrary {
             parent = isSpaceLow ? keptParent : parent;
         } catch (IOException e) {
             LOGGER.warn("cannot keep native libraries in directory={}: {}", keptParent, e.toString());
+            parent = isSpaceLow ? SHARED_MEMORY_DIRECTORY : parent;
         }
         loadLibraries(parent);
     }
@@ -128,11 +129,11 @@ public enum NativeLibrary {
 
     /** Returns the subdirectory of {@code parent} that holds the library. */
     Path extractLibrary(Path parent) throws IOException {
-        return extractLibrary(parent, _ -> {});
+        return extractLibrary(parent, null);
     }
 
-    /** {@code spaceReleaser} receives the library's size before it is written. */
-    private Path extractLibrary(Path parent, LongConsumer spaceReleaser) throws IOException {
+    /** Takes the space for the library from {@code reserve}, but only if that suffices. */
+    private Path extractLibrary(Path parent, @Nullable SpaceReserve reserve) throws IOException {
         URL resource = RocksDB.class.getResource("/" + resourceName);
         if (resource == null || !(resource.openConnection() instanceof JarURLConnection connection)) {
             throw new IOException("resource=" + resourceName + " is not in a jar file");
@@ -145,7 +146,11 @@ public enum NativeLibrary {
                 FileLock _ = lockChannel.lock()) {
             if (Files.notExists(library) || computeChecksum(library) != checksum) {
                 Path temporaryPath = directory.resolve("library.tmp");
-                spaceReleaser.accept(connection.getJarEntry().getSize());
+                long sizeBytes = connection.getJarEntry().getSize();
+                Files.deleteIfExists(temporaryPath);
+                if (reserve != null && !reserve.releaseIfSufficient(sizeBytes)) {
+                    throw new IOException("no space for library=" + library + " with sizeBytes=" + sizeBytes);
+                }
                 try (InputStream input = connection.getInputStream()) {
                     Files.copy(input, temporaryPath, StandardCopyOption.REPLACE_EXISTING);
                 }
