@@ -68,7 +68,7 @@ A partial copy now survives a restart; see move-copy.md. Names by content proved
 
 Both relaxations are now decided for each shard, which is what the model checked. Before, one damaged store on a peer made the member copy
 all shards first. Now only that shard's copy must fit into the retained log: 23.5 GB at the minimum rate take 12 minutes, or 15 GB of log at
-20 MB/s. A peer that stays damaged in most of its shards can still make a rebuild repeat.
+20 MB/s. A peer that stays damaged in most of its shards could still make a rebuild repeat; see repeated-rebuild.md.
 
 ## Both followers lose a move's checkpoint
 

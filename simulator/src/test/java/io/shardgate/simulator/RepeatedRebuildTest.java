@@ -8,23 +8,24 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.storage.runtime.ScrubSettings;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The copy of one of three shards outlasts the log that the primary retains for a follower. */
 class RepeatedRebuildTest {
     private final Scenario scenario = DamageScenario.createScenario(1, 3, ScrubSettings.DEFAULT);
     private final DamageScenario damage = new DamageScenario(scenario);
 
-    @Test
-    @ExpectedFailure("the snapshots after the first")
-    void rebuildDoesNotRepeatWhileAPeerStaysDamagedInMostShards() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rebuildDoesNotRepeatWhileAPeerStaysDamagedInMostShards(boolean isBlank) {
         StorageHost peer = scenario.getSyncFollower(0);
         StorageHost member = scenario.getAsyncFollower(0);
+        DiskImage oldImage = member.getImage().createCopy();
         IntStream.range(0, 3).forEach(this::submitDeposits);
-        member.replaceImage(new DiskImage());
+        member.replaceImage(isBlank ? new DiskImage() : oldImage);
         damage.damageShardAndHoldRepair(peer, 0);
         damage.damageShardAndHoldRepair(peer, 1);
         Fault copyHold = damage.holdCopies(member, 1);

@@ -15,7 +15,12 @@ public record LogBudget(StorageSettings settings, VolumeSpace space, long logByt
 
     /** Returns the limit of the log that is kept for a lagging or dead follower. It never uses the reserved space. */
     public long getFollowerPinBytes() {
-        return Math.clamp((logBytes + space.freeBytes() - space.getMinFreeBytes()) / 2, 0, settings.pinnedLogBytes());
+        return Math.min(getRebuildPinBytes(), settings.pinnedLogBytes());
+    }
+
+    /** Returns the limit of the log that is kept for a running follower which has to copy its stores before it takes entries. */
+    public long getRebuildPinBytes() {
+        return Math.max(0, (logBytes + space.freeBytes() - space.getMinFreeBytes()) / 2);
     }
 
     /** Returns the limit of the log that a move pins. It is never 0, because a move is how a full volume gets space. */

@@ -19,8 +19,10 @@ import io.shardgate.storage.state.ShardState;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ public final class PeerReports {
     private final MemberData data;
     private final long initialFirstIndex;
     private final Map<String, ReceivedReport> reportsByNodeId = new HashMap<>();
+    private final Set<String> rebuildingNodeIds = new HashSet<>();
     private long nextReportNanos;
     private long scrubIndex;
     private long digest;
@@ -114,6 +117,33 @@ public final class PeerReports {
         return data.log().limitFollowerPin(neededIndex);
     }
 
+    /**
+     * Returns the first log index that a peer needs whose rebuild has met damage on the other one. Its snapshot then copies the stores
+     * before it takes any entry, and would start again if the log had been discarded meanwhile.
+     */
+    private long updateRebuildIndex() {
+        List<StoreReport> reports = listRecentReports();
+        for (StoreReport report : reports) {
+            if (!report.needsStoreSizes()
+                    && report.commitIndex() + 1 >= data.log().limitFollowerPin(0)) {
+                rebuildingNodeIds.remove(report.nodeId());
+            } else if (report.needsStoreSizes()
+                    && reports.stream()
+                            .anyMatch(other -> !other.equals(report)
+                                    && !other.damagedShardIds().isEmpty())) {
+                rebuildingNodeIds.add(report.nodeId());
+            }
+        }
+        long neededIndex = reports.stream()
+                .filter(report -> rebuildingNodeIds.contains(report.nodeId()))
+                .mapToLong(report -> report.commitIndex() + 1)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return Math.max(
+                neededIndex,
+                data.log().findIndexBeforeEnd(data.log().getBudget().getRebuildPinBytes()));
+    }
+
     @Nullable
     StoreReport findPrimaryReport() {
         return listRecentReports().stream()
@@ -145,6 +175,7 @@ public final class PeerReports {
     }
 
     void handleTick() {
+        data.compactor().setRebuildIndex(updateRebuildIndex());
         updateShards();
         updatePeerSpace();
         if (context.getNanoTime() - nextReportNanos >= 0

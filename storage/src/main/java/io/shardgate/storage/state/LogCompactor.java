@@ -27,6 +27,7 @@ public final class LogCompactor {
     private GroupSnapshot saved;
     private long savedChangeCount = -1;
     private long requestedReplayIndex;
+    private long rebuildIndex = Long.MAX_VALUE;
     private long saveCount;
     private boolean hasFlushed;
     private boolean isSaving;
@@ -70,7 +71,8 @@ public final class LogCompactor {
         boolean isLogReleased = state.hasDamagedShard()
                 && log.getBytesFrom(saved.replayIndex()) - log.getBytesFrom(replayIndex) > replayBytes / 8;
         boolean isRequestMet = saved.replayIndex() < requestedReplayIndex && requestedReplayIndex <= replayIndex;
-        log.discardBefore(Math.min(findFirstKeptIndex(log, saved), Math.min(followerIndex, repairIndex)));
+        long keptIndex = Math.min(findFirstKeptIndex(log, saved), rebuildIndex);
+        log.discardBefore(Math.min(keptIndex, Math.min(followerIndex, repairIndex)));
         if (!flushReleasedStores(storeId -> state.findShardOf(storeId) != null)) {
             return;
         }
@@ -113,6 +115,11 @@ public final class LogCompactor {
     /** Stops compaction while a snapshot from another member replaces stores. */
     public void setSuspended(boolean isSuspended) {
         this.isSuspended = isSuspended;
+    }
+
+    /** Keeps the log from {@code index} for the rebuild of a peer. */
+    public void setRebuildIndex(long index) {
+        rebuildIndex = index;
     }
 
     public boolean isSuspended() {
