@@ -6,6 +6,9 @@
 
 **Cause.** The command reads only the saved state, and a new shard caused no save.
 
-**Fix.** None; it is a known issue. Saving the state whenever a member gains a store fixes the command, but `PoolAdditionTest` failed with that change.
+**Fix.** A member saves its state when it gains a store, and after a quarantine, because the salvage replays the log only up to a sequence that is known to be committed.
+It costs one small write each time.
 
-**Test.** `InProcessClusterTest.salvageFindsANewShardInTheSavedState`, which is expected to fail.
+The first attempt was undone because `PoolAdditionTest` failed. That test missed its steps when several passed inside one simulated disk call; it now observes them.
+
+**Test.** `InProcessClusterTest.salvageFindsANewShardInTheSavedState`.

@@ -39,7 +39,8 @@ public final class StorageProcess extends ServerProcess {
     /** A volume that overflows again within this time stops the process. */
     private static final Duration MIN_REOPENING_INTERVAL = Duration.ofSeconds(5);
 
-    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(4);
+    /** A close that takes longer is a hang, as for the watchdog. */
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
 
     /** Further corruption indicates failing hardware, so it stops the process. */
     private static final int MAXIMUM_QUARANTINE_COUNT = 3;

@@ -17,7 +17,6 @@ import io.shardgate.core.topology.Location;
 import io.shardgate.disk.DiskSettings;
 import io.shardgate.disk.FileDisk;
 import io.shardgate.storage.log.ShardWrite;
-import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.AdminClient;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
@@ -152,7 +151,6 @@ class InProcessClusterTest {
     }
 
     @Test
-    @ExpectedFailure("the saved state of a new shard")
     void salvageFindsANewShardInTheSavedState() {
         String nodeId = getGroup().primary();
         Path copy = directory.resolve("copy/live/state");
@@ -179,7 +177,6 @@ class InProcessClusterTest {
     }
 
     @Test
-    @ExpectedFailure("the failure after a slow close")
     void nodeOnAFullVolumeSurvivesASlowClose() {
         StorageProcess process = storageProcesses.get(getGroup().asyncFollower());
         CountDownLatch closeLatch = new CountDownLatch(1);

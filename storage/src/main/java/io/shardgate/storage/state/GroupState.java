@@ -97,7 +97,7 @@ public final class GroupState {
         return recoveries;
     }
 
-    /** Returns a number that increases with each change that may leave a store unused. */
+    /** Returns a number that increases with each change that may add a store or leave one unused. */
     public long getChangeCount() {
         return changeCount;
     }
@@ -363,7 +363,12 @@ public final class GroupState {
         }
         boolean wasDamaged = shard.isDamaged();
         boolean wasUnknown = shard.route.generation() == 0;
+        boolean hadStore = shard.phase.hasStore();
         transition.accept(shard);
+        if (!hadStore) {
+            // A salvage finds a shard only in the saved state.
+            changeCount++;
+        }
         if (!shard.phase.hasStore()) {
             changeCount++;
             shard.scrubResult = ScrubResult.NONE;
