@@ -2,13 +2,15 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** A group whose volumes fill. A write to a simulated volume without any space stops its process. */
@@ -165,7 +167,6 @@ class DiskSpaceTest {
     }
 
     @Test
-    @ExpectedFailure("the stores of the full follower")
     void moveFreesSpaceOnAFollowerThatHasStoppedFollowing() {
         StorageHost follower = scenario.getAsyncFollower(0);
         for (int index = 0; index < 300; index++) {
@@ -176,6 +177,7 @@ class DiskSpaceTest {
             scenario.runForMillis(20);
         }
 
+        assertThat(follower.getImage().listStores()).hasSize(1);
         scenario.completeMove(0, 1);
         scenario.runForMillis(60_000);
 
@@ -183,6 +185,49 @@ class DiskSpaceTest {
         assertThat(follower.getImage().listStores())
                 .as("the stores of the full follower")
                 .isEmpty();
+    }
+
+    @Test
+    void fullFollowerCatchesUpAfterItsShardHasMoved() {
+        StorageHost follower = scenario.getAsyncFollower(0);
+        limitVolume(follower);
+        follower.killProcess();
+        follower.startProcess();
+        for (int index = 0; index < 300; index++) {
+            if (index == 200) {
+                fillByOtherProgram(follower);
+            }
+            writeUntilSuccess("SET", getKey(index), VALUE);
+            scenario.runForMillis(20);
+        }
+        assertThat(follower.getStatus().lastIndex())
+                .isLessThan(scenario.getPrimary(0).getStatus().lastIndex() - 10);
+
+        scenario.completeMove(0, 1);
+
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void stopCheckRefusesAStopThatLeavesTheGroupShortOfSpace() {
+        StorageHost fullFollower = scenario.getAsyncFollower(0);
+        fillByOtherProgram(fullFollower);
+        scenario.runForMillis(1_000);
+
+        for (StorageHost member : members) {
+            assertThat(checkStop(member).toString())
+                    .contains(member.equals(fullFollower) ? "safe to stop" : "is short of disk space");
+        }
+
+        members.forEach(this::fillByOtherProgram);
+        scenario.runForMillis(1_000);
+        assertThat(members).map(this::checkStop).allMatch(AdminResult.Done.class::isInstance);
+    }
+
+    private AdminResult checkStop(StorageHost host) {
+        return scenario.awaitResult(callback -> scenario.cluster
+                .getAdmin()
+                .sendCommand(new AdminCommand.CheckStop(host.getNodeId()), TimeUnit.SECONDS.toNanos(10), callback));
     }
 
     /** Returns the number of keys that fitted. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.message.ControlMessage.CommitProbe;
@@ -62,6 +63,9 @@ public final class StopCheck {
             if (node.isLagging() || node.lag.isLagHigh()) {
                 throw new AdminCommandException(
                         prefix + " with a member that delays every write: " + node.lag.describeLag(node.getId()));
+            } else if (CapacityCheck.havePeersMoreSpace(group, node)) {
+                throw new AdminCommandException(
+                        prefix + " refusing writes: " + node.getId() + " is short of disk space");
             }
         }
     }

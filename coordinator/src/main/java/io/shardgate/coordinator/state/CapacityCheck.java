@@ -48,10 +48,15 @@ public final class CapacityCheck {
                 && capacity.spaceLevel() != SpaceLevel.NORMAL
                 && (capacity.spaceLevel() == SpaceLevel.FULL
                         || capacity.spaceLevelAgeMillis() >= LOW_SPACE_SWITCHOVER_DELAY_MILLIS)
-                && group.listNodes(node -> node.isVerified()
-                                        && getSpaceLevel(primary).isWorseThan(getSpaceLevel(node)))
-                                .size()
-                        == 2;
+                && havePeersMoreSpace(group, primary);
+    }
+
+    /** Returns whether the other two members can commit writes for which {@code member} lacks the space. */
+    public static boolean havePeersMoreSpace(Group group, Node member) {
+        return group.listNodes(node ->
+                                node.isVerified() && getSpaceLevel(member).isWorseThan(getSpaceLevel(node)))
+                        .size()
+                == 2;
     }
 
     /** Counts the moves that are running into {@code target}. */

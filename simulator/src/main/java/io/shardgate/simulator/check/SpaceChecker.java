@@ -10,7 +10,6 @@ import java.util.Set;
 
 /** Checks that only a group in which a volume has been limited refuses a write for lack of space. */
 final class SpaceChecker implements NetworkObserver {
-    private static final long UNLIMITED_BYTES = 1L << 40;
 
     private final Set<Integer> limitedGroupIds = new HashSet<>();
 
@@ -19,7 +18,7 @@ final class SpaceChecker implements NetworkObserver {
         if (!(envelope.sender() instanceof StorageHost host) || limitedGroupIds.contains(host.getGroupId())) {
             return;
         }
-        if (host.getVolumeSpace().totalBytes() < UNLIMITED_BYTES) {
+        if (host.hasHadVolumeLimit()) {
             limitedGroupIds.add(host.getGroupId());
         } else if (envelope.message() instanceof DataMessage.DataRefusal refusal
                 && refusal.reason() == DataMessage.RefusalReason.NO_SPACE) {

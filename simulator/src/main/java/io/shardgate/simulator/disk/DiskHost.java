@@ -34,6 +34,7 @@ public abstract class DiskHost extends Host {
     private @Nullable SimulatedDisk disk;
     private int imageVersion;
     private long volumeBytes;
+    private boolean hasHadVolumeLimit;
     private long foreignBytes;
     private long reserveBytes;
     private long descriptorLimit = 1 << 20;
@@ -95,6 +96,11 @@ public abstract class DiskHost extends Host {
     /** Limits the size of the volume; 0 removes the limit. Once it is full, every write that needs space throws. */
     public final void setVolumeBytes(long byteCount) {
         volumeBytes = byteCount;
+        hasHadVolumeLimit |= byteCount > 0;
+    }
+
+    public final boolean hasHadVolumeLimit() {
+        return hasHadVolumeLimit;
     }
 
     /** Sets the space that the files of other programs take on a limited volume. */

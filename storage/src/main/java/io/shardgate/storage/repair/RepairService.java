@@ -46,6 +46,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
     private final PeerReports peerReports;
     private final StoreExports exports;
     private final Quarantines quarantines;
+    private final MovedStores movedStores;
     private final TreeMap<StoreId, ShardRepair> repairs = new TreeMap<>();
     private final Set<StoreId> deferredStoreIds = new HashSet<>();
     private final CoalescedTask stepTask;
@@ -64,6 +65,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
         this.peerReports = new PeerReports(context, data);
         this.exports = new StoreExports(context, data);
         this.quarantines = new Quarantines(context, data, requestSender);
+        this.movedStores = new MovedStores(context, data, peerReports, requestSender);
         this.stepTask = new CoalescedTask(context.environment(), this::advanceRepairs);
         this.pollTask = new CoalescedTask(context.environment(), this::advanceRepairs);
         this.announceTask = new CoalescedTask(context.environment(), () -> {
@@ -188,6 +190,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
 
     public void handleGrant(DeletionGrant grant) {
         quarantines.handleGrant(grant);
+        movedStores.handleGrant(grant);
     }
 
     public void handleTick() {
@@ -195,6 +198,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
         peerReports.handleTick();
         exports.endAbandonedExports();
         quarantines.handleTick();
+        movedStores.handleTick();
         advanceRepairs();
         if (rebuild != null) {
             // A snapshot that copies its stores first receives no log meanwhile.
@@ -211,6 +215,8 @@ public final class RepairService implements ReplicaSet.DamageListener {
 
     @Override
     public void handleQuarantine() {
+        // A salvage replays the log up to the sequence in the saved state.
+        data.compactor().requestSave();
         quarantines.updateList();
         stepTask.scheduleRun(0);
         data.state().resumeCommit();
