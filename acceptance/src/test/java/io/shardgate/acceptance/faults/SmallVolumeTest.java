@@ -87,7 +87,7 @@ class SmallVolumeTest {
     void membersStartOnFullVolumesWithoutTheirLibraries(boolean isReserveLarge) throws IOException {
         MEMBER_IDS.forEach(cluster::killNode);
         for (Path mountPoint : mountPoints) {
-            assertThat(mountPoint.resolve("data/native")).doesNotExist();
+            assertThat(countLibraries(mountPoint)).isZero();
             Files.write(mountPoint.resolve("data/reserve"), new byte[(isReserveLarge ? 30 : 4) << 20]);
             SmallVolumes.fillVolume(mountPoint);
         }
@@ -95,8 +95,12 @@ class SmallVolumeTest {
         startMembersWithTemporaryDirectory("temporary");
 
         assertThat(jedis.get("{b}:item")).isEqualTo("sword");
-        try (Stream<Path> files = Files.walk(mountPoints.getFirst().resolve("data/native"))) {
-            assertThat(files.filter(file -> file.toString().endsWith(".so"))).hasSize(isReserveLarge ? 2 : 0);
+        assertThat(countLibraries(mountPoints.getFirst())).isEqualTo(isReserveLarge ? 2 : 0);
+    }
+
+    private static long countLibraries(Path mountPoint) throws IOException {
+        try (Stream<Path> files = Files.walk(mountPoint.resolve("data/native"))) {
+            return files.filter(file -> file.toString().endsWith(".so")).count();
         }
     }
 
