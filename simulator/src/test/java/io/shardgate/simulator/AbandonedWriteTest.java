@@ -150,22 +150,61 @@ class AbandonedWriteTest {
         assertThat(readSettledValue()).isEqualTo("1");
     }
 
-    /** No message about the close can arrive before the write, and the writes of connected clients must run on this link. */
     @Test
-    @ExpectedFailure("the value after the close")
     void dropsAWriteOnAStorageLinkThatStaysSlow() {
-        scenario.network.delayLinks(
-                (sender, receiver) -> sender.equals(firstRouter)
-                        && scenario.cluster.listStorageHosts().contains(receiver),
-                TimeUnit.MILLISECONDS.toNanos(700));
-        for (int index = 0; index < 10; index++) {
-            RouterConnection.sendSingleCommand(firstRouter, List.of("SET", "other", "1"), _ -> {});
-            scenario.runForMillis(100);
-        }
+        delayStorageLinks(10);
         sendWrite();
         scenario.runForMillis(550);
         connection.closeConnection();
         assertThat(readSettledValue()).as("the value after the close").isEqualTo("0");
+    }
+
+    /** The close follows the router's second send, and the link has been slow for a minute. */
+    @Test
+    void keepsAValueThatIsWrittenDuringTheSecondTransitOnASlowLink() {
+        delayStorageLinks(600);
+        sendWrite();
+        scenario.runForMillis(900);
+        connection.closeConnection();
+        assertThat(scenario.runCommand("HSET", "inventory", "sword", "2").isError())
+                .isFalse();
+        assertThat(readSettledValue()).isEqualTo("2");
+    }
+
+    @Test
+    void runsTheWriteOfAWaitingClientOnASlowLink() {
+        delayStorageLinks(10);
+        sendWrite();
+        scenario.runForMillis(900);
+        scenario.runCommand("SET", "{inventory}:other", "1");
+        assertThat(readSettledValue()).isEqualTo("1");
+        assertThat(replies).map(Reply::getText).containsExactly("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void dropsTheFirstWriteToANewPrimaryOnlyOnASlowLink(boolean isSlow, String expectedValue) {
+        scenario.getPrimary(0).killProcess();
+        scenario.runForMillis(5_000);
+        if (isSlow) {
+            delayStorageLinks(0);
+        }
+        sendWrite();
+        connection.closeConnection();
+        assertThat(readSettledValue()).isEqualTo(expectedValue);
+    }
+
+    /** The write is too young for every other check, so only the gap between the node's ticks shows the stall. */
+    @Test
+    void dropsAWriteThatWasSentNearTheEndOfAPauseOfThePrimary() {
+        Host primary = scenario.getPrimary(0);
+        primary.setPaused(true);
+        scenario.runForMillis(400);
+        sendWrite();
+        connection.closeConnection();
+        scenario.runForMillis(200);
+        primary.setPaused(false);
+        assertThat(readSettledValue()).isEqualTo("0");
     }
 
     /** The router must run this write: it sees the same input as from a client that writes and closes without waiting. */
@@ -180,6 +219,18 @@ class AbandonedWriteTest {
                 .isFalse();
         firstRouter.setPaused(false);
         assertThat(readSettledValue()).as("the newer value").isEqualTo("2");
+    }
+
+    /** Delays the router's messages to the storage nodes, and then sends {@code writeCount} other writes, 100 ms apart. */
+    private void delayStorageLinks(int writeCount) {
+        scenario.network.delayLinks(
+                (sender, receiver) -> sender.equals(firstRouter)
+                        && scenario.cluster.listStorageHosts().contains(receiver),
+                TimeUnit.MILLISECONDS.toNanos(700));
+        for (int index = 0; index < writeCount; index++) {
+            RouterConnection.sendSingleCommand(firstRouter, List.of("SET", "other", "1"), _ -> {});
+            scenario.runForMillis(100);
+        }
     }
 
     private Host getHost(String role) {

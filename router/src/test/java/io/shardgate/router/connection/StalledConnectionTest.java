@@ -29,6 +29,23 @@ class StalledConnectionTest {
         assertThat(client.takeOutput()).contains("-TRYAGAIN not executed, because the client closed the connection");
     }
 
+    /** The reply arrives between two timeout checks. */
+    @Test
+    void dropsPlainWriteBehindCommandThatCompletesJustAfterStallTime() {
+        client.sendCommands("SET b first", "SET b old");
+        var stalledRequest = fixture.takeOnlyRequest();
+        closeAfterMillis(455);
+        fixture.sendReply(stalledRequest, OK, 1);
+        assertNoWriteIsSent();
+    }
+
+    @Test
+    void readsAheadWhileRequestIsStalledInFlight() {
+        client.sendCommands("SET b first");
+        fixture.environment.advanceMillis(500);
+        assertThat(client.connection.isCheckingForClose()).isTrue();
+    }
+
     @Test
     void dropsPlainWriteThatWasUnparsedDuringStall() {
         client.sendCommands("SET b first");

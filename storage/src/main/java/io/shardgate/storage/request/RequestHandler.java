@@ -59,6 +59,7 @@ public final class RequestHandler {
     private final ReadExecutor reads;
     private final HeadPrefetcher prefetcher;
     private final RequestAges ages;
+    private final TransitGuard transitGuard = new TransitGuard();
 
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
@@ -118,6 +119,7 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
         } else if (call.isWrite()) {
             ages.recordWrite(call);
+            call.needsResend = !transitGuard.admitWrite(call);
             writeFlows.recordRequest(request.flowId());
             if (!writeContext.isLarge(call)) {
                 largeWrites.recordSmallWrite(call.readNanos);
@@ -196,10 +198,12 @@ public final class RequestHandler {
 
     public void handleDisconnect(Peer peer) {
         ages.handleDisconnect(peer);
+        transitGuard.handleDisconnect(peer);
     }
 
     public void handleTick() {
         ages.handleTick();
+        transitGuard.removeOldRefusals(context.getNanoTime());
         confirmations.handleTick();
     }
 
@@ -272,6 +276,9 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
         } else if (request.isPlainWrite() && ages.hasStalled(call, nowNanos)) {
             responder.sendRefusal(call, RefusalReason.STALLED);
+        } else if (call.needsResend) {
+            // Unlike STALLED, this lets the router's own clock decide whether the write has stalled.
+            responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (call.isExpired(nowNanos)) {
             responder.sendRefusal(call, RefusalReason.EXPIRED);
         } else if (epochOrder > 0 || isHoldingWrites()) {

@@ -31,6 +31,9 @@ public final class StorageRequest {
     /** See {@link TransitDelay}. */
     boolean hasStalledInTransit;
 
+    /** See {@link TransitGuard}. */
+    boolean needsResend;
+
     /** When the request last entered an {@link AdmissionQueue}. */
     long queuedNanos;
 
