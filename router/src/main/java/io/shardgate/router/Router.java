@@ -67,6 +67,7 @@ public final class Router implements StateMachine {
     private final TrafficReporter trafficReporter;
     private final StallDetector stallDetector;
     private final PipelineWindow pipelineWindow = new PipelineWindow();
+    private final FailedWrites failedWrites = new FailedWrites();
     private final SequenceFloors sequenceFloors;
     private boolean isIgnoringMapUpdates;
     private boolean hasLoggedForeignCluster;
@@ -145,6 +146,10 @@ public final class Router implements StateMachine {
 
     public StallDetector getStallDetector() {
         return stallDetector;
+    }
+
+    public FailedWrites getFailedWrites() {
+        return failedWrites;
     }
 
     public PipelineWindow getPipelineWindow() {

@@ -123,6 +123,11 @@ public final class ClientConnection {
         return pipeline.hasPlainWrite();
     }
 
+    /** Returns whether a write has arrived since the connection was last idle. */
+    public boolean hasPipelinedWrite() {
+        return pipeline.hasWrite();
+    }
+
     /** Returns whether the connection needs to know if a close follows its input, so the channel should keep reading. */
     public boolean isCheckingForClose() {
         return pipeline.getStallGuard().isReadingAhead();

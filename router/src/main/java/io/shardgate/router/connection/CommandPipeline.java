@@ -59,6 +59,7 @@ final class CommandPipeline {
     /** The number of commands since the connection was last idle. */
     private long addedCount;
 
+    private boolean hasWrite;
     private boolean hasPlainWrite;
     private boolean isStartingCommands;
     private boolean isClosed;
@@ -95,6 +96,11 @@ final class CommandPipeline {
         return addedCount > 1 || channel.hasUnparsedInput();
     }
 
+    /** Returns whether a write was added since the connection was last idle. */
+    boolean hasWrite() {
+        return hasWrite;
+    }
+
     /** Returns whether a plain write was added since the connection was last idle. */
     boolean hasPlainWrite() {
         return hasPlainWrite;
@@ -111,11 +117,12 @@ final class CommandPipeline {
 
     /** Reports new input while all earlier input has been handled. */
     void handleNewInput(boolean wasIdle) {
-        if (unwrittenRefusal == null) {
+        if (unwrittenRefusal == null && !channel.hasUnsentOutput()) {
             failures.clearRefusals();
         }
         if (wasIdle) {
             addedCount = 0;
+            hasWrite = false;
             hasPlainWrite = false;
             failures.recordPipelineStart();
             stallGuard.recordPipelineStart();
@@ -144,8 +151,9 @@ final class CommandPipeline {
         command.bufferedBytes = requestBytes;
         command.windowBytes = requestBytes + (command.isWrite ? 0 : memory.getEstimatedReplyBytes());
         command.isFirstInPipeline = addedCount++ == 0;
-        failures.recordCommand(command);
-        command.hasFailed = failures.isRefused(command);
+        failures.recordCommand(command, !pendingCommands.isEmpty() || channel.hasUnparsedInput());
+        command.hasFailed = !failures.admitCommand(command);
+        hasWrite |= command.isWrite;
         hasPlainWrite |= command.isPlainWrite();
         memory.addBytes(requestBytes);
         countUnfinished(command, 1);
@@ -187,7 +195,12 @@ final class CommandPipeline {
             barrier = null;
         }
         boolean isRetryable = PipelineFailures.isRetryableError(reply);
-        command.hasFailed |= command.isWrite && PipelineFailures.isTemporaryWriteError(reply);
+        if (command.isWrite && PipelineFailures.isTemporaryWriteError(reply)) {
+            command.isFailureCause = !command.hasFailed;
+            command.hasFailed = true;
+            failures.recordFailedWrite(command);
+        }
+        command.commands = List.of();
         if (command.hasFailed) {
             failures.refuseSlots(command.slots);
         }
@@ -335,6 +348,9 @@ final class CommandPipeline {
             pendingCommands.remove();
             if (command.equals(unwrittenRefusal)) {
                 unwrittenRefusal = null;
+            }
+            if (command.isWrite && command.hasFailed) {
+                failures.recordWrittenError(command);
             }
             memory.addBytes(-command.bufferedBytes);
             for (int slot : command.slots) {

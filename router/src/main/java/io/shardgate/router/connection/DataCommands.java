@@ -149,6 +149,7 @@ final class DataCommands {
         PendingCommand added =
                 new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
         added.partCount = parts.size();
+        added.commands = List.of(command);
         added.batchableCommand =
                 (session == null || command.isWrite()) && CommandBatcher.isBatchable(command) ? command : null;
         if (session != null) {

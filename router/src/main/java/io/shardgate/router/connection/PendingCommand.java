@@ -3,7 +3,9 @@ package io.shardgate.router.connection;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.PoolTable;
+import io.shardgate.router.FailedWrites.WriteHash;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -24,6 +26,9 @@ final class PendingCommand {
     /** A command on one slot, or a short TXN, which may share a round trip with its neighbors; otherwise null. */
     @Nullable
     DataCommand batchableCommand;
+
+    /** The command or the queued commands of an {@code EXEC}, until it has ended. */
+    List<DataCommand> commands = List.of();
 
     /** The options of a {@code SESSION} command, of which only writes are batchable; otherwise null. */
     @Nullable
@@ -70,6 +75,9 @@ final class PendingCommand {
     /** Whether the commands behind this one must not run. Before it starts, whether that holds for a predecessor. */
     boolean hasFailed;
 
+    /** Whether this write has failed by itself, and not because of a predecessor. */
+    boolean isFailureCause;
+
     byte @Nullable [] replyPrefix;
     byte @Nullable [] reply;
 
@@ -85,6 +93,17 @@ final class PendingCommand {
     /** Returns whether this is a write that a client would apply again by resending it. */
     boolean isPlainWrite() {
         return isWrite && session == null;
+    }
+
+    WriteHash computeWriteHash() {
+        DataCommand firstWrite =
+                commands.stream().filter(DataCommand::isWrite).findFirst().orElseThrow();
+        return new WriteHash(
+                Arrays.hashCode(firstWrite.findFirstKey()),
+                session != null
+                        ? Arrays.hashCode(session.requestId())
+                        : Arrays.deepHashCode(
+                                commands.stream().map(DataCommand::arguments).toArray()));
     }
 
     void addSuccessor(PendingCommand successor) {

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.router.FailedWrites;
+import io.shardgate.router.FailedWrites.SlotWrites;
+import io.shardgate.router.FailedWrites.WriteHash;
 import io.shardgate.router.Router;
 import java.util.BitSet;
 import java.util.Collection;
@@ -27,6 +30,9 @@ final class PipelineFailures {
     /** This is enough to refuse the rest of a client library's pipeline, and spares most of a bulk load. */
     private static final long GROUP_REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** Covers two retransmissions of a TCP segment. */
+    private static final long SLOT_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** Slots share this many bits. A collision only treats a write like a plain one. */
     private static final int READ_SLOT_BIT_COUNT = 1_024;
 
@@ -34,6 +40,16 @@ final class PipelineFailures {
     private final ClientChannel channel;
     private final Set<Integer> refusedGroupIds = new HashSet<>();
     private final BitSet readSlotBits = new BitSet();
+    private final FailedWrites failedWrites;
+    private final long connectionId;
+    private boolean hasFailedWrite;
+
+    /** Whether the client has ever sent a data command together with another command. */
+    private boolean hasPipelined;
+
+    /** How often all slots, or all unsafe writes, have been refused. */
+    private int generalRefusalCount;
+
     private long groupRefusalEndNanos;
     private @Nullable BitSet refusedSlots;
     private boolean areAllSlotsRefused;
@@ -42,6 +58,8 @@ final class PipelineFailures {
     PipelineFailures(Router router, ClientChannel channel) {
         this.router = router;
         this.channel = channel;
+        failedWrites = router.getFailedWrites();
+        connectionId = failedWrites.generateConnectionId();
     }
 
     static boolean isRetryableError(byte[] reply) {
@@ -79,6 +97,7 @@ final class PipelineFailures {
 
     void refuseAllSlots() {
         areAllSlotsRefused = true;
+        generalRefusalCount++;
     }
 
     /** Ends the refusals, because the next input may be the client's reaction to the errors. */
@@ -95,7 +114,8 @@ final class PipelineFailures {
     }
 
     /** Sets {@link PendingCommand#isUnsafeToResend} for the pipeline's next command. */
-    void recordCommand(PendingCommand command) {
+    void recordCommand(PendingCommand command, boolean isPipelined) {
+        hasPipelined |= isPipelined;
         command.isUnsafeToResend = command.isPlainWrite();
         if (command.slots.length == 0) {
             readSlotBits.set(0, READ_SLOT_BIT_COUNT);
@@ -109,13 +129,82 @@ final class PipelineFailures {
         }
     }
 
-    boolean isRefused(PendingCommand command) {
-        for (int slot : command.slots) {
-            if (areAllSlotsRefused || (refusedSlots != null && refusedSlots.get(slot)) || isGroupRefused(slot)) {
-                return true;
+    /** Reports a temporary error of {@code write}, before {@link #refuseSlots}. */
+    void recordFailedWrite(PendingCommand write) {
+        hasFailedWrite = true;
+        int slot = write.slots[0];
+        SlotWrites writes = findFailedWrites(slot);
+        if (writes == null) {
+            writes = failedWrites.resetWrites(connectionId, slot);
+            writes.priorRefusalCount = generalRefusalCount;
+            writes.holdEndNanos = router.getEnvironment().getNanoTime();
+        }
+        writes.addWrite(write.computeWriteHash(), write.isFailureCause);
+        writes.errorOffset = Long.MAX_VALUE;
+    }
+
+    void recordWrittenError(PendingCommand write) {
+        SlotWrites writes = failedWrites.findWrites(connectionId, write.slots[0]);
+        if (writes != null) {
+            writes.errorOffset = channel.getReceivedBytes();
+            if (write.isFailureCause && hasPipelined) {
+                writes.holdEndNanos = router.getEnvironment().getNanoTime() + SLOT_HOLD_NANOS;
             }
         }
-        return areUnsafeWritesRefused && command.isUnsafeToResend;
+    }
+
+    /** Returns whether the pipeline's next command may run. A retry can end refusals. */
+    boolean admitCommand(PendingCommand command) {
+        SlotWrites writes = hasFailedWrite && command.isWrite ? findFailedWrites(command.slots[0]) : null;
+        if (writes != null && !admitRetry(command, writes)) {
+            return false;
+        }
+        for (int slot : command.slots) {
+            if (areAllSlotsRefused || (writes == null && isSlotRefused(slot)) || isGroupRefused(slot)) {
+                return false;
+            }
+        }
+        return !(areUnsafeWritesRefused && command.isUnsafeToResend);
+    }
+
+    /** Returns the failed writes that the next write on {@code slot} must not overtake. */
+    private @Nullable SlotWrites findFailedWrites(int slot) {
+        SlotWrites writes = failedWrites.findWrites(connectionId, slot);
+        boolean isCurrent = writes != null
+                && (isSlotRefused(slot)
+                        || writes.errorOffset == Long.MAX_VALUE
+                        || router.getEnvironment().getNanoTime() - writes.holdEndNanos < 0);
+        return isCurrent ? writes : null;
+    }
+
+    /** Returns whether {@code command} reacts to the error of one of {@code writes}. After a gap in the input, an equal key suffices. */
+    private boolean admitRetry(PendingCommand command, SlotWrites writes) {
+        int slot = command.slots[0];
+        WriteHash writeHash = command.computeWriteHash();
+        if (!writes.containsKeyOf(writeHash)) {
+            return false;
+        }
+        if (isSlotRefused(slot)) {
+            // A long pipeline may contain a plain write twice, so it counts as a retry only in the order of the
+            // failures.
+            if (command.inputOffset <= writes.errorOffset
+                    || !writes.containsWrite(writeHash)
+                    || (command.isPlainWrite() && !writes.removeOldestWrite(writeHash))) {
+                return false;
+            } else if (command.isPlainWrite() && !writes.isEmpty()) {
+                return true;
+            } else if (!command.isPlainWrite() && writes.priorRefusalCount == generalRefusalCount) {
+                areAllSlotsRefused = false;
+                areUnsafeWritesRefused = false;
+            }
+            getRefusedSlots().clear(slot);
+        }
+        failedWrites.removeWrites(connectionId, slot);
+        return true;
+    }
+
+    private boolean isSlotRefused(int slot) {
+        return refusedSlots != null && refusedSlots.get(slot);
     }
 
     /**
@@ -129,6 +218,7 @@ final class PipelineFailures {
         boolean mayHaveUnknownWrites = first.isWrite ? channel.hasUnparsedInput() : channel.isInputPaused();
         if (!mayHaveUnknownWrites && laterCommands.stream().noneMatch(PipelineFailures::mayBeAppliedUnsafeWrite)) {
             areUnsafeWritesRefused = true;
+            generalRefusalCount++;
             return reply;
         }
         String reason =

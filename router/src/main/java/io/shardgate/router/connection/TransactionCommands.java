@@ -199,6 +199,7 @@ final class TransactionCommands {
                 .toArray();
         boolean isWrite = queued.commands.stream().anyMatch(DataCommand::isWrite);
         PendingCommand exec = new PendingCommand(slots, isWrite, isResp3);
+        exec.commands = queued.commands;
         exec.watchStartNanos = queued.watchStartNanos;
         pipeline.addCommand(exec, queued.byteCount, pending -> sendExec(pending, queued));
     }

@@ -36,6 +36,7 @@ final class FlowControl {
     private final ClientConnection connection;
     private final RequestReader input;
     private final ReplyBuffer output;
+    private final ReplyDelay replyDelay;
     private final MemoryBudget budget;
     private final long writeTimeoutNanos;
     private final ConnectionTimer outputTimer;
@@ -58,7 +59,9 @@ final class FlowControl {
             ClientConnection connection,
             RequestReader input,
             ReplyBuffer output,
+            ReplyDelay replyDelay,
             Runnable serviceRequest) {
+        this.replyDelay = replyDelay;
         this.channel = channel;
         this.connection = connection;
         this.input = input;
@@ -76,6 +79,9 @@ final class FlowControl {
         long queuedBytes = input.getQueuedBytes();
         if (queuedBytes < MAX_INPUT_BYTES) {
             return queuedBytes == 0 || budget.admitsInput();
+        }
+        if (queuedBytes < MAX_INPUT_BYTES_WHILE_SENDING && replyDelay.isActive() && budget.admitsOptionalReadAhead()) {
+            return true;
         }
         boolean isBlocked = blockedCheckCount > 0 && !connection.isMultiplexed();
         long maxBytes = isBlocked

@@ -50,6 +50,11 @@ final class MemoryBudget {
         return inputBytes.get() < getMaxReadAheadBytes();
     }
 
+    /** Returns whether a connection that could also wait may read ahead. That leaves most of the memory to those that cannot. */
+    boolean admitsOptionalReadAhead() {
+        return inputBytes.get() < getMaxReadAheadBytes() / 4;
+    }
+
     /**
      * Returns the permit with which one connection reads beyond the read-ahead limit to find its client's close. Connections
      * that shared the rest of the memory could all stop short of their closes.

@@ -57,6 +57,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private final ClientConnection connection;
     private final RequestReader input;
     private final ReplyBuffer output;
+    private final ReplyDelay replyDelay;
     private final FlowControl flowControl;
     private final ConnectionTimer closeTimer;
     private final ConnectionTimer authenticationTimer;
@@ -89,7 +90,9 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         output = new ReplyBuffer(channel);
         connection = connectionFactory.apply(loop.router(), this);
         input = new RequestReader(environment, server.getBudget(), connection, output, this::deferService);
-        flowControl = new FlowControl(server, environment, channel, connection, input, output, this::deferService);
+        replyDelay = new ReplyDelay(environment, connection, input, output, this::deferService);
+        flowControl = new FlowControl(
+                server, environment, channel, connection, input, output, replyDelay, this::deferService);
         authenticationTimer = new ConnectionTimer(environment, this::deferService);
         closeTimer = new ConnectionTimer(environment, this::deferService);
         var _ = channel.closeFuture().addListener(closeListener);
@@ -112,6 +115,9 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (phase.isBefore(Phase.INPUT_ENDED)) {
+            if (connection.isIdle()) {
+                replyDelay.recordPipelineStart();
+            }
             input.appendInput((ByteBuf) message);
             environment.runGuarded(readTask);
             deferService();
@@ -424,7 +430,9 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     /** Ensures a later service of the connection if output remains, or if the flush has released enough of it. */
     private void flushOutput() {
-        output.flushOutput();
+        if (phase != Phase.OPEN || !replyDelay.deferFlush()) {
+            output.flushOutput();
+        }
         if (phase == Phase.FLUSHING && !output.hasBacklog()) {
             shutDownOutput();
         } else if (output.canCopyBacklog()

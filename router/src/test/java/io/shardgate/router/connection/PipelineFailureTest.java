@@ -177,6 +177,28 @@ class PipelineFailureTest {
         assertThat(fixture.takeRequests()).isEmpty();
     }
 
+    @Test
+    void doesNotUnlockWhileTheRefusalWaitsForTheSocket() {
+        client.sendCommands("SET {b}:save 1");
+        client.hasUnsentOutput = true;
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+        assertThat(client.sendCommands("DEL {b}:lock")).matches("(-TRYAGAIN .*\r\n){2}");
+    }
+
+    /** A refused unlock does not prolong the refusals. */
+    @Test
+    void refusesADelayedUnlockForOneSecondOnAConnectionThatPipelines() {
+        client.sendCommands("SET {b}:save 1", "SET {b}:log 1");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+        fixture.environment.advanceMillis(900);
+        assertThat(client.sendCommands("DEL {b}:lock")).matches("(-TRYAGAIN .*\r\n){3}");
+        client.sendCommands("GET {b}:save");
+        fixture.sendReply(fixture.takeOnlyRequest(), "_\r\n", 1);
+        fixture.environment.advanceMillis(100);
+        client.sendCommands("SET {b}:save 2");
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET {b}:save 2");
+    }
+
     /** RESP does not mark the end of a pipeline, so this input equals an unlock that the client sends after the error. */
     @Test
     @ExpectedFailure("the requests after the refusal")

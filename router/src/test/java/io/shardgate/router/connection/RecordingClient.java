@@ -13,6 +13,8 @@ final class RecordingClient implements ClientChannel {
     boolean isWritable = true;
     boolean isClosed;
     boolean isInputPaused;
+    boolean hasIncompleteRequest;
+    boolean hasUnsentOutput;
     private long receivedCount;
     int freeReplyBytes = Integer.MAX_VALUE;
     private final ArrayDeque<String> queuedCommands = new ArrayDeque<>();
@@ -47,7 +49,12 @@ final class RecordingClient implements ClientChannel {
 
     @Override
     public boolean hasUnparsedInput() {
-        return !queuedCommands.isEmpty();
+        return !queuedCommands.isEmpty() || hasIncompleteRequest;
+    }
+
+    @Override
+    public boolean hasUnsentOutput() {
+        return hasUnsentOutput;
     }
 
     @Override

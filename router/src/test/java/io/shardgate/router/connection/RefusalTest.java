@@ -9,6 +9,7 @@ import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
 import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.testing.FakeEnvironment;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,9 +63,34 @@ class RefusalTest {
                 .isEmpty();
     }
 
-    /** While input is unparsed, the router cannot tell a retry from the rest of the failed pipeline. */
     @Test
-    @ExpectedFailure("the sends of the retry")
+    void runsPlainRetriesOnlyInTheirOrderWhileInputIsUnparsed() {
+        client.sendCommands("SET {b}:save 1", "DEL {b}:lock");
+        client.queueCommands("PING");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
+        sendAheadOfUnparsedInput("DEL {b}:lock");
+        assertThat(fixture.takeRequests()).isEmpty();
+        for (String command : List.of("SET {b}:save 1", "DEL {b}:lock", "GET {b}:save")) {
+            sendAheadOfUnparsedInput(command);
+            fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1);
+        }
+    }
+
+    @Test
+    void refusesARepeatedWriteThatWasReceivedBeforeTheError() {
+        client.sendCommands("SESSION NEW REQID order-1 SET b 1");
+        client.queueCommands("SESSION NEW REQID order-1 SET b 1");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
+        client.parseQueuedCommands();
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    private void sendAheadOfUnparsedInput(String command) {
+        client.hasIncompleteRequest = true;
+        client.sendCommands(command);
+    }
+
+    @Test
     void runsARetryOnAConnectionThatAlwaysHasUnparsedInput() {
         client.sendCommands("SESSION NEW REQID order-1 SET b 1");
         client.queueCommands("PING");

@@ -1,0 +1,90 @@
+package io.shardgate.router;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recently failed writes of a router's ordered connections, by which a connection recognizes a retry. All connections share
+ * one table, so that an outage needs a bounded amount of memory.
+ */
+public final class FailedWrites {
+    private static final int MAX_SLOT_COUNT = 32_768;
+    private static final int MAX_WRITES_PER_SLOT = 16;
+
+    /** Equal for a write and its retry. {@code contentHash} covers the request ID, or the arguments of a plain write. */
+    public record WriteHash(int keyHash, int contentHash) {}
+
+    /** The writes of one connection and slot that have failed and were not repeated, in their order. */
+    public static final class SlotWrites {
+        private final List<WriteHash> writeHashes = new ArrayList<>(1);
+        private boolean isTruncated;
+
+        /** The end of the input that was received before the last error was written. */
+        public long errorOffset;
+
+        /** Until this time, a write of another key counts as the delayed rest of the pipeline. */
+        public long holdEndNanos;
+
+        /** The number of refusals of all slots, or of all unsafe writes, before the first failure. */
+        public int priorRefusalCount;
+
+        /** A write that {@code wasStarted} precedes those that are still refused. */
+        public void addWrite(WriteHash writeHash, boolean wasStarted) {
+            if (containsWrite(writeHash)) {
+                return;
+            }
+            if (writeHashes.size() == MAX_WRITES_PER_SLOT) {
+                isTruncated = true;
+                writeHashes.removeLast();
+            }
+            writeHashes.add(wasStarted ? 0 : writeHashes.size(), writeHash);
+        }
+
+        public boolean containsWrite(WriteHash writeHash) {
+            return writeHashes.contains(writeHash);
+        }
+
+        public boolean containsKeyOf(WriteHash writeHash) {
+            return writeHashes.stream().anyMatch(failed -> failed.keyHash() == writeHash.keyHash());
+        }
+
+        /** Removes the oldest write and returns true, if it has {@code writeHash}. */
+        public boolean removeOldestWrite(WriteHash writeHash) {
+            return writeHashes.indexOf(writeHash) == 0 && writeHashes.remove(writeHash);
+        }
+
+        public boolean isEmpty() {
+            return writeHashes.isEmpty() && !isTruncated;
+        }
+    }
+
+    private record Key(long connectionId, int slot) {}
+
+    private final SequencedMap<Key, SlotWrites> writesBySlot = new LinkedHashMap<>();
+    private long lastConnectionId;
+
+    public long generateConnectionId() {
+        return ++lastConnectionId;
+    }
+
+    public @Nullable SlotWrites findWrites(long connectionId, int slot) {
+        return writesBySlot.get(new Key(connectionId, slot));
+    }
+
+    /** Returns a new, empty entry for {@code slot}. */
+    public SlotWrites resetWrites(long connectionId, int slot) {
+        SlotWrites writes = new SlotWrites();
+        writesBySlot.putLast(new Key(connectionId, slot), writes);
+        if (writesBySlot.size() > MAX_SLOT_COUNT) {
+            writesBySlot.pollFirstEntry();
+        }
+        return writes;
+    }
+
+    public void removeWrites(long connectionId, int slot) {
+        writesBySlot.remove(new Key(connectionId, slot));
+    }
+}
