@@ -10,7 +10,6 @@ import io.shardgate.client.ShardgateClient;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.CommandTable;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -58,7 +57,6 @@ class JavaClientOverloadTest {
     }
 
     @Test
-    @ExpectedFailure("upload")
     void uploadOnASlowLinkIsNotTakenForSilence() throws IOException {
         int routerPort = ClusterFixture.getSharedCluster().getRouterPort(0);
         try (ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {

@@ -15,20 +15,24 @@ public final class PipelineWindow {
     private static final long SHORT_PIPELINE_BYTES = 64 << 10;
 
     private int commandCount;
+
+    /** The unanswered requests of those commands, one for each shard that a command names. */
+    private int partCount;
+
     private long byteCount;
 
     /** {@code deltaBytes} covers the requests and their expected replies. */
-    public void addCommands(int deltaCount, long deltaBytes) {
+    public void addCommands(int deltaCount, int deltaPartCount, long deltaBytes) {
         commandCount += deltaCount;
+        partCount += deltaPartCount;
         byteCount += deltaBytes;
     }
 
-    /** Returns whether a connection with that many unfinished commands and bytes may add a command. */
-    public boolean hasCapacity(int connectionCommandCount, long connectionBytes) {
-        boolean isShort =
-                connectionCommandCount < SHORT_PIPELINE_COMMAND_COUNT && connectionBytes < SHORT_PIPELINE_BYTES;
+    /** Returns whether a connection with that many unanswered parts and bytes may add a command. */
+    public boolean hasCapacity(int connectionPartCount, long connectionBytes) {
+        boolean isShort = connectionPartCount < SHORT_PIPELINE_COMMAND_COUNT && connectionBytes < SHORT_PIPELINE_BYTES;
+        int usedCount = isShort ? commandCount : partCount;
         int divisor = isShort ? 1 : DEEP_PIPELINE_DIVISOR;
-        return connectionCommandCount == 0
-                || (commandCount * divisor < MAX_COMMAND_COUNT && byteCount * divisor < MAX_BYTES);
+        return connectionPartCount == 0 || (usedCount * divisor < MAX_COMMAND_COUNT && byteCount * divisor < MAX_BYTES);
     }
 }

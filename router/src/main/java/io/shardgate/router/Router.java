@@ -12,6 +12,9 @@ import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
+import io.shardgate.core.message.TimingMessage.Ping;
+import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StallDetector;
@@ -25,6 +28,7 @@ import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.dispatch.CallDispatcher;
 import io.shardgate.router.dispatch.CallMonitor;
 import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.FloorAnnouncer;
 import io.shardgate.router.dispatch.ReachabilityReporter;
 import io.shardgate.router.dispatch.ResponseHandler;
 import io.shardgate.router.dispatch.RouterSettings;
@@ -36,6 +40,7 @@ import io.shardgate.router.routing.MapSubscription;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.TrafficReporter;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +56,7 @@ public final class Router implements StateMachine {
     private static final long ROUTE_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
     private static final long PRECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(5_000);
 
+    private static final long MAP_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
     private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     private final Environment environment;
@@ -64,11 +70,13 @@ public final class Router implements StateMachine {
     private final ResponseHandler responses;
     private final CallMonitor monitor;
     private final PoolRefresher poolRefresher;
+    private final FloorAnnouncer floorAnnouncer;
     private final TrafficReporter trafficReporter;
     private final StallDetector stallDetector;
     private final PipelineWindow pipelineWindow = new PipelineWindow();
     private final FailedWrites failedWrites = new FailedWrites();
     private final SequenceFloors sequenceFloors;
+    private OptionalLong mapDeadlineNanos = OptionalLong.empty();
     private boolean isIgnoringMapUpdates;
     private boolean hasLoggedForeignCluster;
 
@@ -92,6 +100,7 @@ public final class Router implements StateMachine {
         responses = new ResponseHandler(routes, dispatcher);
         monitor = new CallMonitor(environment, routes, dispatcher);
         poolRefresher = new PoolRefresher(environment, routes, dispatcher, monitor);
+        floorAnnouncer = new FloorAnnouncer(environment);
         trafficReporter = new TrafficReporter(environment, routes, subscription);
     }
 
@@ -137,7 +146,11 @@ public final class Router implements StateMachine {
 
     /** Returns the last known owner of {@code clusterSlot}. Valid once {@link #isReady}. */
     public int getGroupId(int clusterSlot) {
-        return routes.getShard(getPools().getShardId(clusterSlot)).groupId;
+        return getShardGroupId(getPools().getShardId(clusterSlot));
+    }
+
+    public int getShardGroupId(int shardId) {
+        return routes.getShard(shardId).groupId;
     }
 
     public Environment getEnvironment() {
@@ -190,6 +203,35 @@ public final class Router implements StateMachine {
         monitor.scheduleTimeoutCheck();
     }
 
+    /** See {@link FloorAnnouncer#announceFloor}. */
+    public void announceFloor(int shardId, long sequence, Runnable callback) {
+        Group group = routes.findGroup(getShardGroupId(shardId));
+        if (group == null) {
+            callback.run();
+        } else {
+            floorAnnouncer.announceFloor(group, new ReadFloor(getClusterId(), shardId, sequence), callback);
+        }
+    }
+
+    /** Returns whether commands wait for the first shard map. After one request timeout, a client had better use another router. */
+    public boolean isExpectingShardMap() {
+        return !isReady() && (mapDeadlineNanos.isEmpty() || !isDeadlineNear(mapDeadlineNanos.getAsLong()));
+    }
+
+    /** Runs {@code callback} in a later event, once {@link #isExpectingShardMap} is false. */
+    public void awaitShardMap(Runnable callback) {
+        if (mapDeadlineNanos.isEmpty()) {
+            mapDeadlineNanos = OptionalLong.of(computeDeadlineNanos());
+        }
+        environment.scheduleTask(MAP_POLL_INTERVAL_NANOS, () -> {
+            if (isExpectingShardMap()) {
+                awaitShardMap(callback);
+            } else {
+                callback.run();
+            }
+        });
+    }
+
     public void countRefusalWithoutMap() {
         dispatcher.countError(CallResult.Status.TRYAGAIN);
     }
@@ -240,6 +282,11 @@ public final class Router implements StateMachine {
                 responses.handleRefusal(node, refusal, nowNanos);
                 followHints(node, refusal.hints(), nowNanos);
             }
+            case Ping ping -> {
+                responses.handlePing(node, ping, nowNanos);
+                return;
+            }
+            case PingReply reply -> floorAnnouncer.handleReply(node, reply);
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
                 learnRoutes(null, reply.route(), false);

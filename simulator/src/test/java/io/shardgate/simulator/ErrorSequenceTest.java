@@ -12,7 +12,6 @@ import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +29,8 @@ class ErrorSequenceTest {
         scenario.runForMillis(100);
         scenario.network.holdMessages(hasType(Append.class).and(hasReceiver(scenario.getAsyncFollower(0))));
         scenario.runCommand("TXN", "2", "DEL", "k", "4", "HSET", "k", "field", "1");
+        assertThat(scenario.awaitFirst(scenario.probeRead(scenario.getAsyncFollower(0), getSequence(token))))
+                .isInstanceOf(DataReply.class);
     }
 
     @Test
@@ -65,9 +66,7 @@ class ErrorSequenceTest {
                 .doesNotContain("token=");
     }
 
-    /** Neither the other router nor the lagging follower has seen the error. */
     @Test
-    @ExpectedFailure("the type after the error")
     void sessionThatDiscardsTheRaisedTokenReadsNoOlderValueOnAnotherRouter() {
         assertThat(scenario.runCommand("SESSION", token, "REQID", "b", "INCR", "k")
                         .getText())
@@ -83,6 +82,14 @@ class ErrorSequenceTest {
         }
     }
 
+    @Test
+    void sessionGetsItsErrorWhileAFollowerIsPaused() {
+        scenario.getAsyncFollower(0).setPaused(true);
+        assertThat(scenario.runCommand("SESSION", token, "REQID", "b", "INCR", "k")
+                        .getText())
+                .startsWith("WRONGTYPE");
+    }
+
     private Reply runCall(String sequence, String requestId, String commandName) {
         RouterConnection connection = new RouterConnection(scenario.router);
         scenario.<Reply>awaitResult(callback -> connection.sendCommand(List.of("MULTIPLEX"), callback));
@@ -93,8 +100,6 @@ class ErrorSequenceTest {
     private void assertExcludesLaggingFollower(long raisedSequence) {
         assertThat(raisedSequence).isGreaterThan(getSequence(token));
         StorageHost follower = scenario.getAsyncFollower(0);
-        assertThat(scenario.awaitFirst(scenario.probeRead(follower, getSequence(token))))
-                .isInstanceOf(DataReply.class);
         assertThat(scenario.awaitFirst(scenario.probeRead(follower, raisedSequence)))
                 .isInstanceOf(DataRefusal.class);
     }

@@ -179,7 +179,8 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                     follower.handleStoreReply(reply);
                 }
             }
-            case Ping ping -> sender.sendMessage(new PingReply(ping.pingId()));
+            case Ping ping -> requests.handlePing(sender, ping);
+            case PingReply reply when reply.routerTimeMillis() != 0 -> requests.handleRouterTime(sender, reply);
             case PingReply reply -> timings.handlePingReply(sender, reply);
             case RepairMessage repair -> repairs.handleMessage(sender, repair);
             case RecoveryMessage request -> recovery.handleMessage(sender, request);
@@ -187,8 +188,12 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case ExportRequest request -> exports.handleRequest(sender, request);
             case CopyRequest request -> imports.handleRequest(sender, request);
             case MoveMessage move when moves != null -> moves.handleMessage(sender, move);
+            case RouteRequest _ -> {
+                requests.handleRouteRequest(sender);
+                sendRoute(sender);
+            }
             // A member that is not the primary names the one that is, which may have joined after the move began.
-            case RouteRequest _, MoveOffer _, ImportStatus _, HandoffNotice _ -> sendRoute(sender);
+            case MoveOffer _, ImportStatus _, HandoffNotice _ -> sendRoute(sender);
             case RouteReply reply
             when moves != null && reply.clusterId() == data.member().getClusterId() -> moves.updateRoute(reply.route());
             case InjectLag lag -> injectLag(sender, lag);

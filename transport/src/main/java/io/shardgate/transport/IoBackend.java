@@ -1,5 +1,6 @@
 package io.shardgate.transport;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -8,6 +9,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -60,6 +62,18 @@ public enum IoBackend {
             case EPOLL -> EpollSocketChannel.class;
             case NIO -> NioSocketChannel.class;
         };
+    }
+
+    /**
+     * Returns whether the kernel has transmitted new data of {@code channel} in the last {@code intervalMillis}. A full socket
+     * becomes writable only after megabytes of that. Always false with NIO.
+     */
+    public static boolean hasRecentlyTransmitted(Channel channel, long intervalMillis) {
+        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            EpollTcpInfo info = socket.tcpInfo();
+            return info.lastDataSent() <= intervalMillis && info.retransmits() == 0;
+        }
+        return false;
     }
 
     /** Sets the socket options of a connection between processes. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** A pipeline that takes a long time must still get a reply for each command. */
 class SlowPipelineTest {
     @Test
-    @ExpectedFailure("replies after SIGTERM")
     void terminatedRouterAnswersTheCommandsThatItHasReceived() throws Exception {
         try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 1);
                 Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getRouterPort(0))) {
@@ -36,7 +34,6 @@ class SlowPipelineTest {
     }
 
     @Test
-    @ExpectedFailure("reply lines of the slow reader")
     void clientThatReadsSlowlyIsNotClosed() throws Exception {
         try (Socket socket = new Socket(
                 InetAddress.getLoopbackAddress(),

@@ -3,15 +3,35 @@ package io.shardgate.core.message;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.SurveyMessage.MemberLatency;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Messages by which the coordinator compares the speed of a group's members. An idle group sends none. */
 public sealed interface TimingMessage extends Message {
-    /** From one member to another, which answers with a {@link PingReply}. */
-    @Tag(330)
-    record Ping(@Tag(1) long pingId) implements TimingMessage {}
+    /** A sequence that later token reads of the shard must see. */
+    record ReadFloor(
+            @Tag(1) long clusterId,
+            @Tag(2) int shardId,
+            @Tag(3) long sequence) {}
 
+    /**
+     * Between two members, or a member and a router. The receiver answers with a {@link PingReply}.
+     *
+     * @param floor set only by a router
+     */
+    @Tag(330)
+    record Ping(@Tag(1) long pingId, @Tag(2) @Nullable ReadFloor floor) implements TimingMessage {
+        public Ping(long pingId) {
+            this(pingId, null);
+        }
+    }
+
+    /** {@code routerTimeMillis} is the clock that a router puts in its writes, or 0 from a member. */
     @Tag(331)
-    record PingReply(@Tag(1) long pingId) implements TimingMessage {}
+    record PingReply(@Tag(1) long pingId, @Tag(2) long routerTimeMillis) implements TimingMessage {
+        public PingReply(long pingId) {
+            this(pingId, 0);
+        }
+    }
 
     /**
      * From a member to the coordinator, every 100 ms. Each duration is the longest since the last report, including an

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public final class ClientConnection {
     private @Nullable MultiplexedCalls multiplexedCalls;
     private @Nullable RefusedCommands refusedCommands;
 
-    /** Present while a command waits for a refresh of the pools. It holds the commands that arrived after that one. */
+    /** Present while a command waits for the first shard map, or for a refresh of the pools. It holds the commands that arrived after that one. */
     private @Nullable List<Runnable> deferredCommands;
 
     private boolean isInputEnded;
@@ -143,6 +144,9 @@ public final class ClientConnection {
         if (!channel.hasUnparsedInput() && deferredCommands == null) {
             pipeline.handleNewInput(isIdle());
         }
+        if (multiplexedCalls != null) {
+            multiplexedCalls.handleInputArrival();
+        }
     }
 
     /** Reports that the client has closed its side. Commands that it sent before may still follow. */
@@ -154,6 +158,14 @@ public final class ClientConnection {
     public void refuseFurtherCommands(String errorText) {
         transaction.clearTransaction();
         refusedCommands = new RefusedCommands(errorText);
+    }
+
+    /** Answers the commands that have not started with {@code TRYAGAIN}, because the process is about to exit. */
+    public void refuseUnstartedCommands() {
+        if (multiplexedCalls == null && refusedCommands == null) {
+            refuseFurtherCommands("TRYAGAIN not executed, because the router is stopping");
+        }
+        pipeline.refuseWaitingCommands();
     }
 
     public boolean isRefusingCommands() {
@@ -195,13 +207,15 @@ public final class ClientConnection {
         }
     }
 
-    private void executeAfterPoolRefresh(byte[][] arguments, CommandParser parser) {
+    /** Holds a command, and those behind it, until {@code operation} has passed its outcome to the callback. */
+    private void deferCommand(
+            byte[][] arguments, CommandParser parser, Consumer<Consumer<PoolRefresher.Outcome>> operation) {
         List<Runnable> laterCommands = new ArrayList<>();
         deferredCommands = laterCommands;
         long requestBytes = Arguments.estimateHeapBytes(arguments);
         memory.addBytes(requestBytes);
         long startNanos = router.getEnvironment().getNanoTime();
-        router.getPoolRefresher().refreshPools(router.computeDeadlineNanos(), outcome -> {
+        operation.accept(outcome -> {
             pipeline.getStallGuard().recordWait(router.getEnvironment().getNanoTime() - startNanos);
             deferredCommands = null;
             memory.addBytes(-requestBytes);
@@ -217,6 +231,9 @@ public final class ClientConnection {
         } else if (deferredCommands != null) {
             deferredCommands.add(() -> executeCommand(arguments, parser, refreshOutcome));
             return;
+        } else if (refreshOutcome == PoolRefresher.Outcome.NOT_REFRESHED && shouldAwaitShardMap(arguments)) {
+            deferCommand(arguments, parser, this::awaitShardMap);
+            return;
         }
         try {
             dispatchCommand(arguments, parser);
@@ -226,7 +243,10 @@ public final class ClientConnection {
             if (refreshOutcome == PoolRefresher.Outcome.NOT_REFRESHED
                     && !pipeline.isRefusingAllSlots()
                     && RouterCommand.findCommand(arguments[0]) != RouterCommand.EXEC) {
-                executeAfterPoolRefresh(arguments, parser);
+                deferCommand(
+                        arguments,
+                        parser,
+                        callback -> router.getPoolRefresher().refreshPools(router.computeDeadlineNanos(), callback));
             } else {
                 refuseCommand(arguments, refreshOutcome.formatError(error));
             }
@@ -235,6 +255,34 @@ public final class ClientConnection {
         } catch (InvalidTokenException error) {
             refuseCommand(arguments, "BADTOKEN " + error.getMessage());
         }
+    }
+
+    /** The client of a refused {@code MULTIPLEX} tries another router, so that command does not wait. */
+    private boolean shouldAwaitShardMap(byte[][] arguments) {
+        if (!router.isExpectingShardMap() || !state.isAuthenticated() || pipeline.isRefusingAllSlots()) {
+            return false;
+        }
+        RouterCommand command = RouterCommand.findCommand(arguments[0]);
+        return switch (command) {
+            case EXEC, TOKENMERGE -> true;
+            case SESSION, WATCH -> !transaction.isQueuing();
+            case null -> !transaction.isQueuing() && isDataCommand(arguments);
+            default -> false;
+        };
+    }
+
+    private static boolean isDataCommand(byte[][] arguments) {
+        try {
+            var _ = CommandParser.INLINE.parseCommand(arguments, 0);
+            return true;
+        } catch (CommandException _) {
+            return false;
+        }
+    }
+
+    private void awaitShardMap(Consumer<PoolRefresher.Outcome> callback) {
+        router.awaitShardMap(() -> callback.accept(
+                router.isReady() ? PoolRefresher.Outcome.NOT_REFRESHED : PoolRefresher.Outcome.UNCONFIRMED));
     }
 
     private void refuseCommand(byte[][] arguments, String errorText) {

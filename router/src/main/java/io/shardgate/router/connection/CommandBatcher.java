@@ -103,21 +103,34 @@ final class CommandBatcher {
             List<byte[]> replies = result.isError()
                     ? Collections.nCopies(batch.size(), result.reply())
                     : RespValues.splitArray(result.reply());
-            for (int i = 0; i < batch.size(); i++) {
-                PendingCommand pending = batch.get(i);
-                byte[] reply = replies.get(i);
-                memory.recordReplySize(reply.length);
-                SessionOptions session = pending.session;
-                byte[] prefix = session == null || reply[0] == '-'
-                        ? null
-                        : SessionReplies.encodeTokenPrefix(
-                                session.token(), List.of(new ShardCommand(shardId, exec)), new CallResult[] {result});
-                pipeline.completeCommand(
-                        pending,
-                        prefix,
-                        reply[0] == '-' ? SessionReplies.appendToken(session, shardId, result, reply) : reply);
+            if (first.session != null
+                    && replies.stream()
+                            .anyMatch(
+                                    reply -> SessionReplies.revealsNewerState(first.session, shardId, result, reply))) {
+                router.announceFloor(
+                        shardId, result.sequence(), () -> completeBatch(batch, shardId, exec, result, replies));
+            } else {
+                completeBatch(batch, shardId, exec, result, replies);
             }
         });
+    }
+
+    private void completeBatch(
+            List<PendingCommand> batch, int shardId, DataCommand exec, CallResult result, List<byte[]> replies) {
+        for (int i = 0; i < batch.size(); i++) {
+            PendingCommand pending = batch.get(i);
+            byte[] reply = replies.get(i);
+            memory.recordReplySize(reply.length);
+            SessionOptions session = pending.session;
+            byte[] prefix = session == null || reply[0] == '-'
+                    ? null
+                    : SessionReplies.encodeTokenPrefix(
+                            session.token(), List.of(new ShardCommand(shardId, exec)), new CallResult[] {result});
+            pipeline.completeCommand(
+                    pending,
+                    prefix,
+                    reply[0] == '-' ? SessionReplies.appendToken(session, shardId, result, reply) : reply);
+        }
     }
 
     private List<PendingCommand> collectBatch(PendingCommand first) {

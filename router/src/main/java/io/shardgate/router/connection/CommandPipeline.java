@@ -53,7 +53,7 @@ final class CommandPipeline {
     private @Nullable PendingCommand unwrittenRefusal;
 
     private int waitingCount;
-    private int unfinishedCount;
+    private int unfinishedPartCount;
     private long unfinishedBytes;
 
     /** The number of commands since the connection was last idle. */
@@ -111,7 +111,7 @@ final class CommandPipeline {
                 && waitingCount < MAX_WAITING_COUNT
                 && pendingCommands.size() < MAX_PENDING_COUNT
                 && congestionWindow.hasCapacity()
-                && router.getPipelineWindow().hasCapacity(unfinishedCount, unfinishedBytes)
+                && router.getPipelineWindow().hasCapacity(unfinishedPartCount, unfinishedBytes)
                 && memory.hasCapacity(pendingCommands.size());
     }
 
@@ -222,6 +222,22 @@ final class CommandPipeline {
         advancePipeline();
     }
 
+    /** Reports that one shard has answered {@code command}, which still waits for others. */
+    void releasePart(PendingCommand command) {
+        if (command.partCount > 1) {
+            countUnfinished(command, -1);
+            command.windowBytes -= command.windowBytes / command.partCount--;
+            countUnfinished(command, 1);
+        }
+    }
+
+    /** Makes the commands that have not started end in {@code TRYAGAIN}. */
+    void refuseWaitingCommands() {
+        for (PendingCommand command : pendingCommands) {
+            command.hasFailed |= command.predecessorCount > 0 && !command.isBatched;
+        }
+    }
+
     /** Refuses further commands for the group of {@code slot} if its {@code reply} shows that it let {@code command} time out. */
     void recordGroupReply(PendingCommand command, int slot, byte[] reply) {
         if (PipelineFailures.isRetryableError(reply) && router.isDeadlineNear(command.deadlineNanos)) {
@@ -276,10 +292,10 @@ final class CommandPipeline {
 
     private void countUnfinished(PendingCommand command, int delta) {
         long deltaBytes = delta * command.windowBytes;
-        unfinishedCount += delta;
+        unfinishedPartCount += delta * command.partCount;
         unfinishedBytes += deltaBytes;
         congestionWindow.addRequests(delta, command.bufferedBytes);
-        router.getPipelineWindow().addCommands(delta * command.partCount, deltaBytes);
+        router.getPipelineWindow().addCommands(delta, delta * command.partCount, deltaBytes);
     }
 
     private void storeReply(PendingCommand command, byte @Nullable [] replyPrefix, byte[] reply) {

@@ -127,7 +127,12 @@ final class DataCommands {
                 } else if (pending.slots.length > 1) {
                     pipeline.recordGroupReply(pending, slots[0], result.reply());
                 }
-                collector.addResult(partIndex, result);
+                if (SessionReplies.revealsNewerState(session, part.shardId(), result, result.reply())) {
+                    router.announceFloor(
+                            part.shardId(), result.sequence(), () -> collector.addResult(partIndex, result));
+                } else {
+                    collector.addResult(partIndex, result);
+                }
             });
         }
     }
@@ -222,6 +227,7 @@ final class DataCommands {
                 memory.addBytes(result.reply().length);
             }
             if (--remainingCount > 0) {
+                pipeline.releasePart(pending);
                 return;
             }
             memory.addBytes(-replyBytes);

@@ -19,9 +19,12 @@ import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -37,6 +40,12 @@ final class MultiplexedCalls {
     private static final int MAX_PENDING_COUNT_AFTER_CLOSE = 64;
     private static final int MAX_WAITING_COUNT = MAX_QUEUE_LENGTH;
     private static final long MAX_BUFFERED_BYTES = 2 * CONNECTION_WINDOW_BYTES;
+    /** While other groups hold the window, each group may still reserve this much for its bulk reads. */
+    private static final long GROUP_RESERVE_BYTES = CONNECTION_WINDOW_BYTES / 4;
+
+    private static final long UPLOAD_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long PAUSED_INPUT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final CallResult OVERLOADED =
             CallResult.createError(CallResult.Status.TRYAGAIN, "the connection has too many unanswered calls");
 
@@ -53,12 +62,19 @@ final class MultiplexedCalls {
     private final ClientState client;
     private final StallGuard stallGuard;
     private final ReplySizeEstimator replySizes;
-    private final ArrayDeque<PendingCall> waitingReads = new ArrayDeque<>(0);
+    private final Map<Integer, GroupShare<PendingCall>> sharesByGroupId = new TreeMap<>();
+    private final CoalescedTask pausedInputTask;
     private final CoalescedTask timedResumeTask;
     private int announcedPoolCount = 1;
     private boolean isFragmenting;
     private boolean hasDeadlines;
+    private boolean supportsPools;
+
+    /** When a call last began to arrive, was complete, or had its progress reported. */
+    private long uploadStartNanos;
+
     private int pendingCount;
+    private int waitingCount;
     private long smallRequestBytes;
     private long largeRequestBytes;
     private long reservedReplyBytes;
@@ -79,12 +95,31 @@ final class MultiplexedCalls {
         this.stallGuard = stallGuard;
         replySizes = router.getReplySizes();
         timedResumeTask = new CoalescedTask(router.getEnvironment(), this::resumeReads);
+        pausedInputTask = new CoalescedTask(router.getEnvironment(), progressListener);
         fragments = new ReplyFragments(channel, memory);
     }
 
     void enableOptions(MultiplexOptions options) {
         isFragmenting |= options.isFragmenting();
         hasDeadlines |= options.hasDeadlines();
+        supportsPools |= options.supportsPools();
+        uploadStartNanos = router.getEnvironment().getNanoTime();
+    }
+
+    /** Repeats the list of pools while a call arrives slowly, because its client cannot tell that from a silent router. */
+    void handleInputArrival() {
+        long nowNanos = router.getEnvironment().getNanoTime();
+        if (!channel.hasUnparsedInput()) {
+            uploadStartNanos = nowNanos;
+        } else if (supportsPools && nowNanos - uploadStartNanos >= UPLOAD_REPORT_INTERVAL_NANOS) {
+            uploadStartNanos = nowNanos;
+            pushPools();
+        }
+    }
+
+    private void pushPools() {
+        channel.writeBytes(announcePools(new RespWriter().writePushHeader(2).writeBulkString("pools"))
+                .toByteArray());
     }
 
     /** Returns the reply of {@code MULTIPLEX}. */
@@ -129,8 +164,20 @@ final class MultiplexedCalls {
             // The remaining writes must not be refused for their number, because no client would repeat them.
             return pendingCount < MAX_PENDING_COUNT_AFTER_CLOSE && largeRequestBytes < CONNECTION_WINDOW_BYTES;
         }
-        return largeRequestBytes < CONNECTION_WINDOW_BYTES
-                && (channel.isWritable() || channel.getUnsentBytes() < MAX_BUFFERED_BYTES);
+        return hasRequestMemory() && (channel.isWritable() || channel.getUnsentBytes() < MAX_BUFFERED_BYTES);
+    }
+
+    /** The large requests of stalled groups have a second window, so that the calls of other groups are still read. */
+    private boolean hasRequestMemory() {
+        if (largeRequestBytes < CONNECTION_WINDOW_BYTES) {
+            return true;
+        }
+        pausedInputTask.scheduleRun(PAUSED_INPUT_CHECK_NANOS);
+        long nowNanos = router.getEnvironment().getNanoTime();
+        long stalledBytes = sharesByGroupId.values().stream()
+                .mapToLong(share -> share.getStalledRequestBytes(nowNanos))
+                .sum();
+        return largeRequestBytes - Math.min(stalledBytes, CONNECTION_WINDOW_BYTES) < CONNECTION_WINDOW_BYTES;
     }
 
     int getCommandIndex() {
@@ -145,6 +192,7 @@ final class MultiplexedCalls {
     /** Throws only if the call ID is not an integer; every other error is the call's reply. */
     void startCall(byte[][] arguments, CommandParser parser) {
         long callId = Arguments.parseInteger(arguments[1], "ERR call-id must be a 64-bit integer");
+        uploadStartNanos = router.getEnvironment().getNanoTime();
         admitCall(
                 new Arrival(callId, arguments, parser, router.computeDeadlineNanos(), channel.getParsedBytes()),
                 PoolRefresher.Outcome.NOT_REFRESHED);
@@ -171,25 +219,36 @@ final class MultiplexedCalls {
         }
         if (router.getPools().getPoolCount() > announcedPoolCount) {
             // The client needs the call's shard ID when the reply arrives.
-            channel.writeBytes(announcePools(new RespWriter().writePushHeader(2).writeBulkString("pools"))
-                    .toByteArray());
+            pushPools();
         }
         long requestBytes = Arguments.estimateHeapBytes(arrival.arguments());
-        if (isAtCallLimit()) {
+        GroupShare<PendingCall> share =
+                sharesByGroupId.computeIfAbsent(router.getShardGroupId(request.shardId()), _ -> new GroupShare<>());
+        if (isAtCallLimit() || (requestBytes >= BULK_BYTES && isStalledAtRequestLimit(share))) {
             writeReply(callId, NO_SEQUENCE, OVERLOADED.reply());
             return;
         }
-        PendingCall call = new PendingCall(callId, request, requestBytes);
+        PendingCall call = new PendingCall(callId, request, requestBytes, share);
         countRequest(1, requestBytes);
+        if (requestBytes >= BULK_BYTES) {
+            share.addLargeRequest(requestBytes, router.getEnvironment().getNanoTime());
+        }
         int replyBytes = call.estimateReplyBytes();
-        if ((replyBytes < BULK_BYTES || waitingReads.isEmpty()) && hasReplyMemory(replyBytes)) {
+        if ((replyBytes < BULK_BYTES || share.waitingReads.isEmpty())
+                && hasReplyMemory(share, replyBytes, waitingCount == 0)) {
             call.submitRequest(replyBytes);
-        } else if (waitingReads.size() >= MAX_WAITING_COUNT) {
+        } else if (waitingCount >= MAX_WAITING_COUNT) {
             call.accept(OVERLOADED);
         } else {
-            waitingReads.add(call);
+            share.waitingReads.add(call);
+            waitingCount++;
             timedResumeTask.scheduleRun(TIME_SLICE_NANOS);
         }
+    }
+
+    private boolean isStalledAtRequestLimit(GroupShare<PendingCall> share) {
+        return largeRequestBytes >= CONNECTION_WINDOW_BYTES
+                && share.getStalledRequestBytes(router.getEnvironment().getNanoTime()) > 0;
     }
 
     private void admitAfterPoolRefresh(Arrival arrival) {
@@ -218,27 +277,49 @@ final class MultiplexedCalls {
         }
     }
 
-    /** Bulk reads may use only a part of the memory, so that the rest is free for small ones. */
-    private boolean hasReplyMemory(int replyBytes) {
-        long usedBytes = memory.getBufferedBytes() - smallRequestBytes - largeRequestBytes + reservedReplyBytes;
-        return replyBytes < BULK_BYTES
-                ? replyBytes == 0 || usedBytes < MAX_BUFFERED_BYTES
-                : usedBytes + channel.getUnsentBytes() < CONNECTION_WINDOW_BYTES;
+    /**
+     * Bulk reads may use only a part of the memory, so that the rest is free for small ones. Only the read that {@code isOldest}
+     * may exceed its group's reserve.
+     */
+    private boolean hasReplyMemory(GroupShare<PendingCall> share, int replyBytes, boolean isOldest) {
+        long bufferedBytes = memory.getBufferedBytes() - smallRequestBytes - largeRequestBytes;
+        if (replyBytes < BULK_BYTES) {
+            return replyBytes == 0 || bufferedBytes + reservedReplyBytes < MAX_BUFFERED_BYTES;
+        }
+        long undeliveredBytes = bufferedBytes + channel.getUnsentBytes();
+        long usedBytes = undeliveredBytes + reservedReplyBytes;
+        boolean isWithinReserve = share.reservedReplyBytes + undeliveredBytes < GROUP_RESERVE_BYTES;
+        return usedBytes < CONNECTION_WINDOW_BYTES
+                ? isOldest || isWithinReserve
+                : isWithinReserve && usedBytes + replyBytes < MAX_BUFFERED_BYTES - GROUP_RESERVE_BYTES;
     }
 
     private void resumeReads() {
         long nowNanos = router.getEnvironment().getNanoTime();
         long lateDeadlineNanos = nowNanos + (router.computeDeadlineNanos() - nowNanos) / 2;
-        while (!waitingReads.isEmpty()) {
-            PendingCall call = waitingReads.element();
+        PriorityQueue<GroupShare<PendingCall>> shares = new PriorityQueue<>(Comparator.comparingLong(
+                share -> share.waitingReads.element().request.deadlineNanos() - nowNanos));
+        sharesByGroupId.values().stream()
+                .filter(share -> !share.waitingReads.isEmpty())
+                .forEach(shares::add);
+        while (!shares.isEmpty()) {
+            GroupShare<PendingCall> share = shares.remove();
+            PendingCall call = share.waitingReads.element();
             int replyBytes = call.estimateReplyBytes();
-            if (isClosed || call.request.deadlineNanos() - lateDeadlineNanos < 0) {
-                waitingReads.remove().accept(OVERLOADED);
-            } else if (hasReplyMemory(replyBytes)) {
-                waitingReads.remove().submitRequest(replyBytes);
-            } else {
+            boolean isRefused = isClosed || call.request.deadlineNanos() - lateDeadlineNanos < 0;
+            if (!isRefused && !hasReplyMemory(share, replyBytes, true)) {
                 timedResumeTask.scheduleRun(TIME_SLICE_NANOS);
-                return;
+                continue;
+            }
+            share.waitingReads.remove();
+            waitingCount--;
+            if (isRefused) {
+                call.accept(OVERLOADED);
+            } else {
+                call.submitRequest(replyBytes);
+            }
+            if (!share.waitingReads.isEmpty()) {
+                shares.add(share);
             }
         }
     }
@@ -328,9 +409,11 @@ final class MultiplexedCalls {
         private final long requestBytes;
         private final boolean isWrite;
         private final boolean hasScan;
+        private final GroupShare<PendingCall> share;
         private int reservedBytes;
 
-        PendingCall(long callId, ShardRequest request, long requestBytes) {
+        PendingCall(long callId, ShardRequest request, long requestBytes, GroupShare<PendingCall> share) {
+            this.share = share;
             this.callId = callId;
             this.request = request;
             this.tokenSequence = request.tokenSequence();
@@ -350,6 +433,7 @@ final class MultiplexedCalls {
         void submitRequest(int replyBytes) {
             reservedBytes = replyBytes;
             reservedReplyBytes += replyBytes;
+            share.reservedReplyBytes += replyBytes;
             router.submitRequest(request, this);
         }
 
@@ -358,6 +442,13 @@ final class MultiplexedCalls {
             CallResult result = memory.admitResult(received, isWrite);
             countRequest(-1, requestBytes);
             reservedReplyBytes -= reservedBytes;
+            share.reservedReplyBytes -= reservedBytes;
+            if (requestBytes >= BULK_BYTES) {
+                share.removeLargeRequest(
+                        requestBytes,
+                        received.sequence() != NO_SEQUENCE,
+                        router.getEnvironment().getNanoTime());
+            }
             if (!received.isError()) {
                 memory.recordReplySize(received.reply().length);
             }

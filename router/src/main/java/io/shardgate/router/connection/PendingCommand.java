@@ -52,7 +52,7 @@ final class PendingCommand {
     long deadlineNanos;
     long bufferedBytes;
 
-    /** The number of shards that get a request for the command. */
+    /** The number of shards that have yet to answer the command, and at least 1. */
     int partCount = 1;
 
     /** The size of the request and its expected reply. */

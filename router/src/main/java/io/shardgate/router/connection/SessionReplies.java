@@ -27,16 +27,24 @@ final class SessionReplies {
                 .toByteArray();
     }
 
-    /** Appends the session's new token to a node's {@code error}, which may reveal a state that the old token does not cover. */
+    /** Returns whether a node's {@code reply} is an error that may reveal a state which the session's token does not cover. */
+    static boolean revealsNewerState(@Nullable SessionOptions session, int shardId, CallResult result, byte[] reply) {
+        if (session == null || reply[0] != '-') {
+            return false;
+        }
+        long entry = session.token().getSequence(shardId);
+        // A refusal of the request ID's time reveals no data, and must end in the suggested time.
+        return entry != NO_SEQUENCE
+                && result.computeTokenEntry(entry) > entry
+                && RequestIds.findTimeRefusal(reply) == null;
+    }
+
+    /** Appends the session's new token to an {@code error} that {@link #revealsNewerState}. */
     static byte[] appendToken(@Nullable SessionOptions session, int shardId, CallResult result, byte[] error) {
-        long entry = session == null ? NO_SEQUENCE : session.token().getSequence(shardId);
-        if (session == null || entry == NO_SEQUENCE || result.computeTokenEntry(entry) <= entry) {
-            return error;
-        } else if (RequestIds.findTimeRefusal(error) != null) {
-            // It reveals no data, and must end in the suggested time.
+        if (session == null || !revealsNewerState(session, shardId, result, error)) {
             return error;
         }
-        SessionToken token = session.token().raiseEntry(shardId, result.computeTokenEntry(entry));
+        SessionToken token = session.token().raiseEntry(shardId, result.sequence());
         return new RespWriter()
                 .writeEncoded(error, 0, error.length - 2)
                 .writeEncoded((" token=" + token + "\r\n").getBytes(StandardCharsets.US_ASCII))

@@ -7,9 +7,16 @@ import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Looks for the new route of a call that is delayed. */
 final class GroupProber {
+    private static final long OWNER_SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long OWNER_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Map<Integer, Long> searchTimesByShardId = new HashMap<>();
     private final RoutingTable routes;
     private final ReachabilityReporter reachability;
 
@@ -25,6 +32,11 @@ final class GroupProber {
             return;
         }
         group.probeRoles(nowNanos);
+        if (!reachability.hasCoordinator()
+                && nowNanos - call.startNanos >= OWNER_SEARCH_DELAY_NANOS
+                && !group.hasAnsweredSince(call.startNanos + 1)) {
+            searchOwner(call, group, nowNanos);
+        }
         if (call.isWrite) {
             reachability.recordWaitingWrite(group, call.startNanos, nowNanos);
         }
@@ -56,6 +68,29 @@ final class GroupProber {
                         false,
                         null,
                         arguments));
+            }
+        }
+    }
+
+    /**
+     * Asks the other groups for a shard whose last known group may have been drained and removed. No shard has generation 0, so
+     * the owner refuses such a write with its route. The command would change nothing.
+     */
+    private void searchOwner(RoutedRequest call, Group silentGroup, long nowNanos) {
+        Long searchNanos = searchTimesByShardId.get(call.shardId);
+        if (searchNanos != null && nowNanos - searchNanos < OWNER_SEARCH_INTERVAL_NANOS) {
+            return;
+        }
+        searchTimesByShardId.put(call.shardId, nowNanos);
+        byte[] name = CommandType.TYPE.name().getBytes(StandardCharsets.US_ASCII);
+        DataRequest probe = new DataRequest(
+                CallTable.NO_CALL_ID, routes.getClusterId(), call.shardId, 0, 0, 0, false, name, new byte[][] {
+                    name, name
+                });
+        Role role = Role.values()[Math.floorMod(nowNanos / OWNER_SEARCH_INTERVAL_NANOS, Role.values().length)];
+        for (Group group : routes.listGroups()) {
+            if (!group.equals(silentGroup) && group.getNode(role).peer.isWritable()) {
+                group.getNode(role).peer.sendMessage(probe);
             }
         }
     }

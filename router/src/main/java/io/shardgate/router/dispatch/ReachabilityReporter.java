@@ -96,6 +96,10 @@ public final class ReachabilityReporter {
         alertTask.scheduleRun(Math.max(0, nextAlertNanos - nowNanos));
     }
 
+    boolean hasCoordinator() {
+        return subscription.isSubscribed();
+    }
+
     public void handleSlowMember(SlowMemberNotice notice) {
         Group group = routes.findGroup(notice.groupId());
         if (group == null) {

@@ -3,6 +3,8 @@ package io.shardgate.router.dispatch;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.TimingMessage.Ping;
+import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.router.dispatch.CallResult.Status;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
@@ -79,6 +81,11 @@ public final class ResponseHandler {
         call.stopWaiting();
         deferredCalls.excessWrites.releaseWrites(node, nowNanos);
         dispatcher.completeCall(call, new CallResult(status, reply.reply(), reply.sequence()), nowNanos);
+    }
+
+    /** Answers with the time that a write would carry now, from which {@code node} bounds the transit time of later writes. */
+    public void handlePing(Node node, Ping ping, long nowNanos) {
+        node.peer.sendMessage(new PingReply(ping.pingId(), requestIds.getTimeMillis(nowNanos)));
     }
 
     /** Ends the call unless another of its sends may still be answered: that reply may be what has taken the memory. */

@@ -113,13 +113,17 @@ public final class RoutingTable {
         return groupsById.get(groupId);
     }
 
+    public List<Group> listGroups() {
+        return new ArrayList<>(groupsById.values());
+    }
+
     public @Nullable Node findNode(Peer peer) {
         return nodesByPeer.get(peer);
     }
 
     /** Returns the group after {@code previous} in a cyclic order, or a random one. Returns null without any group. */
     public @Nullable Group findNextGroup(@Nullable Group previous) {
-        List<Group> groups = new ArrayList<>(groupsById.values());
+        List<Group> groups = listGroups();
         if (groups.isEmpty()) {
             return null;
         }

@@ -1,9 +1,11 @@
 package io.shardgate.router.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
 import io.shardgate.router.connection.ClientConnection;
+import io.shardgate.transport.IoBackend;
 import io.shardgate.transport.NettyEnvironment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,9 @@ final class FlowControl {
     /** The number of those in which it has sent nothing that the router keeps either. */
     private int silentCheckCount;
 
+    /** The number of those in which the kernel has transmitted nothing to it either. */
+    private int inactiveCheckCount;
+
     /** {@code serviceRequest} runs after each check, and must lead to {@link #watchProgress}. */
     FlowControl(
             RespServer server,
@@ -92,7 +97,7 @@ final class FlowControl {
 
     /** Returns whether the connection should be closed, because its client reads nothing and would repeat no write. */
     boolean hasTimedOut() {
-        return silentCheckCount * CHECK_INTERVAL_NANOS >= writeTimeoutNanos && !connection.mayRepeatWrite();
+        return inactiveCheckCount * CHECK_INTERVAL_NANOS >= writeTimeoutNanos && !connection.mayRepeatWrite();
     }
 
     boolean reserveReplyBytes(int replyBytes, boolean isWrite) {
@@ -133,6 +138,7 @@ final class FlowControl {
         if (output.getBufferedBytes() == 0) {
             blockedCheckCount = 0;
             silentCheckCount = 0;
+            inactiveCheckCount = 0;
         } else if (!outputTimer.isSet()) {
             long startProgress = output.getProgress();
             long startReceivedBytes = input.getReceivedBytes();
@@ -180,6 +186,10 @@ final class FlowControl {
         boolean isSending = input.getReceivedBytes() > startReceivedBytes && !connection.isRefusingCommands();
         blockedCheckCount = isBlocked ? blockedCheckCount + 1 : 0;
         silentCheckCount = isBlocked && !isSending ? silentCheckCount + 1 : 0;
+        // A slow reader opens its TCP window long before the socket accepts another chunk.
+        boolean isInactive = silentCheckCount > 0
+                && !IoBackend.hasRecentlyTransmitted(channel, NANOSECONDS.toMillis(2 * CHECK_INTERVAL_NANOS));
+        inactiveCheckCount = isInactive ? inactiveCheckCount + 1 : 0;
         if (silentCheckCount >= DEADLOCK_CHECK_COUNT && !admitsInput()) {
             refusePipeline();
         }

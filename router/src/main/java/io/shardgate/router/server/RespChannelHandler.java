@@ -262,7 +262,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
 
     /**
      * Closes the connection once it is idle. After {@code timeoutNanos}, it answers only the commands already received.
-     * Callable from any thread.
+     * After half as long again, it refuses those that have not started. Callable from any thread.
      */
     void requestDrain(long timeoutNanos) {
         environment.execute(() -> {
@@ -270,6 +270,12 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
                 advancePhase(Phase.DRAINING);
                 closeTimer.scheduleTask(timeoutNanos, () -> advancePhase(Phase.INPUT_ENDED));
             }
+            environment.scheduleTask(timeoutNanos + timeoutNanos / 2, () -> {
+                if (!isOutputClosed) {
+                    connection.refuseUnstartedCommands();
+                    deferService();
+                }
+            });
         });
     }
 

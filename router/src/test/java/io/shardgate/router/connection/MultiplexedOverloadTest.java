@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.router.RouterFixture;
-import io.shardgate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,7 +89,6 @@ class MultiplexedOverloadTest {
     }
 
     @Test
-    @ExpectedFailure("the logins that were sent")
     void runsALoginOfAHealthyGroupBehindThoseOfAPausedGroup() {
         client.sendCommands("MULTIPLEX", "CALL 0 -1 0  GET {a}:inventory");
         fixture.sendReply(fixture.takeOnlyRequest(), "$300000\r\n" + "x".repeat(300_000) + "\r\n", 1);
@@ -104,6 +102,31 @@ class MultiplexedOverloadTest {
                         .distinct())
                 .as("the logins that were sent")
                 .contains("GET {a}:inventory");
+    }
+
+    @Test
+    void readsAPurchaseOfAHealthyGroupBehindTheSavesOfAPausedGroup() {
+        client.sendCommands("MULTIPLEX");
+        for (int callId = 1; callId <= 400; callId++) {
+            client.queueCommands("CALL " + callId + " -1 0 save-" + callId + " SET b " + "x".repeat(100_000));
+        }
+        client.queueCommands("CALL 401 -1 0 order-1 INCR a");
+        client.parseQueuedCommands();
+        assertThat(client.takeOutput()).isEmpty();
+        fixture.environment.advanceMillis(500);
+        client.parseQueuedCommands();
+        assertThat(fixture.takeRequests().getLast().address()).isEqualTo("b0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MULTIPLEX POOLS, true", "MULTIPLEX, false"})
+    void reportsTheProgressOfASlowUploadToAClientThatAcceptsPools(String handshake, boolean isPushExpected) {
+        client.sendCommands(handshake);
+        client.connection.handleInputArrival();
+        client.hasIncompleteRequest = true;
+        fixture.environment.advanceMillis(300);
+        client.connection.handleInputArrival();
+        assertThat(client.takeOutput()).isEqualTo(isPushExpected ? ">2\r\n$5\r\npools\r\n*0\r\n" : "");
     }
 
     private int findFlowId(String handshake, String command) {

@@ -7,7 +7,6 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
-import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.testing.FakeEnvironment;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -55,12 +54,23 @@ class RefusalTest {
     }
 
     @Test
-    @ExpectedFailure("the reply before the first map")
     void holdsACommandUntilTheFirstShardMap() {
         Router startingRouter = new Router(new FakeEnvironment(1), fixture.router.getSettings());
         assertThat(new RecordingClient(startingRouter).sendCommands("GET b"))
                 .as("the reply before the first map")
                 .isEmpty();
+    }
+
+    @Test
+    void runsTheHeldCommandsOnceTheShardMapArrives() {
+        FakeEnvironment environment = new FakeEnvironment(1);
+        Router startingRouter = new Router(environment, fixture.router.getSettings());
+        new RecordingClient(startingRouter).sendCommands("GET b", "SET a 1");
+        startingRouter.handleMessage(environment.getPeer("c0", "c0"), RouterFixture.INITIAL_MAP);
+        environment.advanceMillis(30);
+        assertThat(environment.takeMessages(DataRequest.class))
+                .map(RouterFixture::formatCommand)
+                .containsExactly("GET b", "SET a 1");
     }
 
     @Test
@@ -101,7 +111,6 @@ class RefusalTest {
     }
 
     @Test
-    @ExpectedFailure("the requests to other groups")
     void asksOtherGroupsForAShardWhoseGroupAndCoordinatorsAreGone() {
         Stream.of("c0", "c1", "c2", "a0", "a1", "a2").forEach(fixture::disconnectPeer);
         client.sendCommands("SET b 1");

@@ -3,7 +3,6 @@ package io.shardgate.router.connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.router.RouterFixture;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,6 @@ class SharedWindowTest {
     private final RouterFixture fixture = RouterFixture.createWithShardCount(64);
 
     @Test
-    @ExpectedFailure("capacity for a second command")
     void commandsThatWaitForOneShardLeaveRoomForAShortPipeline() {
         assertThat(fixture.router.getPipelineWindow().hasCapacity(1, 100)).isTrue();
         String command = IntStream.range(0, 100)

@@ -6,6 +6,9 @@ import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.TimingMessage.Ping;
+import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.protocol.admission.AdmissionLimits;
@@ -21,7 +24,9 @@ import io.shardgate.storage.shard.HeadPrefetcher;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for each router request whether this node executes it, makes it wait or refuses it. */
@@ -60,6 +65,9 @@ public final class RequestHandler {
     private final HeadPrefetcher prefetcher;
     private final RequestAges ages;
     private final TransitGuard transitGuard = new TransitGuard();
+
+    /** The sequences that sessions have seen in errors, whose tokens they may have ignored. */
+    private final Map<Integer, Long> announcedFloorsByShardId = new HashMap<>();
 
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
@@ -131,6 +139,22 @@ public final class RequestHandler {
         } else {
             readQueue.submitCall(call, call.readNanos);
         }
+    }
+
+    public void handleRouteRequest(Peer sender) {
+        transitGuard.measureClockOffset(sender, context.getNanoTime());
+    }
+
+    public void handleRouterTime(Peer router, PingReply reply) {
+        transitGuard.recordRoundTrip(router, reply.pingId(), reply.routerTimeMillis());
+    }
+
+    public void handlePing(Peer sender, Ping ping) {
+        ReadFloor floor = ping.floor();
+        if (floor != null && floor.clusterId() == data.member().getClusterId()) {
+            announcedFloorsByShardId.merge(floor.shardId(), floor.sequence(), Math::max);
+        }
+        sender.sendMessage(new PingReply(ping.pingId()));
     }
 
     public void startServing(Primary primary, ShardAccess access) {
@@ -365,6 +389,7 @@ public final class RequestHandler {
                 && shard != null
                 && shard.getPhase().hasStore()
                 && hasReachedToken(shard, request)
+                && hasReachedAnnouncedFloor(shard)
                 && shard.getReplica().getCommittedSequence() >= request.floorSequence()) {
             executeRead(call, shard);
         } else if (!hasReachablePrimary()) {
@@ -417,6 +442,11 @@ public final class RequestHandler {
     private boolean hasReachablePrimary() {
         Role role = roles.getRole();
         return role != null && !(role instanceof Follower follower && follower.isPrimaryDisconnected());
+    }
+
+    private boolean hasReachedAnnouncedFloor(ShardState shard) {
+        return shard.getReplica().getCommittedSequence()
+                >= announcedFloorsByShardId.getOrDefault(shard.getShardId(), 0L);
     }
 
     /** A copied store may be ahead of the log, but only the log tells whether a forced recovery has skipped the token. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
@@ -59,6 +60,21 @@ final class TransitGuard {
         return true;
     }
 
+    /** Starts a round trip on a new connection, which saves its first plain write a refusal. */
+    void measureClockOffset(Peer router, long nowNanos) {
+        if (!clockOffsetsByRouter.containsKey(router)) {
+            router.sendMessage(new Ping(nowNanos));
+        }
+    }
+
+    /** Records that the router's clock showed {@code routerTimeMillis} after this node's showed {@code startNanos}. */
+    void recordRoundTrip(Peer router, long startNanos, long routerTimeMillis) {
+        clockOffsetsByRouter.merge(
+                router,
+                startNanos - MILLISECONDS.toNanos(routerTimeMillis),
+                (known, bound) -> bound - known > 0 ? bound : known);
+    }
+
     void handleDisconnect(Peer peer) {
         clockOffsetsByRouter.remove(peer);
     }
@@ -86,9 +102,7 @@ final class TransitGuard {
                 return false;
             }
             refusals.remove(writeId);
-            long roundTripNanos = call.readNanos - refusal.timeNanos();
-            clockOffsetsByRouter.merge(
-                    call.router, offsetNanos - roundTripNanos, (known, bound) -> bound - known > 0 ? bound : known);
+            recordRoundTrip(call.router, refusal.timeNanos(), request.routerTimeMillis());
         }
         if (isTransitShort(call.router, offsetNanos) || (refusal != null && areKeysUnwritten(request, refusal))) {
             return true;
