@@ -12,14 +12,28 @@ writes by that long, once.
 
 Test: `AbandonedWriteTest.runsAWriteThatWasDelayedBetweenRouterAndNodeOnlyForAConnectedClient`.
 
+## Fixed: a link to storage that stays slow
+
+A model tester showed 12 of 12 newer values overwritten with a lasting delay of 700 ms, which `TransitDelay` had taken as its base. This was first
+recorded as impossible, because no message about the close can overtake the write. But the node does not need to learn of the close: it sees the newer write.
+
+`TransitGuard` bounds each plain write's transit time by a round trip on the node's own clock, which tells a slow link from a clock's step. If the bound
+is 450 ms or more, the node refuses the write and watches its keys. The router sends it again only for a connected client, and that send runs only if no
+write to those keys has arrived since the refusal.
+
+The first attempt took its round trip only from the refusal of a connection's first plain write. That added a round trip to the freeze of a distant move,
+and failed `FreezeBudgetTest`. A node now also pings a router that asks for its route, as routers do before a move.
+
+**Cost.** On such a link a plain write takes two transits, so above 750 ms it ends in `TIMEOUT`, and a contended key can get errors. A connection's first
+plain write can take one more round trip, which counts as an `UNAVAILABLE` refusal. `PingReply` has a new field, which earlier releases skip.
+
+Tests: `dropsAWriteOnAStorageLinkThatStaysSlow`, `keepsAValueThatIsWrittenDuringTheSecondTransitOnASlowLink`, `runsTheWriteOfAWaitingClientOnASlowLink`.
+
 ## No fix is possible for the rest
 
 - **A short pause, or a delay before the router.** Take a client that writes and closes without waiting, while another one writes the same key. Every
   server sees the same bytes at the same times as if one client had given up and written a newer value. The first history must run the write. A
   lower threshold only moves the boundary, and drops such writes in each ordinary pause.
-- **A link to storage that stays slow.** A model tester of this fix showed it with 700 ms, in 12 of 12 writes. No message about the close can reach the node
-  before the write does, so only refusing the plain writes of all connected clients too would prevent it. `dropsAWriteOnAStorageLinkThatStaysSlow` is
-  expected to fail.
 - **A write with a request ID.** It is promised to run. Its client can order it by repeating it until it is answered.
 - **A write that got `TIMEOUT`.** It may be on its way to a primary that the router cannot reach.
 

@@ -7,6 +7,14 @@ Recorded by an [independent check](independent-check.md): a client that ignored 
 now [shares them](migration-copies-floors.md), and they apply from a connection's first command, so any connection of a pool is covered.
 Test: `PipelineOrderTest.addsAFloorToAReadOfAnotherConnectionAfterASessionError`.
 
-**Open across routers.** Another router and a lagging follower get the same request as if the error had never happened. To refuse it, each token
-read would have to ask the primary, which is what a token avoids, or the error would have to wait for a follower that may be cut off.
-`ErrorSequenceTest.sessionThatDiscardsTheRaisedTokenReadsNoOlderValueOnAnotherRouter` shows it, and is expected to fail.
+**Fixed across routers.** This was first recorded as impossible, because the error would have to wait for a lagging follower to catch up. But the follower
+only has to know that it lags. Before a router writes such an error, `FloorAnnouncer` sends its sequence to the three members and waits for their answers.
+A member below that sequence treats token reads of the shard like reads whose token it has not reached.
+Test: `ErrorSequenceTest.sessionThatDiscardsTheRaisedTokenReadsNoOlderValueOnAnotherRouter`.
+
+**Cost.** An error that ends in ` token=` takes one more round trip to the farthest member, or 300 ms once if a member has just fallen silent. `Ping` has
+a new field. A member of an earlier release answers without acting on it.
+
+**What remains.** A lagging member that this router cannot reach, but another can, is told nothing. Neither is a lagging member of another group that gives
+or receives the shard in a move. Waiting for an unreachable member would turn every failed guard into `TIMEOUT` while any one member is down, and without a
+lease no wait is long enough. `sessionThatDiscardsTheRaisedTokenReadsNoOlderValueFromAnUnreachableFollower` is expected to fail.

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,14 @@ class ErrorSequenceTest {
                     .as("the type after the error")
                     .isEqualTo("hash");
         }
+    }
+
+    /** Neither the primary nor the first router can tell the follower anything, and the error must not wait for it. */
+    @Test
+    @ExpectedFailure("the type after the error")
+    void sessionThatDiscardsTheRaisedTokenReadsNoOlderValueFromAnUnreachableFollower() {
+        scenario.network.holdMessages(hasType(Ping.class).and(hasReceiver(scenario.getAsyncFollower(0))));
+        sessionThatDiscardsTheRaisedTokenReadsNoOlderValueOnAnotherRouter();
     }
 
     @Test

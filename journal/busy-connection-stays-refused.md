@@ -1,0 +1,16 @@
+# A busy connection stayed refused after an outage
+
+Found by an independent model tester of the router. A job with 20,000 outstanding writes on one connection still got `TRYAGAIN` 25 s after an outage of 2 s.
+
+**Cause.** The refusals behind a failed write ended only when input arrived while none was unparsed.
+
+**Fix.** The router remembers failed writes in `FailedWrites`. A write that arrives after the error with the same request ID shows that the client has read
+it, and ends the slot's refusal. A long pipeline may contain a plain write twice, so plain writes count only in the order of their failures.
+Ending the refusals at an input offset, or after a time, was rejected: the rest of a long pipeline waits in the kernels, and its unlock would run.
+
+**Cost.** A table of at most 32,768 slots for each event loop.
+
+**What remains.** While input is always unparsed, a slot stays refused if its client repeats no failed write, or has over 16 failed plain writes on it.
+The first input equals one long pipeline, whose later commands must not run.
+
+**Tests.** `RefusalTest.runsARetryOnAConnectionThatAlwaysHasUnparsedInput`, `runsPlainRetriesOnlyInTheirOrderWhileInputIsUnparsed`.
