@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the data commands of one connection, plain or inside {@code SESSION}, through its pipeline. */
@@ -29,6 +30,9 @@ final class DataCommands {
     /** Replaces the refusal of a node that has started after the {@code WATCH} of a transaction. */
     private static final CallResult FAILED_WATCH =
             new CallResult(CallResult.Status.EXECUTED, RespValues.NULL, NO_SEQUENCE);
+
+    /** With more arguments in flight, the parts of one read would time out behind each other on the nodes. */
+    private static final int MAX_IN_FLIGHT_ARGUMENT_COUNT = 100_000;
 
     private final Router router;
     private final CommandPipeline pipeline;
@@ -95,46 +99,45 @@ final class DataCommands {
      * first error.
      */
     void sendParts(PendingCommand pending, List<ShardCommand> parts, Consumer<CallResult[]> callback) {
-        SessionOptions session = pending.session;
         pending.isSubmitted = true;
-        ResultCollector collector = new ResultCollector(pending, parts, callback);
-        for (int i = 0; i < parts.size(); i++) {
-            int partIndex = i;
-            ShardCommand part = parts.get(i);
-            int[] slots = part.listClusterSlots(router.getPools());
-            ShardRequest request = new ShardRequest(
-                    part.shardId(),
-                    part.command(),
-                    session == null ? NO_SEQUENCE : session.token().getSequence(part.shardId()),
-                    session == null || pending.isWrite ? NO_SEQUENCE : computeFloor(part.shardId(), slots),
-                    session != null && (session.isFresh() || slots.length == 0),
-                    session == null ? null : session.requestId(),
-                    pending.deadlineNanos,
-                    pipeline.isPipelining(),
-                    pipeline.createOrigin(pending),
-                    client.getClientHash(),
-                    pending.deadlineNanos);
-            router.submitRequest(request, received -> {
-                CallResult result =
-                        pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
-                                ? FAILED_WATCH
-                                : memory.admitResult(received, part.command().isWrite());
-                for (int slot : slots) {
-                    floors.recordResult(slot, result);
-                }
-                if (slots.length == 0) {
-                    floors.raiseShardFloor(part.shardId(), result.sequence());
-                } else if (pending.slots.length > 1) {
-                    pipeline.recordGroupReply(pending, slots[0], result.reply());
-                }
-                if (SessionReplies.revealsNewerState(session, part.shardId(), result, result.reply())) {
-                    router.announceFloor(
-                            part.shardId(), result.sequence(), () -> collector.addResult(partIndex, result));
-                } else {
-                    collector.addResult(partIndex, result);
-                }
-            });
-        }
+        new ResultCollector(pending, parts, callback).sendNextParts();
+    }
+
+    private void sendPart(ResultCollector collector, int partIndex) {
+        PendingCommand pending = collector.pending;
+        SessionOptions session = pending.session;
+        ShardCommand part = collector.parts.get(partIndex);
+        int[] slots = part.listClusterSlots(router.getPools());
+        ShardRequest request = new ShardRequest(
+                part.shardId(),
+                part.command(),
+                session == null ? NO_SEQUENCE : session.token().getSequence(part.shardId()),
+                session == null || pending.isWrite ? NO_SEQUENCE : computeFloor(part.shardId(), slots),
+                session != null && (session.isFresh() || slots.length == 0),
+                session == null ? null : session.requestId(),
+                pending.deadlineNanos,
+                pipeline.isPipelining() || collector.isPaced,
+                pipeline.createOrigin(pending),
+                client.getClientHash(),
+                pending.deadlineNanos);
+        router.submitRequest(request, received -> {
+            CallResult result = pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
+                    ? FAILED_WATCH
+                    : memory.admitResult(received, part.command().isWrite());
+            for (int slot : slots) {
+                floors.recordResult(slot, result);
+            }
+            if (slots.length == 0) {
+                floors.raiseShardFloor(part.shardId(), result.sequence());
+            } else if (pending.slots.length > 1) {
+                pipeline.recordGroupReply(pending, slots[0], result.reply());
+            }
+            if (SessionReplies.revealsNewerState(session, part.shardId(), result, result.reply())) {
+                router.announceFloor(part.shardId(), result.sequence(), () -> collector.addResult(partIndex, result));
+            } else {
+                collector.addResult(partIndex, result);
+            }
+        });
     }
 
     private long computeFloor(int shardId, int[] slots) {
@@ -195,13 +198,15 @@ final class DataCommands {
                         partIndexesByShardId.get(router.getPools().computeShardId(keys.get(keyIndex)))));
     }
 
-    /** Waits for all parts of one command. After an error it keeps no further reply. */
+    /** Sends the parts of one command, and waits for them. After an error it sends no further part, and keeps no further reply. */
     private final class ResultCollector {
         private final PendingCommand pending;
         private final List<ShardCommand> parts;
         private final CallResult[] results;
         private final Consumer<CallResult[]> callback;
-        private int remainingCount;
+        private final boolean isPaced;
+        private int sentCount;
+        private int inFlightArgumentCount;
         private long replyBytes;
         private byte @Nullable [] error;
 
@@ -210,7 +215,26 @@ final class DataCommands {
             this.pending = pending;
             this.callback = callback;
             results = new CallResult[parts.size()];
-            remainingCount = parts.size();
+            isPaced = parts.size() > 1
+                    && IntStream.range(0, parts.size())
+                                    .map(this::countArguments)
+                                    .sum()
+                            > MAX_IN_FLIGHT_ARGUMENT_COUNT;
+        }
+
+        void sendNextParts() {
+            while (canSendPart()) {
+                inFlightArgumentCount += countArguments(sentCount);
+                sendPart(this, sentCount++);
+            }
+        }
+
+        private boolean canSendPart() {
+            return error == null && sentCount < parts.size() && inFlightArgumentCount < MAX_IN_FLIGHT_ARGUMENT_COUNT;
+        }
+
+        private int countArguments(int partIndex) {
+            return parts.get(partIndex).command().arguments().length;
         }
 
         void addResult(int partIndex, CallResult result) {
@@ -226,8 +250,13 @@ final class DataCommands {
                 replyBytes += result.reply().length;
                 memory.addBytes(result.reply().length);
             }
-            if (--remainingCount > 0) {
+            inFlightArgumentCount -= countArguments(partIndex);
+            if (inFlightArgumentCount > 0 || canSendPart()) {
                 pipeline.releasePart(pending);
+                if (canSendPart()) {
+                    pending.deadlineNanos = router.computeDeadlineNanos();
+                    sendNextParts();
+                }
                 return;
             }
             memory.addBytes(-replyBytes);

@@ -8,6 +8,7 @@ import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
 import io.shardgate.testing.FakeEnvironment;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,6 +34,26 @@ class RefusalTest {
         }
         assertThat(manyShards.environment.getCounter("shardgate_router_errors_total", "error", "tryagain"))
                 .isZero();
+    }
+
+    /** The nodes answer one part in 200 ms, so all of them need twice the request timeout. */
+    @Test
+    void completesAReadOfAMillionKeysPartByPart() {
+        RouterFixture manyShards = RouterFixture.createWithShardCount(16);
+        RecordingClient reader = new RecordingClient(manyShards.router);
+        reader.sendCommands(IntStream.range(0, 1_000_000)
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(" ", "EXISTS ", "")));
+        var requests = new ArrayDeque<>(manyShards.takeRequests());
+        for (int partIndex = 0; partIndex < 16; partIndex++) {
+            manyShards.environment.advanceMillis(200);
+            var request = requests.remove();
+            manyShards.sendReply(request, ":1\r\n", 1);
+            requests.addAll(manyShards.takeRequests());
+            requests.removeIf(
+                    other -> other.message().shardId() == request.message().shardId());
+        }
+        assertThat(reader.takeOutput()).isEqualTo(":16\r\n");
     }
 
     @Test
