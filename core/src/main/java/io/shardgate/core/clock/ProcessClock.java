@@ -67,7 +67,16 @@ public final class ProcessClock {
 
     public ClockReading getReading() {
         long timeMillis = getTimeMillis(environment.getNanoTime());
-        return new ClockReading(timeMillis, wallOffsetMillis - offsetMillis, isConfirmed);
+        return new ClockReading(timeMillis, getStepMillis(), isConfirmed);
+    }
+
+    /** Returns the wall clock minus this clock, as of the last {@link #getTimeMillis}. */
+    public long getStepMillis() {
+        return wallOffsetMillis - offsetMillis;
+    }
+
+    public boolean isConfirmed() {
+        return isConfirmed;
     }
 
     public void registerMetrics() {

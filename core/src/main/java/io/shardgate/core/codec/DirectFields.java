@@ -41,6 +41,10 @@ public final class DirectFields {
         }
     }
 
+    public static void writeHighTagBoolean(ByteBuf output, int tag, boolean value) {
+        writeHighTagLong(output, tag, CodedInputStream.decodeZigZag64(value ? 1 : 0));
+    }
+
     public static long readHighTagLong(ByteBuf input, int tag) {
         int startIndex = input.readerIndex();
         if (Varints.readUnsigned(input) == createKey(tag, WIRETYPE_VARINT)) {

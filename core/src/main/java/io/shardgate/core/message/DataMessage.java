@@ -23,6 +23,8 @@ public sealed interface DataMessage extends Message {
      * @param requestTimeoutMillis the router's {@code --request-timeout} for a read, or 0. It limits the read's execution
      * @param watchAgeMillis the time since the first {@code WATCH} of a transaction, or 0 without one
      * @param waitedMillis for how long a plain write has already waited, up to the time of a stall
+     * @param routerStepMillis the router's wall clock minus {@code routerTimeMillis}, or 0 unless that is a step
+     * @param isRouterClockConfirmed whether {@code routerTimeMillis} derives from a wall clock that ran without a step for ten minutes
      */
     @Tag(1)
     record DataRequest(
@@ -42,7 +44,9 @@ public sealed interface DataMessage extends Message {
             @Tag(14) int timeoutMillis,
             @Tag(15) int requestTimeoutMillis,
             @Tag(16) long watchAgeMillis,
-            @Tag(17) long waitedMillis)
+            @Tag(17) long waitedMillis,
+            @Tag(18) long routerStepMillis,
+            @Tag(19) boolean isRouterClockConfirmed)
             implements DataMessage {
         /** Creates a request without the router's request timeout, watched keys or an earlier wait. */
         public DataRequest(
@@ -77,7 +81,9 @@ public sealed interface DataMessage extends Message {
                     timeoutMillis,
                     0,
                     0,
-                    0);
+                    0,
+                    0,
+                    false);
         }
 
         /** Creates a request without a floor, the router's time, a flow or a timeout. */

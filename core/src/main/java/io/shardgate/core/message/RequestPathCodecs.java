@@ -16,6 +16,7 @@ import static io.shardgate.core.codec.DirectFields.writeBoolean;
 import static io.shardgate.core.codec.DirectFields.writeBytes;
 import static io.shardgate.core.codec.DirectFields.writeChunk;
 import static io.shardgate.core.codec.DirectFields.writeEnd;
+import static io.shardgate.core.codec.DirectFields.writeHighTagBoolean;
 import static io.shardgate.core.codec.DirectFields.writeHighTagLong;
 import static io.shardgate.core.codec.DirectFields.writeLong;
 import static io.shardgate.core.codec.DirectFields.writeNullableBytes;
@@ -127,6 +128,8 @@ final class RequestPathCodecs {
         writeLong(output, 15, request.requestTimeoutMillis());
         writeHighTagLong(output, 16, request.watchAgeMillis());
         writeHighTagLong(output, 17, request.waitedMillis());
+        writeHighTagLong(output, 18, request.routerStepMillis());
+        writeHighTagBoolean(output, 19, request.isRouterClockConfirmed());
         writeEnd(output, DATA_REQUEST);
     }
 
@@ -148,7 +151,9 @@ final class RequestPathCodecs {
                 readInt(input, 14),
                 readInt(input, 15),
                 readHighTagLong(input, 16),
-                readHighTagLong(input, 17));
+                readHighTagLong(input, 17),
+                readHighTagLong(input, 18),
+                readHighTagLong(input, 19) != 0);
     }
 
     private static void writeReply(ByteBuf output, DataReply reply) {

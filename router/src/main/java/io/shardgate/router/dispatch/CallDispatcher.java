@@ -256,7 +256,9 @@ public final class CallDispatcher {
                 computeTimeoutMillis(call, nowNanos),
                 call.isWrite ? 0 : Math.clamp(settings.requestTimeoutMillis(), 1, Integer.MAX_VALUE),
                 computeWatchAgeMillis(request, nowNanos),
-                computeWaitedMillis(call, nowNanos)));
+                computeWaitedMillis(call, nowNanos),
+                call.isWrite ? requestIds.getClockStepMillis() : 0,
+                call.isWrite && requestIds.isClockConfirmed()));
     }
 
     private static long computeWaitedMillis(RoutedRequest call, long nowNanos) {

@@ -30,6 +30,15 @@ final class RequestIdGenerator {
         return clock.getTimeMillis(nowNanos);
     }
 
+    long getClockStepMillis() {
+        long stepMillis = clock.getStepMillis();
+        return Math.abs(stepMillis) > ProcessClock.MAX_SLEWED_MILLIS ? stepMillis : 0;
+    }
+
+    boolean isClockConfirmed() {
+        return clock.isConfirmed();
+    }
+
     byte[] generateRequestId(Shard shard, long nowNanos) {
         return RequestIds.generateUuidV7(
                 clock.getTimeMillis(nowNanos) + shard.requestIdOffsetMillis, environment.getRandom());
