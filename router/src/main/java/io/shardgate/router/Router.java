@@ -286,7 +286,10 @@ public final class Router implements StateMachine {
                 responses.handlePing(node, ping, nowNanos);
                 return;
             }
-            case PingReply reply -> floorAnnouncer.handleReply(node, reply);
+            case PingReply reply -> {
+                floorAnnouncer.handleReply(node, reply);
+                reachability.handlePingReply(node, reply);
+            }
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
                 learnRoutes(null, reply.route(), false);

@@ -11,6 +11,8 @@ import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyReply;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.message.SurveyMessage.SuspectedPrimary;
+import io.shardgate.core.message.TimingMessage.Ping;
+import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
@@ -22,9 +24,11 @@ import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Tells the coordinator which primaries answer slowly or not at all, and takes part in its surveys. It has no timer while all are prompt. */
@@ -36,8 +40,13 @@ public final class ReachabilityReporter {
     private static final int MIN_SLOW_WRITE_COUNT = 4;
     private static final int BUSY_PERCENT = 80;
 
+    /** A route reply counts only from the {@code pingedNodes}, which have answered the ping that precedes the route request. */
     private record Probe(
-            Peer coordinator, long startNanos, Map<Node, String> unansweredNodeIds, List<MemberLatency> latencies) {
+            Peer coordinator,
+            long startNanos,
+            Map<Node, String> unansweredNodeIds,
+            Set<Node> pingedNodes,
+            List<MemberLatency> latencies) {
         void recordAnswer(Node node, long nowNanos) {
             String nodeId = unansweredNodeIds.remove(node);
             if (nodeId != null) {
@@ -120,21 +129,32 @@ public final class ReachabilityReporter {
         if (group == null || probesBySurveyId.containsKey(request.surveyId())) {
             return;
         }
-        Probe probe = new Probe(coordinator, environment.getNanoTime(), new LinkedHashMap<>(), new ArrayList<>());
+        Probe probe = new Probe(
+                coordinator, environment.getNanoTime(), new LinkedHashMap<>(), new HashSet<>(), new ArrayList<>());
         probesBySurveyId.put(request.surveyId(), probe);
         for (Role role : Role.values()) {
             Node node = group.getNode(role);
             probe.unansweredNodeIds()
                     .put(node, group.route.listMembers().get(role.ordinal()).nodeId());
+            node.peer.sendMessage(new Ping(request.surveyId()));
             node.peer.sendMessage(new RouteRequest());
         }
         environment.scheduleTask(MILLISECONDS.toNanos(request.timeoutMillis()), () -> finishProbe(request.surveyId()));
     }
 
+    public void handlePingReply(Node node, PingReply reply) {
+        Probe probe = probesBySurveyId.get(reply.pingId());
+        if (probe != null) {
+            probe.pingedNodes().add(node);
+        }
+    }
+
     public void handleRouteReply(Node node, long nowNanos) {
         for (long surveyId : List.copyOf(probesBySurveyId.keySet())) {
             Probe probe = requireNonNull(probesBySurveyId.get(surveyId));
-            probe.recordAnswer(node, nowNanos);
+            if (probe.pingedNodes().contains(node)) {
+                probe.recordAnswer(node, nowNanos);
+            }
             if (probe.unansweredNodeIds().isEmpty()) {
                 finishProbe(surveyId);
             }
