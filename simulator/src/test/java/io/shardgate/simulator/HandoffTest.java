@@ -140,6 +140,22 @@ class HandoffTest {
         checkMoveAndDeposit();
     }
 
+    @Test
+    void coordinatorRelaysTheWriteIfTheGroupsCannotReachEachOther() {
+        Fault commitDelay = appendHandoff();
+        List<StorageHost> sources = scenario.cluster.getGroupHosts(0);
+        List<StorageHost> targets = scenario.cluster.getGroupHosts(1);
+        scenario.network.cutLinks((first, second) -> (sources.contains(first) && targets.contains(second))
+                || (sources.contains(second) && targets.contains(first)));
+        List<Reply> replies = appendWrite();
+
+        commitDelay.endFault();
+
+        assertThat(scenario.awaitFirst(replies).isError()).isFalse();
+        assertThat(scenario.awaitMove(MOVE_ID).phase()).isEqualTo(Phase.COMPLETED);
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
     /** Returns the fault that keeps the entry from committing. */
     private Fault appendHandoff() {
         Fault commitDelay = scenario.appendUncommittedHandoff();

@@ -429,7 +429,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         if (moves != null) {
             moves.handleCommit();
         } else if (primary != null) {
-            moves = new MoveManager(context, data, primary, requests, moveMetrics, self);
+            moves = new MoveManager(context, data, primary, requests, moveMetrics, self, coordinator::sendMessage);
             requests.startServing(primary, moves);
             coordinator.requestHeartbeat(true);
         }

@@ -10,17 +10,21 @@ import java.util.List;
 
 /** Sends the notice of a committed handoff, with the shard's last writes, from the source's primary to the target. */
 final class HandoffAnnouncer {
+    private static final long RELAY_INTERVAL_NANOS = 20 * MoveContext.TICK_INTERVAL_NANOS;
+
     private final MoveContext context;
     private final ShardState shard;
     private final MovePlan plan;
     private long roundTripNanos;
     private long nextNoticeNanos;
+    private long lastRelayNanos;
 
     HandoffAnnouncer(MoveContext context, ShardState shard, MovePlan plan) {
         this.context = context;
         this.shard = shard;
         this.plan = plan;
         this.nextNoticeNanos = context.getNanoTime();
+        this.lastRelayNanos = context.getNanoTime();
     }
 
     /** Omits the writes that {@code stream} has sent. Over a long distance, they would overfill TCP's congestion window. */
@@ -33,8 +37,21 @@ final class HandoffAnnouncer {
     /** Sends all of the last writes once the activation is overdue, because the target may have lost some. */
     void repeatNotice(RemoteGroup target) {
         if (context.getNanoTime() - nextNoticeNanos >= 0) {
-            target.sendMessage(createNotice(-1));
+            HandoffNotice notice = createNotice(-1);
+            target.sendMessage(notice);
+            if (target.getSilenceNanos() > RELAY_INTERVAL_NANOS) {
+                relayNotice(notice);
+            }
             delayNextNotice();
+        }
+    }
+
+    /** The coordinator's own notice has no writes, so a target that lacks some cannot activate on it. */
+    private void relayNotice(HandoffNotice notice) {
+        if (context.getNanoTime() - lastRelayNanos > RELAY_INTERVAL_NANOS
+                && !context.primary().isIsolated()) {
+            lastRelayNanos = context.getNanoTime();
+            context.coordinatorSender().accept(notice);
         }
     }
 

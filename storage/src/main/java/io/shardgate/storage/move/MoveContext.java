@@ -7,10 +7,17 @@ import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.request.RequestHandler;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.MemberData;
+import java.util.function.Consumer;
 
 /** What the moves of one primary's term need. {@code self} delivers messages to this node. */
 record MoveContext(
-        NodeContext node, MemberData data, Primary primary, RequestHandler requests, MoveMetrics metrics, Peer self) {
+        NodeContext node,
+        MemberData data,
+        Primary primary,
+        RequestHandler requests,
+        MoveMetrics metrics,
+        Peer self,
+        Consumer<Message> coordinatorSender) {
     /** Each group repeats its unanswered messages at this interval. */
     static final long TICK_INTERVAL_NANOS = 25 * NodeContext.MILLISECOND;
 

@@ -1,5 +1,6 @@
 package io.shardgate.storage.move;
 
+import io.shardgate.core.message.Message;
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.ActivationNotice;
@@ -38,6 +39,7 @@ import io.shardgate.storage.state.ShardState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The moves into and out of a group during one primary's term. It answers for ended moves from committed state. */
@@ -60,8 +62,9 @@ public final class MoveManager implements ShardAccess {
             Primary primary,
             RequestHandler requests,
             MoveMetrics metrics,
-            Peer self) {
-        this.context = new MoveContext(node, data, primary, requests, metrics, self);
+            Peer self,
+            Consumer<Message> coordinatorSender) {
+        this.context = new MoveContext(node, data, primary, requests, metrics, self, coordinatorSender);
         this.state = data.state();
         this.tasks = new TaskScope(node.environment());
         this.tickTask = tasks.createCoalescedTask(this::handleTick);
