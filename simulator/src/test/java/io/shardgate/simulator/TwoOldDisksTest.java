@@ -57,14 +57,11 @@ class TwoOldDisksTest extends RecoveryFixture {
 
     /** After 100 deposits, the member would need a snapshot. */
     @ParameterizedTest
-    @CsvSource({"1,false", "100,false"})
+    @CsvSource({"1,true", "100,true", "1,false", "100,false"})
     void memberThatReturnsLaterKeepsTheWriteAndIsReported(int depositCount, boolean isRestarted) {
         loseWriteAfterReadmission(isRestarted ? thirdMember::killProcess : () -> thirdMember.setPaused(true));
         long lastIndex = thirdMember.getImage().getLastLogIndex();
-        scenario.checkers.replication().acceptDataLoss(0, 2);
-        scenario.network.removeObserver(scenario.checkers.shards());
-        scenario.checkers.shards().forgetRows(0, 1);
-        new DamageScenario(scenario).submitDeposits(depositCount);
+        resumeWithoutLostWrite(depositCount);
         scenario.checkers.shards().forgetRows(0, 1);
 
         thirdMember.setPaused(false);
@@ -73,6 +70,21 @@ class TwoOldDisksTest extends RecoveryFixture {
 
         assertThat(thirdMember.getImage().getLastLogIndex()).isEqualTo(lastIndex);
         assertThat(scenario.fetchGroup(0).problem()).contains("resumed on old disks", "archive the directory");
+    }
+
+    @Test
+    void tokenOfALostWriteIsRefusedAfterLaterWrites() {
+        String token = loseWriteAfterReadmission(thirdMember::killProcess);
+        resumeWithoutLostWrite(5);
+
+        assertThat(readCounter(token).toString()).contains("BADTOKEN");
+    }
+
+    private void resumeWithoutLostWrite(int depositCount) {
+        scenario.checkers.replication().acceptDataLoss(0, 2);
+        scenario.network.removeObserver(scenario.checkers.shards());
+        scenario.checkers.shards().forgetRows(0, 1);
+        new DamageScenario(scenario).submitDeposits(depositCount);
     }
 
     private String loseWriteAfterReadmission(Runnable thirdMemberFault) {

@@ -97,7 +97,7 @@ public final class GroupState {
         return recoveries;
     }
 
-    /** Returns a number that increases with each change that may add a store or leave one unused. */
+    /** Returns a number that increases with each change that must be saved, such as one that may add a store or leave one unused. */
     public long getChangeCount() {
         return changeCount;
     }
@@ -262,7 +262,11 @@ public final class GroupState {
         switch (control) {
             case TermBegin entry -> commitTermBegin(entry);
             case ControlEntry.PoolChange _, NoOperation _, MoveEntry _ -> {}
-            case CommitSetChange entry -> exclusion = new Exclusion(term, entry.excludedPosition());
+            case CommitSetChange entry -> {
+                exclusion = new Exclusion(term, entry.excludedPosition());
+                // A saved readmission shows after a restart that two logs which still exclude this member are old.
+                changeCount++;
+            }
             case FormatLevelRaise entry -> raiseFormatLevel(entry.formatLevel());
             case RecoveryBegin entry -> commitRecovery(entry, term);
             case ControlEntry.ScrubEntry entry -> commitScrubEntry(entry);
