@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
@@ -270,6 +271,51 @@ class LostDiskTest extends RecoveryFixture {
         scenario.runForMillis(3_000);
 
         scenario.checkRecovery();
+    }
+
+    @Test
+    void oldMetadataListsNoDiskThatADeposedPrimaryHasVerified() {
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        Fault firstPartition = scenario.network.dropMessages(hasSender(primary).or(hasReceiver(primary)));
+        scenario.submitDeposit();
+        StorageHost successor = scenario.awaitFailover(primary);
+        StorageHost follower = successor.equals(syncFollower) ? asyncFollower : syncFollower;
+        Fault secondPartition =
+                scenario.network.dropMessages(hasSender(successor).or(hasReceiver(successor)));
+        scenario.cluster.getRouters().forEach(Host::killProcess);
+        follower.replaceImage(new DiskImage());
+        restartCoordinators(oldMetadata);
+        firstPartition.endFault();
+        follower.startProcess();
+        scenario.cluster.getRouters().forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+
+        scenario.assertNotCounted(primary, follower);
+
+        Fault fenceLoss = scenario.network.dropMessages(hasType(Fence.class)
+                .or(hasSender(successor).and(envelope -> envelope.receiver() instanceof StorageHost)));
+        secondPartition.endFault();
+        scenario.runForMillis(2_000);
+        scenario.assertNotCounted(primary, follower);
+
+        fenceLoss.endFault();
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void forcedRecoveryListsANewDiskWithoutTheThirdMember() {
+        String token = incrementCounter();
+        excludeAsyncFollower();
+        syncFollower.replaceImage(new DiskImage());
+        restartCoordinators(scenario.cluster.getMetadata().copyContents());
+        syncFollower.startProcess();
+        scenario.runForMillis(5_000);
+
+        runRecovery(new RecoverGroup(0, List.of(asyncFollower.getNodeId()), List.of()));
+
+        assertThat(readValue(token)).isEqualTo("1");
+        scenario.submitDeposit();
     }
 
     private void excludeAsyncFollower() {

@@ -9,11 +9,14 @@ import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.JoinOffer;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +27,11 @@ final class MemberListManager {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final Group group;
+    /**
+     * The most advanced log of the first two listed disks that have reported since the election. The metadata may be old, so a new disk
+     * without that log may have been verified by a deposed primary.
+     */
+    private @Nullable LogPosition confirmedLogEnd;
 
     MemberListManager(CoordinatorContext context, ClusterState state, Group group) {
         this.context = context;
@@ -35,11 +43,15 @@ final class MemberListManager {
     void handleHeartbeat(Node node) {
         Heartbeat heartbeat = node.getHeartbeat();
         Member listed = group.getMembership().getMember(node.getId());
+        if (confirmedLogEnd == null) {
+            confirmedLogEnd = findConfirmedLogEnd();
+        }
         if (!heartbeat.hasJoined()) {
             handleJoinRequest(node, listed);
         } else if (heartbeat.isVerified()
                 && heartbeat.incarnation() == listed.incarnation()
-                && heartbeat.diskId() != listed.diskId()) {
+                && heartbeat.diskId() != listed.diskId()
+                && hasConfirmedLog(heartbeat)) {
             LOGGER.info(
                     "groupId={}: {} is verified on diskId={}, which replaces diskId={}",
                     group.id,
@@ -88,6 +100,25 @@ final class MemberListManager {
     void sendList(Consumer<Message> receiver) {
         MembershipUpdate update = new MembershipUpdate(state.getClusterId(), group.id, group.getMembership());
         context.writer.runWhenDurable(() -> receiver.accept(update));
+    }
+
+    private @Nullable LogPosition findConfirmedLogEnd() {
+        List<Node> listedNodes = group.listNodes(node -> node.isActive()
+                && group.getMembership()
+                        .hasDisk(node.getId(), node.getHeartbeat().diskId()));
+        if (listedNodes.size() < 2) {
+            return group.isRecovering() ? new LogPosition(group.getAllocatedTerm(), 0) : null;
+        }
+        return listedNodes.stream()
+                .map(node -> new LogPosition(
+                        node.getHeartbeat().lastTerm(), node.getHeartbeat().durableIndex()))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private boolean hasConfirmedLog(Heartbeat heartbeat) {
+        return confirmedLogEnd != null
+                && new LogPosition(heartbeat.lastTerm(), heartbeat.durableIndex()).compareTo(confirmedLogEnd) >= 0;
     }
 
     /** A request that names a list from before the position's last change may be a delayed one, so it changes nothing. */
