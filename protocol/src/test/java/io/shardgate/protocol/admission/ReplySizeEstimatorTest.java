@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -63,7 +62,7 @@ class ReplySizeEstimatorTest {
                 estimateCommand("HMGET key" + (" " + "f".repeat(fieldBytes)).repeat(fieldCount));
         System.gc();
         assertThat(reference.refersTo(null)).as("the command was collected").isTrue();
-        Reference.reachabilityFence(estimator);
+        assertThat(estimator.estimateBytes(getShape("GET key"))).isZero();
     }
 
     private WeakReference<DataCommand> estimateCommand(String text) {
