@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.runtime.Fault;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,6 +72,21 @@ class LongCommandTest {
 
         assertThat(scenario.runCommand("GET", counterKey).getText()).isEqualTo(expectedCount);
         scenario.checkRecovery();
+    }
+
+    @Test
+    void writesThatWaitForALongWriteDisplaceNoOtherPlayer() {
+        scenario.runCommand("SET", "other", "1");
+        String value = "x".repeat(15_000);
+        scenario.getPrimary(0).getProcess().stallLane(WorkerLane.WRITE);
+        scenario.runCommand("SET", "{t}save", value.repeat(4));
+
+        for (int index = 0; index < 3_000; index++) {
+            RouterConnection.sendSingleCommand(scenario.router, List.of("SET", "{t}" + index, value), _ -> {});
+            scenario.runForMillis(index % 10 == 0 ? 1 : 0);
+        }
+
+        assertThat(scenario.runCommand("SET", "other", value).getText()).isEqualTo("OK");
     }
 
     @Test

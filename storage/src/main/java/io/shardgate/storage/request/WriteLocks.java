@@ -1,6 +1,7 @@
 package io.shardgate.storage.request;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.runtime.Environment;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteLocks {
     private static final int MAX_WAITING_COUNT = AdmissionLimits.MAX_QUEUE_LENGTH;
+
+    /** Well below a router's smallest limit on its unanswered writes, which other players' writes share. */
+    private static final int MAX_LASTING_WAITER_COUNT = 32;
+
+    private record Waiter(StorageRequest call, Runnable action) {}
 
     private enum Level {
         SHARD,
@@ -41,22 +47,28 @@ final class WriteLocks {
     /** The lock of one scope. */
     final class Lock {
         private final Scope scope;
-        private final List<Runnable> waiters = new ArrayList<>();
+        private final List<Waiter> waiters = new ArrayList<>();
         /** A write may start its next execution before it has released the lock of its last. */
         private int holdCount;
+
+        /** Whether writes have waited for longer than a burst lasts. */
+        private boolean isLasting;
 
         private Lock(Scope scope) {
             this.scope = scope;
         }
 
-        /** Runs {@code waiter} when this lock is released, or refuses {@code call}. */
-        void addWaiter(StorageRequest call, Runnable waiter) {
-            if (waitingCount >= MAX_WAITING_COUNT) {
+        /** Runs {@code action} when this lock is released, or refuses {@code call}. */
+        void addWaiter(Environment environment, StorageRequest call, Runnable action) {
+            if (waitingCount >= MAX_WAITING_COUNT || (isLasting && waiters.size() >= MAX_LASTING_WAITER_COUNT)) {
                 responder.sendRefusal(call, RefusalReason.DISK_BUSY);
-            } else {
-                waitingCount++;
-                waiters.add(waiter);
+                return;
             }
+            if (waiters.isEmpty()) {
+                environment.scheduleTask(AdmissionLimits.MAX_BURST_NANOS, () -> shedWaiters(environment));
+            }
+            waitingCount++;
+            waiters.add(new Waiter(call, action));
         }
 
         void releaseLock() {
@@ -65,8 +77,25 @@ final class WriteLocks {
                 return;
             }
             locksByScope.remove(scope);
-            waitingCount -= waiters.size();
-            waiters.forEach(Runnable::run);
+            takeWaiters().forEach(waiter -> waiter.action.run());
+        }
+
+        private void shedWaiters(Environment environment) {
+            isLasting = true;
+            for (Waiter waiter : takeWaiters()) {
+                if (waiter.call.isExpired(environment.getNanoTime())) {
+                    responder.sendRefusal(waiter.call, RefusalReason.EXPIRED);
+                } else {
+                    addWaiter(environment, waiter.call, waiter.action);
+                }
+            }
+        }
+
+        private List<Waiter> takeWaiters() {
+            List<Waiter> takenWaiters = List.copyOf(waiters);
+            waiters.clear();
+            waitingCount -= takenWaiters.size();
+            return takenWaiters;
         }
     }
 

@@ -106,7 +106,7 @@ final class WriteOperation {
 
     void waitForLock(Lock lock) {
         transitionTo(Phase.WAITING_FOR_LOCK);
-        lock.addWaiter(call, this::dispatchAgain);
+        lock.addWaiter(context.node().environment(), call, this::dispatchAgain);
     }
 
     /** Dispatches the write again when its next chunk or its execution is due. */
