@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.commands.LimitCommands.Case;
 import io.shardgate.acceptance.fixture.ClusterFixture;
+import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.Arguments;
 import io.shardgate.transport.Ports;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -26,9 +28,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each of {@link LimitCommands} ends in a reply or in {@code TOOLARGE}, ends no process, and leaves other players served. */
+/** Each of {@link LimitCommands} gets its expected reply at any speed, ends no process, and leaves other players served. */
 class CommandLimitsTest {
     private static final int CONNECTION_COUNT = 12;
+    private static final long QUEUED_COMMAND_OVERHEAD_BYTES = 64;
 
     private enum Envelope {
         PLAIN,
@@ -37,8 +40,8 @@ class CommandLimitsTest {
         CALL
     }
 
-    /** The last of {@code replyCount} replies is that of the command. */
-    private record Request(byte[] bytes, int replyCount) {}
+    /** The last of {@code replyCount} replies is that of the command. {@code stepDepth} arrays enclose a step's reply. */
+    private record Request(byte[] bytes, int replyCount, int stepDepth) {}
 
     /** These are the smallest memory of a cluster, and the smallest with which it uses the concurrent collector. */
     @ParameterizedTest
@@ -60,28 +63,40 @@ class CommandLimitsTest {
             LimitCommands.streamSetUpCommands()
                     .forEach(command -> assertThat(sendUntilFinal(
                                     cluster, "set-up", encodeRequest(Envelope.PLAIN, true, List.of(command))))
-                            .doesNotStartWith("-"));
+                            .matches("1 ([+]OK|:[0-9]+)"));
             for (Case limitCase : LimitCommands.listCases()) {
 
                 List<String> steps = limitCase.steps().get();
                 for (Envelope envelope : Envelope.values()) {
                     String description = limitCase.name() + " in " + envelope;
                     Request request = encodeRequest(envelope, limitCase.isWrite(), steps);
+                    String expectedPattern = envelope == Envelope.MULTI && isBeyondTransactionLimit(steps)
+                            ? "-TOOLARGE transaction of .*"
+                            : limitCase.expectedPattern();
                     if (envelope == Envelope.MULTI && limitCase.isWrite()) {
                         // Without a request ID, a retry cannot learn the outcome of a write that outlasts the timeout.
                         assertThat(sendRequest(cluster, description, request))
                                 .as(description)
-                                .matches("([^-]|-TOOLARGE|-TIMEOUT|-TRYAGAIN).*");
+                                .matches(expectedPattern + "|-(TIMEOUT|TRYAGAIN).*");
                     } else if (envelope != Envelope.PLAIN || steps.size() == 1) {
                         assertThat(sendUntilFinal(cluster, description, request))
                                 .as(description)
-                                .matches("([^-]|-TOOLARGE).*");
+                                .matches(expectedPattern);
                     }
                 }
                 sendOnManyConnections(
                         cluster, limitCase.name(), encodeRequest(Envelope.TXN, limitCase.isWrite(), steps));
             }
         }
+    }
+
+    private static boolean isBeyondTransactionLimit(List<String> steps) {
+        return Arguments.estimateHeapBytes(steps.stream()
+                                .flatMap(step -> Stream.of(step.split(" ", -1)))
+                                .map(argument -> argument.getBytes(ISO_8859_1))
+                                .toArray(byte[][]::new))
+                        + steps.size() * QUEUED_COMMAND_OVERHEAD_BYTES
+                > Limits.MAX_REQUEST_BYTES;
     }
 
     private static void sendOnManyConnections(ClusterFixture cluster, String name, Request request) throws Exception {
@@ -93,7 +108,7 @@ class CommandLimitsTest {
             do {
                 Request otherWrite = encodeRequest(Envelope.PLAIN, true, List.of("SET {other}gold 500"));
                 assertThat(sendUntilFinal(cluster, "another player's write beside " + name, otherWrite))
-                        .isEqualTo("+OK");
+                        .isEqualTo("1 +OK");
             } while (!sends.stream().allMatch(Future::isDone));
             for (Future<String> send : sends) {
                 send.get();
@@ -105,7 +120,8 @@ class CommandLimitsTest {
         String requestId = isWrite
                 ? new String(RequestIds.generateUuidV7(System.currentTimeMillis(), new Random()), ISO_8859_1)
                 : "";
-        String command = steps.size() == 1 && envelope != Envelope.TXN
+        boolean isSingleCommand = steps.size() == 1 && envelope != Envelope.TXN;
+        String command = isSingleCommand
                 ? steps.getFirst()
                 : steps.stream()
                         .map(step -> step.split(" ", -1).length + " " + step)
@@ -124,7 +140,10 @@ class CommandLimitsTest {
             output.writeArrayHeader(arguments.size());
             arguments.forEach(output::writeBulkString);
         }
-        return new Request(output.takeBytes(), lines.size());
+        int stepDepth = envelope == Envelope.MULTI
+                ? 1
+                : (isSingleCommand ? 0 : 2) + (isWrite || envelope == Envelope.CALL ? 1 : 0);
+        return new Request(output.takeBytes(), lines.size(), stepDepth);
     }
 
     private static String sendUntilFinal(ClusterFixture cluster, String description, Request request) {
@@ -137,27 +156,16 @@ class CommandLimitsTest {
                         outcome -> !outcome.matches("-(TRYAGAIN|TIMEOUT).*"));
     }
 
-    /** Returns the first error, or else the last line of the replies other than the content of a bulk string. */
+    /** Returns the first error, or else what {@link Case#expectedPattern} describes. */
     private static String sendRequest(ClusterFixture cluster, String description, Request request) throws IOException {
 
         try (Socket socket = new Socket(InetAddress.ofLiteral(ClusterFixture.HOST), cluster.getRouterPort(0))) {
             socket.setSoTimeout((int) ClusterFixture.WAIT_TIMEOUT.toMillis());
             socket.getOutputStream().write(request.bytes());
             BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
-            String line = "";
-            for (long remainingCount = request.replyCount();
-                    remainingCount > 0 && !line.startsWith("-");
-                    remainingCount--) {
-                line = Objects.requireNonNull(input.readLine(), description);
-                int length = "$*%>".indexOf(line.charAt(0)) >= 0 ? Integer.parseInt(line.substring(1)) : -1;
-                if (line.charAt(0) == '$' && length >= 0) {
-                    long _ = input.skip(length + 2L);
-                } else if (length > 0) {
-                    remainingCount += line.charAt(0) == '%' ? 2L * length : length;
-                }
-            }
-
-            return line;
+            ReplySummary summary = new ReplySummary(input, request.stepDepth());
+            summary.readValues(request.replyCount(), 0);
+            return summary.toString();
         } finally {
             assertThat(cluster.listProcesses())
                     .filteredOn(process ->
@@ -165,6 +173,37 @@ class CommandLimitsTest {
                     .extracting(process -> process.get("id").asString())
                     .as("exited processes after %s", description)
                     .isEmpty();
+        }
+    }
+
+    private static final class ReplySummary {
+        private final BufferedReader input;
+        private final int stepDepth;
+        private String lastLine = "";
+        private long stepLineCount;
+
+        ReplySummary(BufferedReader input, int stepDepth) {
+            this.input = input;
+            this.stepDepth = stepDepth;
+        }
+
+        void readValues(long valueCount, int depth) throws IOException {
+            for (long index = 0; index < valueCount && !lastLine.startsWith("-"); index++) {
+                lastLine = Objects.requireNonNull(input.readLine(), "the router closed the connection");
+                stepLineCount = depth <= stepDepth ? 1 : stepLineCount + 1;
+                char type = lastLine.charAt(0);
+                int length = "$*%>".indexOf(type) >= 0 ? Integer.parseInt(lastLine.substring(1)) : -1;
+                if (type == '$' && length >= 0) {
+                    long _ = input.skip(length + 2L);
+                } else {
+                    readValues(type == '%' ? 2L * length : length, depth + 1);
+                }
+            }
+        }
+
+        @Override
+        public String toString() {
+            return lastLine.startsWith("-") ? lastLine : stepLineCount + " " + lastLine;
         }
     }
 }

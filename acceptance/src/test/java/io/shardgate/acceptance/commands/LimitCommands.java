@@ -5,21 +5,29 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Commands that are each within the stated limits and as expensive as possible, and the data that they use. */
+/** Requests that are each within the stated limits and as expensive as possible, and the data that they use. */
 final class LimitCommands {
     private static final String LARGEST_VALUE = "v".repeat(Limits.MAX_VALUE_BYTES);
     private static final String PAGE_VALUE = "v".repeat(8_000);
     private static final String LONG_NAME = "a".repeat(4_000);
     private static final String BACKTRACKING_PATTERN = "*" + "a".repeat(1_500) + "b";
+    private static final String REPLY_ERROR = "-" + Pattern.quote(Limits.REPLY_TOO_LARGE_ERROR);
+    private static final String EXAMINATION_ERROR = "-TOOLARGE the data that a (read|write) examines .*";
     private static final int STEP_COUNT = Limits.MAX_TXN_STEPS - 2;
     private static final int NAME_COUNT = Limits.MAX_LISTED_FIELDS;
 
-    /** Each of {@code steps} is a command whose arguments are separated by spaces. */
-    record Case(String name, boolean isWrite, Supplier<List<String>> steps) {}
+    /**
+     * Each of {@code steps} is a command whose arguments are separated by spaces.
+     *
+     * @param expectedPattern matches the error of a command whose data exceeds a limit, or else the number of the last step's reply
+     *     lines and the last of them, without the contents of bulk strings
+     */
+    record Case(String name, boolean isWrite, String expectedPattern, Supplier<List<String>> steps) {}
 
     private LimitCommands() {}
 
@@ -44,67 +52,105 @@ final class LimitCommands {
 
     static List<Case> listCases() {
         return List.of(
-                createRead("MGET of the largest value", 1, () -> "MGET" + " {t}largest".repeat(7)),
-                createRead("MGET of a cached value", 1, () -> "MGET" + " {t}m".repeat(67)),
-                createRead("MGET beyond the reply limit", 1, () -> "MGET" + " {t}s".repeat(NAME_COUNT)),
+                createRead("MGET of the largest value", "8 [$]8388608", 1, () -> "MGET" + " {t}largest".repeat(7)),
+                createRead("MGET of a cached value", "68 [$]1000000", 1, () -> "MGET" + " {t}m".repeat(67)),
+                createRead("MGET beyond the reply limit", REPLY_ERROR, 1, () -> "MGET" + " {t}s".repeat(NAME_COUNT)),
                 createRead(
-                        "EXISTS of absent keys", 1, () -> "EXISTS" + joinArguments(NAME_COUNT, index -> "{t}" + index)),
+                        "EXISTS of absent keys",
+                        "1 :0",
+                        1,
+                        () -> "EXISTS" + joinArguments(NAME_COUNT, index -> "{t}" + index)),
                 createRead(
-                        "HMGET of all fields", 1, () -> "HMGET {t}many" + joinArguments(NAME_COUNT, String::valueOf)),
-                createRead("HMGET of a repeated field", 1, () -> "HMGET {t}small" + " f".repeat(8_000)),
-                createRead("HMGET of the largest value", 1, () -> "HMGET {t}long" + " f".repeat(1_000)),
+                        "HMGET of all fields",
+                        "1000001 [$]40",
+                        1,
+                        () -> "HMGET {t}many" + joinArguments(NAME_COUNT, String::valueOf)),
+                createRead("HMGET of a repeated field", "8001 [$]8000", 1, () -> "HMGET {t}small" + " f".repeat(8_000)),
+                createRead("HMGET of the largest value", REPLY_ERROR, 1, () -> "HMGET {t}long" + " f".repeat(1_000)),
                 createRead(
                         "HMGET of absent fields",
+                        "1000001 ([$]-1|_)",
                         1,
                         () -> "HMGET {t}wide" + joinArguments(NAME_COUNT, index -> "x" + index)),
-                createRead("HGETALL", 1, () -> "HGETALL {t}many"),
-                createRead("HVALS", 1, () -> "HVALS {t}wide"),
-                createRead("HKEYS", STEP_COUNT, () -> "HKEYS {t}wide"),
-                createRead("HSCAN", STEP_COUNT, () -> "HSCAN {t}wide 0 COUNT 10000 MATCH x"),
-                createRead("HSCAN with backtracking", 20, () -> "HSCAN {t}small 0 MATCH " + BACKTRACKING_PATTERN),
+                createRead("HGETALL", "2000001 [$]40", 1, () -> "HGETALL {t}many"),
+                createRead("HKEYS of the most fields", "1000001 [$][1-6]", 1, () -> "HKEYS {t}many"),
+                createRead("HKEYS of large values", "50001 [$][1-5]", 1, () -> "HKEYS {t}wide"),
+                createRead("HVALS", REPLY_ERROR, 1, () -> "HVALS {t}wide"),
+                createRead("HKEYS", EXAMINATION_ERROR, STEP_COUNT, () -> "HKEYS {t}wide"),
+                createRead("HSCAN", EXAMINATION_ERROR, STEP_COUNT, () -> "HSCAN {t}wide 0 COUNT 10000 MATCH x"),
+                createRead(
+                        "HSCAN with backtracking",
+                        "3 [*]0",
+                        20,
+                        () -> "HSCAN {t}small 0 MATCH " + BACKTRACKING_PATTERN),
                 createRead(
                         "SCAN with backtracking",
+                        "3 [*]0",
                         STEP_COUNT,
                         () -> "SCAN 0 COUNT 100 MATCH {t}" + BACKTRACKING_PATTERN),
-                createRead("GET", STEP_COUNT, () -> "GET {t}m"),
-                createRead("HGET", STEP_COUNT, () -> "HGET {t}small f"),
-                createRead("HEXISTS", STEP_COUNT, () -> "HEXISTS {t}long f"),
-                new Case("reads of heads", false, () -> cycleSteps("HLEN {t}small", "TYPE {t}s", "KEYVERSION {t}many")),
+                createRead("GET", REPLY_ERROR, STEP_COUNT, () -> "GET {t}m"),
+                createRead("HGET", REPLY_ERROR, STEP_COUNT, () -> "HGET {t}small f"),
+                createRead("HEXISTS", EXAMINATION_ERROR, STEP_COUNT, () -> "HEXISTS {t}long f"),
+                new Case(
+                        "reads of heads",
+                        false,
+                        "1 [+]string",
+                        () -> cycleSteps("HLEN {t}small", "TYPE {t}s", "KEYVERSION {t}many")),
                 new Case(
                         "write with scans",
                         true,
+                        "3 [*]0",
                         () -> cycleSteps("SET {t}c 1", "SCAN 0 COUNT 100 MATCH {t}" + BACKTRACKING_PATTERN)),
-                new Case("write with listings", true, () -> cycleSteps("SET {t}c 1", "HKEYS {t}wide")),
                 new Case(
-                        "write with the largest reply", true, () -> List.of("SET {t}c 1", "MGET" + " {t}m".repeat(33))),
+                        "write with listings",
+                        true,
+                        EXAMINATION_ERROR,
+                        () -> cycleSteps("SET {t}c 1", "HKEYS {t}wide")),
+                new Case(
+                        "write with the largest reply",
+                        true,
+                        "34 [$]1000000",
+                        () -> List.of("SET {t}c 1", "MGET" + " {t}m".repeat(33))),
                 new Case(
                         "write that reads its own value",
                         true,
+                        "8001 [$]4000",
                         () -> List.of("SET {t}own " + LONG_NAME, "MGET" + " {t}own".repeat(8_000))),
                 new Case(
                         "counters",
                         true,
+                        "1 :[0-9]*[02468]",
                         () -> cycleSteps(
                                 "INCR {t}n", "DECR {t}n", "INCRBY {t}n 2", "DECRBY {t}n 2", "HINCRBY {t}small n 1")),
                 new Case(
                         "conditional writes",
                         true,
+                        "1 :50000",
                         () -> cycleSteps("HSETNX {t}small g 1", "HLEN {t}wide", "HDELIFEQ {t}small g 1")),
-                createWrite("SET with GET", () -> "SET {t}largest " + LARGEST_VALUE + " GET"),
-                createWrite("HMSET of a repeated field", () -> "HMSET {t}many" + " 0 1".repeat(200_000)),
+                createWrite("SET with GET", "1 [$]8388608", () -> "SET {t}largest " + LARGEST_VALUE + " GET"),
+                createWrite("HMSET of a repeated field", "1 [+]OK", () -> "HMSET {t}many" + " 0 1".repeat(200_000)),
                 createWrite(
                         "HSET of the most fields",
+                        "1 :0",
                         () -> "HSET {t}many" + joinArguments(200_000, index -> index + " 1")),
-                createWrite("DEL of absent keys", () -> "DEL" + joinArguments(NAME_COUNT, index -> "{t}" + index)),
-                createWrite("HDEL of large values", () -> "HDEL {t}wide" + joinArguments(49_000, String::valueOf)));
+                createWrite(
+                        "DEL of absent keys",
+                        EXAMINATION_ERROR,
+                        () -> "DEL" + joinArguments(NAME_COUNT, index -> "{t}" + index)),
+                createWrite(
+                        "DEL of the most keys", "1 :0", () -> "DEL" + joinArguments(400_000, index -> "{t}" + index)),
+                createWrite(
+                        "HDEL of large values",
+                        "1 :(49000|0)",
+                        () -> "HDEL {t}wide" + joinArguments(49_000, String::valueOf)));
     }
 
-    private static Case createRead(String name, int stepCount, Supplier<String> command) {
-        return new Case(name, false, () -> Collections.nCopies(stepCount, command.get()));
+    private static Case createRead(String name, String expectedPattern, int stepCount, Supplier<String> command) {
+        return new Case(name, false, expectedPattern, () -> Collections.nCopies(stepCount, command.get()));
     }
 
-    private static Case createWrite(String name, Supplier<String> command) {
-        return new Case(name, true, () -> List.of(command.get()));
+    private static Case createWrite(String name, String expectedPattern, Supplier<String> command) {
+        return new Case(name, true, expectedPattern, () -> List.of(command.get()));
     }
 
     private static List<String> cycleSteps(String... steps) {
