@@ -2,12 +2,16 @@
 
 **Found by** a review of the journal: routers with 9,000 TLS connections, and busy storage nodes below 1 GiB, had exceeded `--memory`.
 
-**Measured.** A router of 768 MiB with 9,900 TLS connections, each with an incomplete `SET` of 60 KB, peaked at 704 MiB in two rounds. Incomplete TLS
-records and `MULTI` were not tried again, and TLS buffers are still not counted.
+**Measured.** A router of 768 MiB with 9,900 TLS connections, each with an incomplete `SET` of 60 KB, peaked at 704 MiB in two rounds. Under the commands of
+`CommandLimitsTest`, storage nodes of 768 MiB peaked at 799 to 813 MiB, and the router at 638.
 
-**Cause of the rest.** A reply of 64 MiB needs a heap of 320 MiB, and the JVM about 240 MiB more, while `--memory` may be as small as 96 MiB.
+**Cause.** The record cache had at least an eighth of `--memory`, even where the heap, RocksDB and the JVM left less.
 
-**Not fixed.** A small process can stay within its memory only by lowering the stated size limits. Refusing to start instead would stop small deployments
-that work today at their upgrade.
+**Fix, in part.** That minimum ends at 48 MiB, so the parts fit from 768 MiB.
 
-**Test.** `SmallestMemoryTest` is an expected failure.
+**Cost.** A node of 768 MiB caches 50 MiB instead of 96. Nodes of up to 384 MiB, or of 860 MiB and more, are unchanged.
+
+**What cannot be fixed.** `--memory` may be as small as 96 MiB, while a reply of 64 MiB needs a heap of 320 MiB, and the JVM about 240 MiB more.
+A smaller heap would lower the stated size limits. Refusing to start would stop small deployments at their upgrade, and local clusters of hundreds of processes.
+
+**Tests.** `ProcessSettingsTest.leavesOverheadAndGivesRestToRecordCache`. `SmallestMemoryTest` is an expected failure.

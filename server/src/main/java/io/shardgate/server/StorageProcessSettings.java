@@ -16,6 +16,7 @@ public record StorageProcessSettings(
 
     private static final long MEBIBYTE = 1L << 20;
     private static final long GIBIBYTE = 1L << 30;
+    private static final long MIN_ROW_CACHE_BYTES = 48 * MEBIBYTE;
 
     public StorageProcessSettings {
         if (requestIdRetention.toMillis() <= 0) {
@@ -43,7 +44,7 @@ public record StorageProcessSettings(
         // The JVM's classes, code and threads, the buffers of sockets and compactions, and malloc's free memory.
         long overheadBytes = 240 * MEBIBYTE + memoryBytes / 32;
         long otherBytes = computeHeapBytes(memoryBytes) + getDiskMemoryBytes() + overheadBytes;
-        long rowCacheBytes = Math.max(memoryBytes / 8, memoryBytes - otherBytes);
+        long rowCacheBytes = Math.max(Math.min(memoryBytes / 8, MIN_ROW_CACHE_BYTES), memoryBytes - otherBytes);
         long logCacheBytes = Math.min(memoryBytes / 32, 256 * MEBIBYTE);
         long retainedLogBytes = Math.clamp(memoryBytes / 2, 64 * MEBIBYTE, 2 * GIBIBYTE);
         long pinnedLogBytes = Math.clamp(8 * memoryBytes, GIBIBYTE, 32 * GIBIBYTE);

@@ -102,7 +102,7 @@ class ProcessSettingsTest {
 
     /** {@code overheadMebibytes} is the most that a saturated node was measured to use outside its heap and caches. */
     @ParameterizedTest
-    @CsvSource({"1536, 264, 0.4", "2048, 302, 0.5", "24576, 302, 0.75"})
+    @CsvSource({"768, 264, 0.06", "1536, 264, 0.4", "2048, 302, 0.5", "24576, 302, 0.75"})
     void leavesOverheadAndGivesRestToRecordCache(long memoryMebibytes, long overheadMebibytes, double minCacheShare) {
         long memoryBytes = memoryMebibytes << 20;
         StorageProcessSettings settings = new StorageProcessSettings(
