@@ -7,16 +7,25 @@
 **Fix, in part.** A time that two confirmed members and the router have passed already frees request records. It now refuses IDs too, so one member's clock
 no longer matters.
 
-**What cannot be fixed.** Correct IDs must be accepted while any clocks are wrong for ten minutes, or the members' are ahead for longer. In two cases the
-primary's inputs are the same as in such a fault, so refusing the old ID would refuse a correct one there:
+The ten minutes after two members start were first thought impossible to fix, because a downtime looks like a start with clocks that are ahead. That ignored two sources:
+
+- One confirmed clock, a member's or the router's, excludes a short error. If two members and the router agree with it, the time is certain. Each write now carries
+  whether its router's clock is confirmed, and its pending step. The step also makes a correction of only the router's clock take effect at once.
+- The monotonic clock outlasts a process. The member file stores its offset from the wall clock; if that is unchanged at the next start, the downtime was real.
+
+A stored refusal also lacked the suggested time when it was repeated with `permanent:`.
+
+**What cannot be fixed.** Correct IDs must be accepted while any clocks are wrong for ten minutes, or the members' are ahead for longer. In two cases
+every process has the same inputs as in such a fault, so refusing the old ID would refuse a correct one there:
 
 | An expired, unused ID executes | The same inputs arise when |
 |---|---|
-| In the ten minutes after two or three members start, if the shard's last stored time is too old to refuse it | They and the router start with clocks that are ahead |
-| Its router's clock is behind | The members' clocks are ahead |
+| For ten minutes after the primary's host reboots, if the other reachable members and the router have just started too | They start with clocks that are ahead |
+| Its router's process clock is behind | The members' clocks are ahead |
 
 A refusal is stored, and would fail a correct purchase for good. An accepted ID still executes at most once.
 
 **Cost.** If two members have been ahead for over ten minutes, a router that is ahead too now refuses correct IDs at once, and not only once records are freed.
 
-**Tests.** `WrongClockTest.oneMemberThatIsBehindLetsNoExpiredIdExecute`. `idThatExpiresWhileTheGroupIsDownIsRefused` is an expected failure.
+**Tests.** `WrongClockTest.oneMemberThatIsBehindLetsNoExpiredIdExecute`. That class also has the downtimes, and an expected failure for each
+row above. `ExpiryDuringDowntimeTest` restarts all real processes.

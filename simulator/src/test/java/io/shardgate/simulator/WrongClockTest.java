@@ -128,15 +128,47 @@ class WrongClockTest {
         }
     }
 
+    @Test
+    void idThatExpiresWhileTheGroupIsDownIsRefused() {
+        assertExpiryDuringReboot(members);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void idThatExpiresWhileOnlyOneMemberRunsIsRefused(int memberIndex) {
+        List<Host> hosts = new ArrayList<>(members);
+        hosts.set(memberIndex, scenario.router);
+        assertExpiryDuringReboot(hosts);
+    }
+
     /** The group cannot distinguish this from {@link #startOfAllMembersAndTheRouterWithOneWrongTimeBlocksNoWrite}. */
     @Test
     @ExpectedFailure("an unused ID that expired during the downtime")
-    void idThatExpiresWhileTheGroupIsDownIsRefused() {
+    void idThatExpiresWhileTheGroupAndTheRouterRebootIsRefused() {
+        List<Host> hosts = new ArrayList<>(members);
+        hosts.add(scenario.router);
+        assertExpiryDuringReboot(hosts);
+    }
+
+    /** The group cannot distinguish this from members that have started ahead, beside a correct router. */
+    @Test
+    @ExpectedFailure("an expired ID that its router considers current")
+    void routerThatStartsBehindLetsNoExpiredIdExecute() {
+        scenario.runForMillis(11 * MINUTE_MILLIS);
+        scenario.router.setClockOffsetMillis(-DAY_MILLIS);
+        restartHosts(List.of(scenario.router));
+
+        assertThat(sendIncrement(createRequestId(-DAY_MILLIS)))
+                .as("an expired ID that its router considers current")
+                .startsWith("REQIDEXPIRED ");
+    }
+
+    private void assertExpiryDuringReboot(List<? extends Host> hosts) {
         assertIncrements(createRequestId(0));
         String requestId = createRequestId(0);
-        members.forEach(Host::killProcess);
+        hosts.forEach(Host::killProcess);
         scenario.runForMillis(70 * MINUTE_MILLIS);
-        members.forEach(Host::startProcess);
+        hosts.forEach(Host::startProcess);
         scenario.runForMillis(5_000);
         scenario.cluster.waitUntilHealthy();
 
@@ -146,7 +178,6 @@ class WrongClockTest {
     }
 
     @Test
-    @ExpectedFailure("a current ID after the router's correction")
     void correctingOnlyTheRouterRestoresWrites() {
         List<Host> hosts = new ArrayList<>(members);
         hosts.add(scenario.router);
@@ -163,7 +194,6 @@ class WrongClockTest {
     }
 
     @Test
-    @ExpectedFailure("the refusal of the prefixed ID")
     void refusalOfAnExpiredIdWithThePermanentPrefixSuggestsATime() {
         assertIncrements(createRequestId(0));
         String requestId = createRequestId(-DAY_MILLIS);

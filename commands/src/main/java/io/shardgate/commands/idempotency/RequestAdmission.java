@@ -137,12 +137,19 @@ public final class RequestAdmission {
         }
         RetentionState retention = RetentionState.loadState(rows);
         if (uuid.getTimeMillis() < retention.watermarkMillis()) {
-            throw new CommandException(
+            throw createTimeRefusal(
                     formatExpiredError(uuid.getTimeMillis(), "watermark", retention.watermarkMillis())
-                            + ", because it may have been executed without the prefix");
+                            + ", because it may have been executed without the prefix",
+                    retention,
+                    time);
         }
         Lookup expiring = findExpiringRecord(rows, hashTag, uuid);
         if (expiring.storedRecord() != null) {
+            String errorText =
+                    RequestIds.findTimeRefusal(expiring.storedRecord().reply());
+            if (errorText != null) {
+                throw createTimeRefusal(errorText, retention, time);
+            }
             return expiring;
         }
         checkNotFarAhead(uuid.getTimeMillis(), retention, time);

@@ -5,7 +5,8 @@ package io.shardgate.commands.idempotency;
  *
  * @param timeMillis the best estimate, between {@code earliestMillis} and {@code latestMillis}
  * @param isCertain whether no short error of the clocks can have affected {@code timeMillis}
- * @param uptimeMillis the monotonic time since the primary's process started, or 0 if it reaches no follower
+ * @param uptimeMillis the monotonic time since the primary first started with its present wall clock and without a later reboot, or
+ *     0 if it reaches no follower
  */
 public record TimeBounds(
         long timeMillis, long earliestMillis, long latestMillis, boolean isCertain, long uptimeMillis) {

@@ -16,7 +16,9 @@ import java.util.function.ToLongFunction;
  * @param latestMillis the latest process clock or wall clock
  * @param confirmedMillis a time that two confirmed clocks have passed, or 0. Neither one wrong clock nor a short error of
  *     all clocks advances it, so irreversible decisions use it.
- * @param isAgreed whether two confirmed clocks without a pending step show {@code timeMillis}
+ * @param agreeingCount the number of clocks that {@link #agreesWith agree} with {@code timeMillis}
+ * @param confirmedAgreeingCount the number of confirmed clocks among those
+ * @param earliestAgreeingMillis the earliest process clock or wall clock among those
  * @param clockCount the number of reachable members, the primary included
  */
 public record GroupTime(
@@ -25,9 +27,20 @@ public record GroupTime(
         long earliestMillis,
         long latestMillis,
         long confirmedMillis,
-        boolean isAgreed,
+        int agreeingCount,
+        int confirmedAgreeingCount,
+        long earliestAgreeingMillis,
         int clockCount) {
     private static final long MAX_AGREED_SKEW_MILLIS = 60_000;
+
+    public boolean isAgreed() {
+        return confirmedAgreeingCount >= 2;
+    }
+
+    /** Returns whether both the process clock and the wall clock of {@code reading} show about {@code timeMillis}. */
+    public boolean agreesWith(ClockReading reading) {
+        return isNear(reading, timeMillis);
+    }
 
     /** {@code readings} has at least one element, and all are of the same instant. */
     static GroupTime combineReadings(List<ClockReading> readings) {
@@ -36,13 +49,16 @@ public record GroupTime(
         long[] laterTimes = sortTimes(readings, ClockReading::getLaterMillis);
         List<ClockReading> confirmed = new ArrayList<>();
         int agreeingCount = 0;
+        int confirmedAgreeingCount = 0;
+        long earliestAgreeingMillis = timeMillis;
         for (ClockReading reading : readings) {
             if (reading.isConfirmed()) {
                 confirmed.add(reading);
-                if (reading.getEarlierMillis() >= timeMillis - MAX_AGREED_SKEW_MILLIS
-                        && reading.getLaterMillis() <= timeMillis + MAX_AGREED_SKEW_MILLIS) {
-                    agreeingCount++;
-                }
+            }
+            if (isNear(reading, timeMillis)) {
+                agreeingCount++;
+                confirmedAgreeingCount += reading.isConfirmed() ? 1 : 0;
+                earliestAgreeingMillis = Math.min(earliestAgreeingMillis, reading.getEarlierMillis());
             }
         }
         return new GroupTime(
@@ -54,8 +70,15 @@ public record GroupTime(
                         ? 0
                         : sortTimes(confirmed, ClockReading::getEarlierMillis)[confirmed.size() - 2]
                                 - ProcessClock.MAX_SLEWED_MILLIS,
-                agreeingCount >= 2,
+                agreeingCount,
+                confirmedAgreeingCount,
+                earliestAgreeingMillis,
                 readings.size());
+    }
+
+    private static boolean isNear(ClockReading reading, long timeMillis) {
+        return reading.getEarlierMillis() >= timeMillis - MAX_AGREED_SKEW_MILLIS
+                && reading.getLaterMillis() <= timeMillis + MAX_AGREED_SKEW_MILLIS;
     }
 
     /** This runs every 10 ms on a primary's event loop, with a cold CPU cache, where a stream is slow. */

@@ -3,6 +3,7 @@ package io.shardgate.storage.request;
 import io.shardgate.commands.idempotency.TimeBounds;
 import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.clock.GroupTime;
+import io.shardgate.core.topology.ClockReading;
 
 /**
  * Combines the clocks of the members and the routers into the times that request IDs need. Accepting an ID and keeping a
@@ -10,14 +11,16 @@ import io.shardgate.core.clock.GroupTime;
  */
 final class RequestIdClock {
     private final GroupClock groupClock;
+    private final long earlierUptimeMillis;
 
     /** The time of the router that sent the last write, or 0 before the first write. */
     private long lastRouterMillis;
 
     private long lastWriteUptimeMillis;
 
-    RequestIdClock(GroupClock groupClock) {
+    RequestIdClock(GroupClock groupClock, long earlierUptimeMillis) {
         this.groupClock = groupClock;
+        this.earlierUptimeMillis = earlierUptimeMillis;
     }
 
     /** Records the time of the router of {@code call}, and returns the bounds by which its request ID is judged. */
@@ -31,14 +34,24 @@ final class RequestIdClock {
             lastRouterMillis = routerMillis;
             lastWriteUptimeMillis = uptimeMillis;
         }
+        ClockReading router =
+                new ClockReading(routerMillis, call.request.routerStepMillis(), call.request.isRouterClockConfirmed());
+        // One confirmed clock excludes a short error, and two members with the router exclude a lasting error of a few
+        // clocks.
+        boolean isCertain = group.isAgreed()
+                || (group.agreeingCount() >= 2
+                        && group.agreesWith(router)
+                        && (router.isConfirmed() || group.confirmedAgreeingCount() > 0));
+        // A time that suffices to free an ID's record also suffices to refuse the ID.
+        long passedMillis =
+                Math.max(isCertain ? group.earliestAgreeingMillis() : group.earliestMillis(), group.confirmedMillis());
         return new TimeBounds(
                 group.timeMillis(),
-                // A time that suffices to free an ID's record also suffices to refuse the ID.
-                Math.min(Math.max(group.earliestMillis(), group.confirmedMillis()), routerMillis),
-                group.isAgreed() ? group.timeMillis() : Math.max(group.latestMillis(), routerMillis),
-                group.isAgreed(),
+                Math.min(passedMillis, isCertain ? routerMillis : router.getEarlierMillis()),
+                isCertain ? group.timeMillis() : Math.max(group.latestMillis(), router.getLaterMillis()),
+                isCertain,
                 // A lone clock may be wrong, so it expires only the IDs that the shard already knew to be too old.
-                group.clockCount() == 1 ? 0 : uptimeMillis);
+                group.clockCount() == 1 ? 0 : earlierUptimeMillis + uptimeMillis);
     }
 
     /** Returns the time by which records are freed. A router holds it back even if two members stay ahead for long. */
