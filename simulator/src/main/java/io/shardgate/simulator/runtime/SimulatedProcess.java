@@ -88,6 +88,7 @@ public final class SimulatedProcess implements Environment {
         return host.getAddress();
     }
 
+    @Override
     public boolean isStopped() {
         return isStopped;
     }

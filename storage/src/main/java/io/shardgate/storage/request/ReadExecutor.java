@@ -32,9 +32,6 @@ final class ReadExecutor {
     /** The waiting scans divide this many keys among them, so more connections get shorter pages instead of timeouts. */
     private static final int SCAN_ROUND_KEY_COUNT = 80_000;
 
-    /** A router's timeout also covers the encoding, transfer and decoding of the request. */
-    private static final long TRANSFER_NANOS_PER_BYTE = 4;
-
     private final Environment environment;
     private final CommandEngine engine;
     private final Responder responder;
