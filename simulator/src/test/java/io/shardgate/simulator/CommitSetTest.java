@@ -22,6 +22,7 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +34,11 @@ class CommitSetTest {
     private final StorageHost primary = scenario.getPrimary(0);
     private final StorageHost syncFollower = scenario.getSyncFollower(0);
     private final StorageHost asyncFollower = scenario.getAsyncFollower(0);
+
+    @BeforeEach
+    void dropCommitReports() {
+        scenario.cluster.dropCommitReports();
+    }
 
     @Test
     void firstAcknowledgementCommitsAndThePublishedRolesFollowLater() {

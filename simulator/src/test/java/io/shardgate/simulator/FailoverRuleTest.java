@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,11 @@ class FailoverRuleTest {
     private final StorageHost syncFollower = scenario.getSyncFollower(0);
     private final StorageHost asyncFollower = scenario.getAsyncFollower(0);
     private final long term = scenario.getRoute(0).term();
+
+    @BeforeEach
+    void dropCommitReports() {
+        scenario.cluster.dropCommitReports();
+    }
 
     @Test
     void formerPrimaryDoesNotTakeTokenAsProofOfItsUncommittedWrite() {

@@ -26,6 +26,7 @@ import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Network;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +38,11 @@ class IdentityTest {
     private final StorageHost primary = scenario.getPrimary(0);
     private final StorageHost syncFollower = scenario.getSyncFollower(0);
     private final StorageHost asyncFollower = scenario.getAsyncFollower(0);
+
+    @BeforeEach
+    void dropCommitReports() {
+        scenario.cluster.dropCommitReports();
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -23,6 +23,7 @@ import io.shardgate.simulator.workload.SessionWrite;
 import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,11 @@ class LostDiskTest extends RecoveryFixture {
 
     LostDiskTest() {
         super(DamageScenario.createScenario(1, 1, ScrubSettings.DEFAULT));
+    }
+
+    @BeforeEach
+    void dropCommitReports() {
+        scenario.cluster.dropCommitReports();
     }
 
     /** A damaged last batch is erased as a torn one, which leaves the disk as it was before that write. */

@@ -41,6 +41,11 @@ class UnverifiedPairTest extends RecoveryFixture {
         assertThat(readValue(incrementCounter())).isEqualTo("2");
     }
 
+    @BeforeEach
+    void dropCommitReports() {
+        scenario.cluster.dropCommitReports();
+    }
+
     @Test
     void statusNamesTheRemedies() {
         assertThat(scenario.fetchGroup(0).problem()).contains("start " + deadHost.getNodeId(), "group recover");

@@ -8,6 +8,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.DiskObserver;
 import io.shardgate.simulator.runtime.Host;
@@ -178,6 +179,12 @@ public final class SimulatedCluster {
 
     public Network getNetwork() {
         return network;
+    }
+
+    /** Loses the commits that routers report. The commit floor then hides fewer errors of the other rules of an appointment. */
+    public void dropCommitReports() {
+        network.dropMessages(
+                envelope -> envelope.message() instanceof PrimaryAlert alert && alert.lastCommit() != null);
     }
 
     public MetadataEnsemble getMetadata() {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,9 +75,9 @@ final class BlockedGroups implements NetworkObserver {
             case Append append
             when envelope.sender() instanceof StorageHost host ->
                 commitIndexesByGroupId.merge(host.getGroupId(), append.commitIndex(), Math::max);
-            case Appoint appoint
-            when heartbeatsByHost.get(envelope.receiver()) instanceof Heartbeat appointee ->
-                checkAppointment(appointee, appoint);
+            case Appoint appoint ->
+                Optional.ofNullable(heartbeatsByHost.get(envelope.receiver()))
+                        .ifPresent(appointee -> checkAppointment(appointee, appoint));
             default -> {}
         }
     }

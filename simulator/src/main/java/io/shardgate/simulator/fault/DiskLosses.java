@@ -62,6 +62,9 @@ final class DiskLosses implements NetworkObserver {
         this.cluster = cluster;
         this.random = cluster.getContext().random();
         this.activeFaults = activeFaults;
+        if (random.nextBoolean()) {
+            cluster.dropCommitReports();
+        }
         cluster.listStorageHosts().forEach(host -> recoveringNodeIds.add(host.getNodeId()));
     }
 
