@@ -207,9 +207,34 @@ class AbandonedWriteTest {
         assertThat(readSettledValue()).isEqualTo("0");
     }
 
-    /** The router must run this write: it sees the same input as from a client that writes and closes without waiting. */
+    /** The columns are: writes in the pause before the closed connection's, those writes, newer ones, and the resulting fields. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            PING | HSET inventory sword 1 | HSET inventory shield 2 | 1 2
+            HSET inventory sword 2 | HSET inventory sword 1 | PING | 1 0
+            PING | HSET inventory sword 1,HSET inventory sword 3,HSET inventory shield 1 | HSET inventory sword 2 | 2 1
+            PING | HDEL inventory sword | SESSION NEW REQID order-1 TXN 4 HSET inventory sword 2 | 2 0
+            PING | MULTI,DEL inventory,HSET inventory sword 1,EXEC | MULTI,DEL inventory,HSET inventory shield 2,EXEC | - 2
+            PING | HSET inventory sword 1 | TXN 4 HSET inventory sword 2 2 GET inventory | 1 0
+            PING | HSETNX inventory sword 1,HDEL inventory sword | HDEL inventory sword | - 0
+            PING | HSET inventory sword 1,HSET inventory sword 3 | PING | 3 0
+            """)
+    void ordersClosedWritesBeforeNewerOnesAfterAShortPause(
+            String olderWrites, String closedWrites, String newerWrites, String expectedFields) {
+        assertThat(runInShortPause(olderWrites, closedWrites, newerWrites)).isEqualTo(expectedFields);
+    }
+
+    /** The closed connection's write must run, but the acknowledged increment has already used the value before it. */
     @Test
-    @ExpectedFailure("the newer value")
+    @ExpectedFailure("the fields after the newer increment")
+    void keepsANewerIncrementAfterAShortPauseOfTheRouter() {
+        assertThat(runInShortPause(
+                        "PING", "HSET inventory sword 1", "SESSION NEW REQID order-1 HINCRBY inventory sword 5"))
+                .as("the fields after the newer increment")
+                .isNotEqualTo("1 0");
+    }
+
+    @Test
     void keepsANewerValueAfterAShortPauseOfTheRouter() {
         firstRouter.setPaused(true);
         sendWrite();
@@ -231,6 +256,32 @@ class AbandonedWriteTest {
             RouterConnection.sendSingleCommand(firstRouter, List.of("SET", "other", "1"), _ -> {});
             scenario.runForMillis(100);
         }
+    }
+
+    private String runInShortPause(String olderWrites, String closedWrites, String newerWrites) {
+        scenario.runCommand("HSET", "inventory", "shield", "0");
+        RouterConnection otherConnection = new RouterConnection(scenario.router);
+        firstRouter.setPaused(true);
+        sendPipeline(otherConnection, olderWrites);
+        sendPipeline(connection, closedWrites);
+        connection.closeConnection();
+        sendPipeline(otherConnection, newerWrites);
+        firstRouter.setPaused(false);
+        scenario.runForMillis(2_000);
+        return readField("sword") + " " + readField("shield");
+    }
+
+    private void sendPipeline(RouterConnection client, String commands) {
+        for (String command : commands.split(",", -1)) {
+            client.sendCommand(List.of(command.split(" ", -1)), _ -> {});
+        }
+        scenario.runForMillis(60);
+    }
+
+    private String readField(String field) {
+        boolean isPresent =
+                scenario.runCommand("HEXISTS", "inventory", field).getText().equals("1");
+        return isPresent ? scenario.runCommand("HGET", "inventory", field).getText() : "-";
     }
 
     private Host getHost(String role) {

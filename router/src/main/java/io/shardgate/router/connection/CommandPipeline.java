@@ -79,8 +79,9 @@ final class CommandPipeline {
         return stallGuard;
     }
 
-    RequestOrigin createOrigin(PendingCommand command) {
-        return new RequestOrigin(stallGuard, command.isPlainWrite(), command.inputOffset, command.watchStartNanos);
+    RequestOrigin createOrigin(PendingCommand command, boolean isBatch) {
+        return new RequestOrigin(
+                stallGuard, command.isPlainWrite(), command.inputOffset, command.watchStartNanos, isBatch);
     }
 
     boolean isEmpty() {

@@ -117,7 +117,7 @@ final class DataCommands {
                 session == null ? null : session.requestId(),
                 pending.deadlineNanos,
                 pipeline.isPipelining() || collector.isPaced,
-                pipeline.createOrigin(pending),
+                pipeline.createOrigin(pending, false),
                 client.getClientHash(),
                 pending.deadlineNanos);
         router.submitRequest(request, received -> {

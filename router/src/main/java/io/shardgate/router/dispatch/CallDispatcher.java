@@ -239,6 +239,11 @@ public final class CallDispatcher {
         call.recordSend(node, nowNanos);
         metrics.recordSend(call);
         ShardRequest request = call.request;
+        RequestOrigin origin = request.origin();
+        // A write that may have run must get its stored reply.
+        long closedAgeMillis = origin != null && origin.isPlainWrite() && !call.isOutcomeUnknown
+                ? TimeUnit.NANOSECONDS.toMillis(origin.stallObserver().measureClosedAgeNanos())
+                : 0;
         node.peer.sendMessage(new DataRequest(
                 calls.assignCallId(call),
                 routes.getClusterId(),
@@ -258,7 +263,10 @@ public final class CallDispatcher {
                 computeWatchAgeMillis(request, nowNanos),
                 computeWaitedMillis(call, nowNanos),
                 call.isWrite ? requestIds.getClockStepMillis() : 0,
-                call.isWrite && requestIds.isClockConfirmed()));
+                call.isWrite && requestIds.isClockConfirmed(),
+                call.isWrite && origin != null ? origin.stallObserver().getConnectionId() : 0,
+                closedAgeMillis,
+                closedAgeMillis > 0 && origin != null && origin.isBatch()));
     }
 
     private static long computeWaitedMillis(RoutedRequest call, long nowNanos) {

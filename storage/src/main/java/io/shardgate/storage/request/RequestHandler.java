@@ -3,6 +3,7 @@ package io.shardgate.storage.request;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
+import io.shardgate.commands.WriteResult;
 import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
@@ -64,6 +65,7 @@ public final class RequestHandler {
     private final ReadExecutor reads;
     private final HeadPrefetcher prefetcher;
     private final RequestAges ages;
+    private final RecentOverwrites overwrites = new RecentOverwrites();
     private final TransitGuard transitGuard = new TransitGuard();
 
     /** The sequences that sessions have seen in errors, whose tokens they may have ignored. */
@@ -111,7 +113,7 @@ public final class RequestHandler {
                 workers,
                 new WriteLocks(responder),
                 this::dispatchWrite);
-        this.pendingReplies = new PendingReplies(responder, context.settings().tailBytes());
+        this.pendingReplies = new PendingReplies(responder, context.settings().tailBytes(), overwrites::recordWrite);
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.reads = new ReadExecutor(context, engine, responder, roles, workers);
     }
@@ -164,6 +166,7 @@ public final class RequestHandler {
 
     public void stopServing() {
         pendingReplies.refuseReplies();
+        overwrites.clearWrites();
         serving = null;
         isHoldingWrites = false;
     }
@@ -227,6 +230,7 @@ public final class RequestHandler {
 
     public void handleTick() {
         ages.handleTick();
+        overwrites.removeOldWrites(context.getNanoTime());
         transitGuard.removeOldRefusals(context.getNanoTime());
         confirmations.handleTick();
     }
@@ -324,12 +328,26 @@ public final class RequestHandler {
         } else if (gate == null
                 || gate.admitCall(
                         call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
-            serving.writes().executeWrite(call, shard);
+            if (!answerSupersededWrite(call, shard)) {
+                serving.writes().executeWrite(call, shard);
+            }
             if (isActivating) {
                 // The write has waited for the handoff already.
                 serving.primary().expediteFlush();
             }
         }
+    }
+
+    /** Returns whether {@code call} needs no execution. Its reply then waits for the commit of the newer writes. */
+    private boolean answerSupersededWrite(StorageRequest call, ShardState shard) {
+        byte[] reply = overwrites.findSupersededReply(call);
+        if (reply != null) {
+            WriteResult result = new WriteResult(
+                    reply, List.of(), shard.getReplica().getAppendedSequence(), false, false, List.of());
+            pendingReplies.addReply(data.log().getLastIndex(), call, result);
+            pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
+        }
+        return reply != null;
     }
 
     /** A result from a worker thread ends a step. It is valid only in this event, so it cannot wait. */
