@@ -168,6 +168,11 @@ public final class ClientConnection {
         pipeline.refuseWaitingCommands();
     }
 
+    /** Releases the large replies of reads that have not begun to be written. Those reads get {@code TRYAGAIN}. */
+    public void discardWaitingReplies() {
+        pipeline.discardWaitingReplies();
+    }
+
     public boolean isRefusingCommands() {
         return refusedCommands != null;
     }

@@ -3,6 +3,7 @@ package io.shardgate.router.connection;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
+import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestOrigin;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ final class CommandPipeline {
     /** After a larger reply, the next command on the key starts alone, because its reply may be as large. */
     private static final int MAX_BATCHED_REPLY_BYTES = 16 << 10;
 
+    private static final int MIN_DISCARDED_REPLY_BYTES = 64 << 10;
     private static final int MAX_INLINE_CONVERSION_BYTES = 256 << 10;
 
     private final Router router;
@@ -276,7 +278,23 @@ final class CommandPipeline {
             long deadlineNanos = router.computeDeadlineNanos();
             pendingCommands.forEach(command -> command.deadlineNanos = deadlineNanos);
             advancePipeline();
+        } else if (!pendingCommands.isEmpty() && isDiscardable(pendingCommands.element())) {
+            advancePipeline();
         }
+    }
+
+    /** Replaces the large replies of reads that wait for the client with {@code TRYAGAIN}. */
+    void discardWaitingReplies() {
+        for (PendingCommand command : pendingCommands) {
+            if (isDiscardable(command)) {
+                storeReply(
+                        command,
+                        null,
+                        CallResult.createMemoryError((int) command.bufferedBytes, false)
+                                .reply());
+            }
+        }
+        advancePipeline();
     }
 
     /** Drops all further replies. The commands still run. */
@@ -358,9 +376,22 @@ final class CommandPipeline {
         }
     }
 
+    /** A large reply that waits here instead of in the channel can still be discarded. */
+    private boolean shouldKeepReply(PendingCommand command) {
+        return isDiscardable(command) && !isClosed && !channel.isWritable();
+    }
+
+    private static boolean isDiscardable(PendingCommand command) {
+        return command.isSubmitted
+                && !command.isWrite
+                && command.reply != null
+                && !command.isConverting
+                && command.reply.length > MIN_DISCARDED_REPLY_BYTES;
+    }
+
     private void writeCompletedReplies() {
         for (PendingCommand command = pendingCommands.peek();
-                command != null && command.reply != null && !command.isConverting;
+                command != null && command.reply != null && !command.isConverting && !shouldKeepReply(command);
                 command = pendingCommands.peek()) {
             pendingCommands.remove();
             if (command.equals(unwrittenRefusal)) {
