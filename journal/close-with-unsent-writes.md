@@ -6,8 +6,12 @@ Five repetitions on real processes ran 8 to 12. At the close, the client's `TIOC
 them. The first reply reaches a closed socket, whose kernel resets the connection and discards the rest. The router never receives those bytes, and
 has acknowledged none of those writes.
 
-No router can run them all. It would have to withhold every reply until the end of the input, which RESP does not mark, and a client that waits for a
-reply would hang. Withholding for a fixed time, with more read-ahead, would help only on a fast link, and would cost every pipeline latency and
-memory; it was not built. The manual now says to read the replies first.
+**Fix.** `ReplyDelay` withholds the first replies of a pipeline that has a write and at least 8 KiB, while its input keeps arriving, for at most 400 ms. The
+connection reads up to 16 MiB ahead meanwhile. On real processes, all 100 writes then ran in 5 of 5 repetitions, as did 300 writes of 40 KB.
 
-`CloseWithUnreadReplyTest` shows the loss, and is expected to fail.
+**Cost.** The first replies of such a pipeline wait until it is parsed, or its input has paused for 5 ms, or for 100 ms inside a request.
+
+**What remains.** If a reply is already unread at the close, the client's kernel discards its unsent bytes at once, and no router can run them. That includes a
+pipeline which outlasts the delay, or has 64 KiB of replies before its end. The delay must be finite, because a client may be waiting for a reply.
+
+**Tests.** `CloseWithUnreadReplyTest.withholdsTheFirstReplyWhileAPipelineOfWritesIsArriving`; `runsWritesThatWereStillInTheKernelOfTheClient` is expected to fail.

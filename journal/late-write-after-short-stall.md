@@ -29,12 +29,30 @@ plain write can take one more round trip, which counts as an `UNAVAILABLE` refus
 
 Tests: `dropsAWriteOnAStorageLinkThatStaysSlow`, `keepsAValueThatIsWrittenDuringTheSecondTransitOnASlowLink`, `runsTheWriteOfAWaitingClientOnASlowLink`.
 
-## No fix is possible for the rest
+## Fixed: an overwrite after a short wait in the router
 
-- **A short pause, or a delay before the router.** Take a client that writes and closes without waiting, while another one writes the same key. Every
-  server sees the same bytes at the same times as if one client had given up and written a newer value. The first history must run the write. A
-  lower threshold only moves the boundary, and drops such writes in each ordinary pause.
+This too was recorded as impossible, because a client that writes and closes without waiting looks the same, and its write must run. But it need not run
+last. If it is ordered directly before a newer write that replaces the same value, it has run and changes nothing: the Thomas write rule.
+
+Before it sends a plain write, the router asks `TCP_INFO` whether the close has arrived and how old the last input is, which holds for any length of pause.
+The primary's `RecentOverwrites` has the last 1.5 s of writes. If later ones have replaced or deleted every key or field that the write replaces or deletes, only its
+request record is logged. With pauses of 0.1, 0.2 and 0.3 s on real processes, 108 of 108 newer values were overwritten before, and none after. All 108
+writes to other keys ran.
+
+Rejected: dropping the write if its key has changed loses writes to other fields, and omitting only some fields or steps shows half of a transaction. The first
+attempt answered without a log entry, which the simulator's check of unique sequences caught.
+
+**Cost.** One system call for each connection and iteration with a plain write, up to 8 MiB of heap on a primary, and three fields that earlier releases skip.
+The effect on throughput was not measured.
+
+Tests: `keepsANewerValueAfterAShortPauseOfTheRouter`, `ordersClosedWritesBeforeNewerOnesAfterAShortPause`.
+
+## What remains
+
+- **After a wait below a stall, a write that cannot be ordered first.** Either write is an increment or conditional, or the newer one replaces only a part. The
+  newer write is acknowledged, so the older can only run last or not at all, and each breaks one promise. `keepsANewerIncrementAfterAShortPauseOfTheRouter` is
+  expected to fail.
+- **A delay before the router, or a short one after its send.** Nothing shows the age of the write, or that its client has left.
+- **A newer write that the primary does not remember,** after a move, a failover or 8 MiB of later writes. That would need a time in each stored field.
 - **A write with a request ID.** It is promised to run. Its client can order it by repeating it until it is answered.
 - **A write that got `TIMEOUT`.** It may be on its way to a primary that the router cannot reach.
-
-`AbandonedWriteTest.keepsANewerValueAfterAShortPauseOfTheRouter` shows the first, and is expected to fail.

@@ -240,8 +240,7 @@ public final class CallDispatcher {
         metrics.recordSend(call);
         ShardRequest request = call.request;
         RequestOrigin origin = request.origin();
-        // A write that may have run must get its stored reply.
-        long closedAgeMillis = origin != null && origin.isPlainWrite() && !call.isOutcomeUnknown
+        long closedAgeMillis = origin != null && origin.isPlainWrite()
                 ? TimeUnit.NANOSECONDS.toMillis(origin.stallObserver().measureClosedAgeNanos())
                 : 0;
         node.peer.sendMessage(new DataRequest(

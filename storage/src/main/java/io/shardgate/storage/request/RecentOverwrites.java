@@ -74,8 +74,10 @@ final class RecentOverwrites {
     private long indexedCount;
     private long usedBytes;
 
+    @SuppressWarnings("ReferenceEquality")
     void recordWrite(StorageRequest call, WriteResult result) {
-        if (!result.changes().isEmpty()) {
+        if (!result.changes().isEmpty()
+                && result.reply() != call.getWriteRequest().findPresetReply()) {
             Write write = new Write(call, result.reply());
             newerWrites.add(write);
             usedBytes += write.sizeBytes;
@@ -104,8 +106,16 @@ final class RecentOverwrites {
         usedBytes = 0;
     }
 
-    /** Returns the reply of the write {@code call} if it must not execute, and otherwise null. */
-    byte @Nullable [] findSupersededReply(StorageRequest call) {
+    /** Makes the next execution of the write {@code call} change no key, if newer writes have replaced all that it writes. */
+    void omitIfSuperseded(StorageRequest call) {
+        byte[] reply = call.getWriteRequest().findPresetReply() == null ? findSupersededReply(call) : null;
+        if (reply != null) {
+            // The copy is never the reply of an execution.
+            call.getWriteRequest().setPresetReply(reply.clone());
+        }
+    }
+
+    private byte @Nullable [] findSupersededReply(StorageRequest call) {
         DataCommand command = call.request.closedAgeMillis() > 0 ? parseCommand(call.request.arguments()) : null;
         if (command == null) {
             return null;

@@ -3,7 +3,6 @@ package io.shardgate.storage.request;
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 
 import io.shardgate.commands.CommandEngine;
-import io.shardgate.commands.WriteResult;
 import io.shardgate.commands.keyspace.LayoutLimits;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
@@ -328,26 +327,13 @@ public final class RequestHandler {
         } else if (gate == null
                 || gate.admitCall(
                         call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
-            if (!answerSupersededWrite(call, shard)) {
-                serving.writes().executeWrite(call, shard);
-            }
+            overwrites.omitIfSuperseded(call);
+            serving.writes().executeWrite(call, shard);
             if (isActivating) {
                 // The write has waited for the handoff already.
                 serving.primary().expediteFlush();
             }
         }
-    }
-
-    /** Returns whether {@code call} needs no execution. Its reply then waits for the commit of the newer writes. */
-    private boolean answerSupersededWrite(StorageRequest call, ShardState shard) {
-        byte[] reply = overwrites.findSupersededReply(call);
-        if (reply != null) {
-            WriteResult result = new WriteResult(
-                    reply, List.of(), shard.getReplica().getAppendedSequence(), false, false, List.of());
-            pendingReplies.addReply(data.log().getLastIndex(), call, result);
-            pendingReplies.sendCommittedReplies(data.state().getCommitIndex());
-        }
-        return reply != null;
     }
 
     /** A result from a worker thread ends a step. It is valid only in this event, so it cannot wait. */
