@@ -7,14 +7,20 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.message.MoveMessage.ExportRequest;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.simulator.cluster.Reply;
+import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.log.ControlEntry.MoveOutBegin;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +70,25 @@ class RestartSkipTest extends BackupFixture {
         restoreBackup(recoveredBackup);
 
         assertLost(lost);
+    }
+
+    @Test
+    void writeWithALostTokenIsRefusedWhileTheSkipIsUncommitted() {
+        Write lost = writeValue();
+        restoreBackup(backup);
+        runForSeconds(5);
+        Fault commitDelay = cluster.getNetwork().holdMessages(envelope -> envelope.hasContent(Ack.class));
+        List<Reply> replies = new ArrayList<>();
+        RouterConnection.sendSingleCommand(router, List.of("SET", "{" + KEY + "}other", "1"), _ -> {});
+        context.scheduler().runFor(20 * Durations.MILLISECOND);
+
+        RouterConnection.sendSingleCommand(
+                router, List.of("SESSION", lost.token(), "REQID", "late", "SET", KEY, "late"), replies::add);
+        context.scheduler().runFor(20 * Durations.MILLISECOND);
+        commitDelay.endFault();
+        runForSeconds(1);
+
+        assertThat(replies).singleElement().asString().contains("BADTOKEN");
     }
 
     @Test

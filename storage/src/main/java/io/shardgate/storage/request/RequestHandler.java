@@ -312,7 +312,9 @@ public final class RequestHandler {
             heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
         } else if (shard.isSequenceLost(request.tokenSequence())) {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
-        } else if (request.tokenSequence() > shard.getReplica().getAppendedSequence()) {
+        } else if (request.tokenSequence()
+                > (shard.getRestartSequence() == 0 ? shard.getReplica().getAppendedSequence() : shard.getSequence())) {
+            // A restart skip refuses tokens only once it has committed.
             confirmations.addCall(call);
         } else if (context.space().getLevel() == SpaceLevel.FULL
                 && context.space().getGroupLevel() != SpaceLevel.FULL) {
