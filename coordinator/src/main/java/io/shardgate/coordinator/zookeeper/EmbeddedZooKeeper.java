@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
@@ -40,11 +41,14 @@ final class EmbeddedZooKeeper implements AutoCloseable {
             Map.entry("nio.numWorkerThreads", "1"),
             Map.entry("commitProcessor.numWorkerThreads", "1"));
 
+    private static final long ELECTION_RECONNECT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final ZooKeeperSettings settings;
     private final Path directory;
     private final DurableSnapshotLog files;
     private final DurablePeer peer;
     private final UnauthenticatedClients unauthenticatedClients;
+    private long electionStartNanos = System.nanoTime();
 
     EmbeddedZooKeeper(ZooKeeperSettings settings, Ensemble ensemble, DurableProgress progress) throws IOException {
         this.settings = settings;
@@ -67,6 +71,19 @@ final class EmbeddedZooKeeper implements AutoCloseable {
 
     MemberHistory readHistory() {
         return MemberHistory.readHistory(peer.hasAcceptedEpoch, peer.getTree());
+    }
+
+    /**
+     * Closes the connections of a long election, which then opens new ones. ZooKeeper keeps them through a partition, after which
+     * TCP retransmits only every two minutes.
+     */
+    void reconnectStalledElection() {
+        if (peer.getZabState() != QuorumPeer.ZabState.ELECTION) {
+            electionStartNanos = System.nanoTime();
+        } else if (System.nanoTime() - electionStartNanos > ELECTION_RECONNECT_NANOS) {
+            peer.getQuorumCnxManager().softHalt();
+            electionStartNanos = System.nanoTime();
+        }
     }
 
     void awaitCurrentWrite() {

@@ -222,6 +222,7 @@ final class EnsembleSupervisor implements AutoCloseable {
                             watchdog.getDelayMillis());
                     return;
                 }
+                started.reconnectStalledElection();
                 Thread.sleep(POLL_INTERVAL_MILLIS);
             }
             LOGGER.info("Restarting ZooKeeper, because a coordinator was replaced");

@@ -56,6 +56,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private @Nullable MemberReplacer replacer;
 
     private volatile @Nullable Thread worker;
+    private volatile int sessionTimeoutMillis;
     private volatile boolean isConnected;
     private volatile boolean isClosed;
     private volatile boolean isResigning;
@@ -122,6 +123,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     @Override
     public boolean hasQuorumWithout(String address, long maxReportAgeMillis) {
         return supervisor == null || supervisor.hasQuorumWithout(address, MILLISECONDS.toNanos(maxReportAgeMillis));
+    }
+
+    /** ZooKeeper rounds an expiry up to its next tick, which by default is at most half of a session's timeout. */
+    @Override
+    public long getCandidateExpiryMillis() {
+        return supervisor == null ? sessionTimeoutMillis * 3L / 2 + 2 * POLL_INTERVAL_MILLIS : 0;
     }
 
     @Override
@@ -307,6 +314,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         }
         Ensemble ensemble = supervisor == null ? null : supervisor.getEnsemble();
         ZooKeeper handle = client.getZookeeperClient().getZooKeeper();
+        sessionTimeoutMillis = handle.getSessionTimeout();
         FencedSession session = new FencedSession(handle, ZooKeeperClients.getAcl(settings), electionPath);
         Map<String, byte[]> contents = session.readAll();
         byte[] replacementEntry = contents.remove(MemberReplacer.ENTRY_KEY);
