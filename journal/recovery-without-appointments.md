@@ -14,4 +14,7 @@ acknowledged. In the other the followers began a new term, and acknowledged anot
 same in both, and so is the client's token. Dropping the tail loses an acknowledged write in the first; accepting the token answers wrongly
 in the second. Syncing the commit index before each reply would help only if the primary is the survivor, and would double the latency.
 
-`LostHistoryTest` has the two fixed cases, and the third as an expected failure.
+The unproven tail of a restarted survivor began at its last saved state, which in a quiet group could be days old. A member now also saves its
+state 10 s after a commit, at the cost of one small file write. That bounds the tail.
+
+`LostHistoryTest` has the fixed cases, and the last one as an expected failure.

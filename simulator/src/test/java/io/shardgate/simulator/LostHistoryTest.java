@@ -95,9 +95,18 @@ class LostHistoryTest extends RecoveryFixture {
     @Test
     @ExpectedFailure("the reply to the token of a kept write")
     void tokenOfKeptWriteIsAcceptedIfTheAppointmentsAreLostWithTwoDisks() {
+        assertTokenSurvivesLossAfter(100);
+    }
+
+    @Test
+    void savedStateProvesOlderWritesWithoutTheAppointments() {
+        assertTokenSurvivesLossAfter(13_000);
+    }
+
+    private void assertTokenSurvivesLossAfter(long delayMillis) {
         String token = incrementCounter();
         StorageHost survivor = scenario.getAsyncFollower(0);
-        scenario.runForMillis(100);
+        scenario.runForMillis(delayMillis);
 
         recoverFrom(survivor, () -> {
             survivor.cutPower();

@@ -8,6 +8,7 @@ import io.shardgate.storage.log.ReplicatedLog;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,9 @@ import org.slf4j.LoggerFactory;
 public final class LogCompactor {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogCompactor.class);
 
+    /** After a restart, only the saved state proves to a forced recovery without metadata which writes have committed. */
+    private static final long MAX_UNSAVED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final NodeContext context;
     private final ReplicatedLog log;
 
@@ -29,6 +33,7 @@ public final class LogCompactor {
     private long requestedReplayIndex;
     private long rebuildIndex = Long.MAX_VALUE;
     private long saveCount;
+    private long lastCurrentNanos;
     private boolean hasFlushed;
     private boolean isSaving;
     private boolean isLogFull;
@@ -41,6 +46,7 @@ public final class LogCompactor {
         this.state = state;
         this.replicas = replicas;
         this.saved = saved;
+        this.lastCurrentNanos = context.getNanoTime();
     }
 
     /**
@@ -76,8 +82,19 @@ public final class LogCompactor {
         if (!flushReleasedStores(storeId -> state.findShardOf(storeId) != null)) {
             return;
         }
-        if (hasFlushed || isLogLong || isLogReleased || isRequestMet || savedChangeCount != state.getChangeCount()) {
+        if (state.getCommitIndex() == saved.index()) {
+            lastCurrentNanos = context.getNanoTime();
+        }
+        boolean isOutdated = context.getNanoTime() - lastCurrentNanos > MAX_UNSAVED_NANOS
+                && context.space().getLevel() == SpaceLevel.NORMAL;
+        if (hasFlushed
+                || isOutdated
+                || isLogLong
+                || isLogReleased
+                || isRequestMet
+                || savedChangeCount != state.getChangeCount()) {
             hasFlushed = false;
+            lastCurrentNanos = context.getNanoTime();
             savedChangeCount = state.getChangeCount();
             isSaving = true;
             GroupSnapshot snapshot = state.createSnapshot(Math.max(replayIndex, saved.replayIndex()));
