@@ -30,12 +30,14 @@ final class PoolUpdater {
         this.roles = roles;
     }
 
-    /** The coordinator repeats a notice that has no effect. */
+    /** The coordinator repeats a notice that has no effect. One from before a rebuild of the metadata has none. */
     void handleNotice(PoolNotice notice) {
         Primary primary = roles.findServingPrimary();
         PoolCatalog pools = data.state().getPools();
         if (primary == null
                 || notice.term() != data.member().getTerm()
+                || (notice.listVersion() != 0
+                        && notice.listVersion() < data.member().getMinListVersion())
                 || notice.equals(appendedNotice)
                 || !pools.isCompatibleWith(notice.pools())
                 || pools.mergeWith(notice.pools()).equals(pools)

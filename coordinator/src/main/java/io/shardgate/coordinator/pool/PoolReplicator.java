@@ -139,7 +139,8 @@ public final class PoolReplicator {
         PoolCatalog catalog = maySendProposal ? durable : durable.withoutProposal();
         for (Group group : groups) {
             if (!group.hasCommittedPools(catalog)) {
-                group.sendToPrimary(new PoolNotice(group.getAllocatedTerm(), catalog));
+                group.sendToPrimary(new PoolNotice(
+                        group.getAllocatedTerm(), catalog, group.getMembership().version()));
             }
         }
     }

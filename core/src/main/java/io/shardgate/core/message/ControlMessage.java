@@ -280,9 +280,12 @@ public sealed interface ControlMessage extends Message {
     @Tag(119)
     record FormatNotice(@Tag(1) int formatLevel) implements ControlMessage {}
 
-    /** Asks the primary of {@code term} to merge {@code pools} into its group's catalog. */
+    /** Asks the primary of {@code term} to merge {@code pools} into its group's catalog. {@code listVersion} is that of the sender's member list, or 0 from an earlier release. */
     @Tag(400)
-    record PoolNotice(@Tag(1) long term, @Tag(2) PoolCatalog pools) implements ControlMessage {}
+    record PoolNotice(
+            @Tag(1) long term,
+            @Tag(2) PoolCatalog pools,
+            @Tag(3) long listVersion) implements ControlMessage {}
 
     /** Asks the primary to append an entry without effect, unless its log has reached {@code index}. */
     @Tag(315)
