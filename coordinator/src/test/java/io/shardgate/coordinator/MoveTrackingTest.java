@@ -155,6 +155,20 @@ class MoveTrackingTest {
     }
 
     @Test
+    void requestOfAMoveThatHasLeftTheHistoryStartsNoSecondMove() {
+        AdminRequest request = new AdminRequest(-77, new MoveShard(0, 1));
+        cluster.executeCommand(request);
+        for (int moveId = 2; moveId <= 520; moveId++) {
+            cluster.advanceCompletingMoves(500);
+            cluster.executeCommand(new MoveShard(0, moveId % 2));
+        }
+        cluster.advanceCompletingMoves(500);
+
+        assertThat(((AdminResult.Move) cluster.executeCommand(request)).move().moveId())
+                .isEqualTo(1);
+    }
+
+    @Test
     void drainSpreadsTheShardsAndAllowsRemoval() {
         assertThat(cluster.executeCommand(new RemoveGroup(0))).isInstanceOf(Failed.class);
         assertThat(cluster.executeCommand(new DrainGroup(0))).isInstanceOf(Pending.class);

@@ -18,7 +18,6 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -76,6 +75,9 @@ class Format1RecoveryTest extends RecoveryFixture {
 
         var aborts = scenario.recordMessages(Scenario.hasType(AbortNotice.class));
         restartAfterRecovery(1, images, encodeRecoveryBegin(0, 0));
+        // Without the coordinator's notice, neither group knows that the handoff has committed.
+        scenario.network.dropMessages(
+                Scenario.hasType(HandoffNotice.class).and(envelope -> !(envelope.sender() instanceof StorageHost)));
         noticeLoss.endFault();
         scenario.runForMillis(5_000);
 
@@ -88,17 +90,19 @@ class Format1RecoveryTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("Liveness")
     void moveOfAShardThatTheSourceDoesNotKnowEndsWithoutASecondRecovery() throws IOException {
         List<DiskImage> images = copyImages(1);
         scenario.completeMove(0, 1);
         waitUntilStoresAreDeleted(0);
+        String token = incrementCounter();
         Fault noticeLoss = handOffWithoutActivation(0);
 
         restartAfterRecovery(1, images, encodeRecoveryBegin(0, 0));
         noticeLoss.endFault();
 
         scenario.checkRecovery();
+        assertThat(readValue(token)).isEqualTo("1");
+        assertThat(getSequence(incrementCounter())).isGreaterThan(LAST_LOST_SEQUENCE);
     }
 
     private void assertActivatesAfterGap(String token) {

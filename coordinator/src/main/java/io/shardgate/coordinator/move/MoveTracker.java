@@ -11,6 +11,7 @@ import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.admin.MoveStatus.Initiator;
 import io.shardgate.core.message.ControlMessage.AbortMove;
@@ -330,6 +331,11 @@ public final class MoveTracker {
             Shard shard = state.getShards().get(move.getPlan().shardId());
             if (shard.getRoute().generation() > move.getPlan().generation()
                     && reports.stream().noneMatch(report -> report.route().shardId() == shard.id)) {
+                Group target = state.getGroups().get(move.getPlan().target().groupId());
+                if (target != null && shard.getRoute().equals(createTargetRoute(move.getPlan()))) {
+                    // No target reaches this sequence, so the notice only proves the handoff.
+                    target.sendToPrimary(new HandoffNotice(move.getPlan().getIdentity(), Long.MAX_VALUE, List.of()));
+                }
                 endUnreportedMove(shard, move);
             }
         }
@@ -401,7 +407,9 @@ public final class MoveTracker {
         if (endedMoves.size() > context.settings.moveHistorySize()) {
             Move oldest = endedMoves.remove();
             moves.remove(new MoveKey(oldest.getPlan()));
-            movesByRequestId.remove(oldest.requestId);
+            if (movesByRequestId.remove(oldest.requestId) != null) {
+                state.requestLog.finishRequest(oldest.requestId, new AdminResult.Move(getStatus(oldest)));
+            }
             context.writer.deleteEntry(oldest.toRecord());
         }
     }
