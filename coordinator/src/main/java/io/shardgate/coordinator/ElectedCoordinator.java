@@ -163,6 +163,10 @@ final class ElectedCoordinator {
             case MapSubscribe request
             when formatLevels.admitRouter(sender, request.maxFormatLevel()) -> {
                 publisher.handleSubscribe(sender, request);
+                request.laterRoutes()
+                        .forEach(route -> Optional.ofNullable(state.getGroups().get(route.groupId()))
+                                .ifPresent(group ->
+                                        supervisors.getSupervisor(group).learnFromRouter(route)));
                 reachability.addRouter(sender, request.routerId());
             }
             case HandoffNotice notice -> tracker.relayHandoff(notice);
@@ -170,10 +174,7 @@ final class ElectedCoordinator {
             case TimingReport report ->
                 Optional.ofNullable(registry.findNode(sender))
                         .ifPresent(node -> slowPrimaries.handleReport(node, report));
-            case PrimaryAlert alert
-            when alert.lastCommit() instanceof ObservedCommit commit ->
-                findSupervisor(commit.nodeId()).ifPresent(group -> group.handleObservedCommit(commit));
-            case PrimaryAlert alert -> reachability.handleAlert(sender, alert);
+            case PrimaryAlert alert -> handleAlert(sender, alert);
             case SurveyReply reply -> reachability.handleReply(sender, reply);
             case AdminRequest request -> adminService.handleRequest(sender, request);
             // A node may answer a relayed move message on the connection that delivered it.
@@ -242,6 +243,14 @@ final class ElectedCoordinator {
             }
         }
         registry.acknowledgeHeartbeat(node, needsShardReports);
+    }
+
+    private void handleAlert(Peer sender, PrimaryAlert alert) {
+        ObservedCommit commit = alert.lastCommit();
+        if (commit != null) {
+            findSupervisor(commit.nodeId()).ifPresent(group -> group.handleObservedCommit(commit));
+        }
+        reachability.handleAlert(sender, alert);
     }
 
     private void handleFaultReply(Peer sender, FaultReply reply) {

@@ -47,7 +47,6 @@ class UndetectedOldDisksTest {
     }
 
     @Test
-    @ExpectedFailure("SinglePrimaryPerTerm")
     void oldDiskBesideOldMetadataStopsTheGroup() {
         follower.killProcess();
         scenario.runForMillis(3_000);

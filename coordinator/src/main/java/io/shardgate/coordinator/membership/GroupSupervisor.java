@@ -45,6 +45,9 @@ public final class GroupSupervisor {
     private static final long MIN_BACKOFF_MILLIS = 125;
     private static final long MAX_BACKOFF_MILLIS = 4_000;
 
+    /** The time after an election in which every reachable router subscribes. */
+    private static final long ROUTER_DISCOVERY_MILLIS = 5_500;
+
     /** @param requestId the administrative request, or 0 for an automatic switchover */
     private record Switchover(long requestId, long term, String nodeId, long deadlineMillis, String reason) {}
 
@@ -58,6 +61,7 @@ public final class GroupSupervisor {
     private final CommitHistory commits = new CommitHistory();
     private @Nullable FenceAttempt attempt;
     private @Nullable Switchover switchover;
+    private long routerTerm;
     private long allocatedAtMillis = CoordinatorContext.NEVER;
     /** The minimum interval between terms. It doubles with each term in which no primary has served. */
     private long backoffMillis;
@@ -90,6 +94,21 @@ public final class GroupSupervisor {
     private void learnTerm(String nodeId, long term) {
         if (term > group.getAllocatedTerm() && group.getMembership().hasMember(nodeId)) {
             group.updateRecord(stored -> stored.withAllocatedTerm(term));
+            attempt = null;
+        }
+    }
+
+    public void learnFromRouter(GroupRoute route) {
+        if (route.groupIdentity() == group.getMembership().groupIdentity()) {
+            routerTerm = Math.max(routerTerm, route.term());
+        }
+    }
+
+    /** A router's later term shows that the last stored appointment is not the group's, unless a restore has restarted the group. */
+    private void adoptRouterTerm() {
+        if (routerTerm > group.getAllocatedTerm()
+                && !group.listNodes(Node::isVerified).isEmpty()) {
+            group.updateRecord(stored -> stored.withAllocatedTerm(routerTerm).withAppointedTerm(0, 0, null));
             attempt = null;
         }
     }
@@ -279,6 +298,7 @@ public final class GroupSupervisor {
     }
 
     public void evaluateGroup() {
+        adoptRouterTerm();
         boolean isAppointed = group.getRoute() != null && group.getRoute().term() == group.getAllocatedTerm();
         if (attempt != null && (isAppointed || attempt.hasFailed())) {
             attempt = null;
@@ -369,7 +389,18 @@ public final class GroupSupervisor {
 
     /** No term is allocated that could not be appointed: that would end a working term, or count up without end. */
     private boolean canAllocateTerm() {
-        return context.getMillis() - allocatedAtMillis >= backoffMillis && AppointmentRule.canAppoint(group);
+        return context.getMillis() - allocatedAtMillis >= backoffMillis
+                && !isAwaitingRouters()
+                && AppointmentRule.canAppoint(group);
+    }
+
+    /** One verified member beside a restarted one suffices only if the metadata is current, which a router could disprove. */
+    private boolean isAwaitingRouters() {
+        return context.getMillis() < ROUTER_DISCOVERY_MILLIS
+                && group.getShardReports() == null
+                && !group.isRecovering()
+                && group.listNodes(Node::isActive).size() < 3
+                && group.listNodes(Node::isVerified).size() == 1;
     }
 
     private Preference createPlannedPreference() {

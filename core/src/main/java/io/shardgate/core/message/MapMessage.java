@@ -15,6 +15,7 @@ public sealed interface MapMessage extends Message {
      * coordinator always answers with a {@link MapUpdate}, so a router repeats it as a keep-alive.
      *
      * @param checksums the router's {@link MapChecksums}, which replace {@code version} in another stream
+     * @param laterRoutes the routes that the router knew, and whose terms are above the published ones
      */
     @Tag(120)
     record MapSubscribe(
@@ -22,11 +23,12 @@ public sealed interface MapMessage extends Message {
             @Tag(2) long version,
             @Tag(3) List<Integer> checksums,
             @Tag(4) int maxFormatLevel,
-            @Tag(5) String routerId)
+            @Tag(5) String routerId,
+            @Tag(20) List<GroupRoute> laterRoutes)
             implements MapMessage {
         /** Creates the subscription of a router of this release. */
         public MapSubscribe(long streamId, long version, List<Integer> checksums) {
-            this(streamId, version, checksums, FormatLevels.MAX_SUPPORTED, "");
+            this(streamId, version, checksums, FormatLevels.MAX_SUPPORTED, "", List.of());
         }
     }
 

@@ -8,7 +8,10 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.TaskScope;
+import io.shardgate.core.topology.GroupRoute;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,9 @@ public final class MapSubscription {
     private final List<String> coordinatorAddresses;
     private final RoutingTable routes;
     private final Runnable searchListener;
+    /** The routes of terms that the published map has gone back from, until it reaches them again. */
+    private final Map<Integer, GroupRoute> laterRoutesByGroupId = new TreeMap<>();
+
     private @Nullable Peer electedCoordinator;
     private boolean isAwaitingAnswer;
     private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -68,7 +74,20 @@ public final class MapSubscription {
             isAwaitingAnswer = false;
             setTimer(KEEP_ALIVE_INTERVAL_NANOS);
         }
+        update.removedGroupIds().forEach(laterRoutesByGroupId::remove);
+        update.groups().forEach(this::recordLaterRoute);
         return true;
+    }
+
+    private void recordLaterRoute(GroupRoute published) {
+        laterRoutesByGroupId.computeIfPresent(
+                published.groupId(), (_, later) -> later.term() > published.term() ? later : null);
+        Group known = routes.findGroup(published.groupId());
+        if (known != null
+                && known.route.term() > published.term()
+                && laterRoutesByGroupId.putIfAbsent(published.groupId(), known.route) == null) {
+            setTimer(MIN_BACKOFF_NANOS);
+        }
     }
 
     public boolean isSubscribed() {
@@ -94,7 +113,12 @@ public final class MapSubscription {
 
     private void sendSubscription() {
         MapSubscribe subscription = new MapSubscribe(
-                streamId, version, routes.listChecksums(), environment.getMaxFormatLevel(), environment.getNodeId());
+                streamId,
+                version,
+                routes.listChecksums(),
+                environment.getMaxFormatLevel(),
+                environment.getNodeId(),
+                List.copyOf(laterRoutesByGroupId.values()));
         if (electedCoordinator != null && !isAwaitingAnswer) {
             isAwaitingAnswer = true;
             electedCoordinator.sendMessage(subscription);

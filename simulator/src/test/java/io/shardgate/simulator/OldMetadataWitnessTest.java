@@ -1,0 +1,60 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The coordinators and one member return to disks from before the last term, whose primary is down. */
+class OldMetadataWitnessTest {
+    private final Scenario scenario = new Scenario(1, 1);
+
+    @Test
+    void routerThatKnowsTheLastTermMakesTheGroupWaitForItsPrimary() {
+        assertGroupWaitsForPrimary(() -> {});
+    }
+
+    /** No running process or disk knows the last term. */
+    @Test
+    @ExpectedFailure("SinglePrimaryPerTerm")
+    void groupWaitsForItsPrimaryWithoutAnyRouter() {
+        assertGroupWaitsForPrimary(() -> scenario.cluster.getRouters().forEach(Host::killProcess));
+    }
+
+    private void assertGroupWaitsForPrimary(Runnable furtherFault) {
+        StorageHost primary = scenario.getPrimary(0);
+        StorageHost staleFollower = scenario.getSyncFollower(0);
+        StorageHost follower = scenario.getAsyncFollower(0);
+        DiskImage oldImage = follower.getImage().createCopy();
+        follower.killProcess();
+        scenario.runForMillis(3_000);
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        Fault partition = scenario.network.dropMessages(
+                Scenario.hasSender(staleFollower).or(Scenario.hasReceiver(staleFollower)));
+        follower.startProcess();
+        scenario.submitDeposit();
+
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        primary.killProcess();
+        furtherFault.run();
+        follower.replaceImage(oldImage);
+        follower.startProcess();
+        partition.endFault();
+        // The routers reach their longest retry interval.
+        scenario.runForMillis(20_000);
+        scenario.cluster.getMetadata().restoreContents(oldMetadata);
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        scenario.runForMillis(20_000);
+
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+        primary.startProcess();
+        scenario.cluster.waitUntilHealthy();
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+        scenario.checkRecovery();
+    }
+}
