@@ -15,6 +15,7 @@ final class FakeMetadataStore implements MetadataStore {
     boolean isStoreBlocked;
 
     int quorumSize = 2;
+    long candidateExpiryMillis;
 
     private final Environment environment;
     private Listener listener;
@@ -49,6 +50,11 @@ final class FakeMetadataStore implements MetadataStore {
     @Override
     public int getQuorumSize() {
         return quorumSize;
+    }
+
+    @Override
+    public long getCandidateExpiryMillis() {
+        return candidateExpiryMillis;
     }
 
     @Override

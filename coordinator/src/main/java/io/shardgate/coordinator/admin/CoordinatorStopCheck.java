@@ -43,8 +43,12 @@ public final class CoordinatorStopCheck {
         long nowMillis = context.getMillis();
         arrivalMillisByRequestId
                 .values()
-                .removeIf(arrivalMillis -> nowMillis - arrivalMillis > 4 * REPORT_TIMEOUT_MILLIS);
+                .removeIf(arrivalMillis ->
+                        nowMillis - arrivalMillis > store.getCandidateExpiryMillis() + 4 * REPORT_TIMEOUT_MILLIS);
         long ageMillis = nowMillis - arrivalMillisByRequestId.computeIfAbsent(requestId, _ -> nowMillis);
+        if (ageMillis < store.getCandidateExpiryMillis()) {
+            return false;
+        }
         boolean isConfirmed = registry.listCoordinators().stream()
                 .anyMatch(coordinator ->
                         coordinator.id().equals(nodeId) && store.hasQuorumWithout(coordinator.address(), ageMillis));

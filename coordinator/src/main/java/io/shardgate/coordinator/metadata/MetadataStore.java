@@ -57,6 +57,11 @@ public interface MetadataStore {
         return true;
     }
 
+    /** Returns how long a dead coordinator can remain a candidate, or 0 if {@link #hasQuorumWithout} detects it. */
+    default long getCandidateExpiryMillis() {
+        return 0;
+    }
+
     /** Returns whether {@code nodeId} is a coordinator with an empty directory that is not a member of the store yet. */
     default boolean isWaitingToJoin(String nodeId) {
         return false;
