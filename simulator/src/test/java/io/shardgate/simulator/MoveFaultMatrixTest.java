@@ -188,10 +188,11 @@ class MoveFaultMatrixTest {
                 yield () -> host.setPaused(false);
             }
             case PARTITION -> {
-                if (scenario.cluster.getMetadata().isLeader(host.getProcess())) {
-                    scenario.cluster.getMetadata().deposeLeader(60 * SECOND);
-                }
-                yield scenario.network.isolateHosts(Set.of(host));
+                Fault deposition = scenario.cluster.getMetadata().isLeader(host.getProcess())
+                        ? scenario.cluster.getMetadata().isolateLeader(30 * SECOND)
+                        : () -> {};
+                Fault partition = scenario.network.isolateHosts(Set.of(host));
+                yield () -> List.of(deposition, partition).forEach(Fault::endFault);
             }
         };
     }
