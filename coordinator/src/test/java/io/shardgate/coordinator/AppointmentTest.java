@@ -118,7 +118,9 @@ class AppointmentTest {
 
         assertThat(cluster.executeCommand(new RecoverGroup(0))).isInstanceOf(Done.class);
 
-        assertServing("c0", 2);
+        Appoint appointment = cluster.getNode("c0").listMessages(Appoint.class).getFirst();
+        assertThat(appointment.term()).as("the clock's term").isGreaterThan(1_800_000_000L);
+        assertServing("c0", appointment.term());
         assertThat(cluster.getNode("c0")
                         .listMessages(Appoint.class)
                         .getLast()

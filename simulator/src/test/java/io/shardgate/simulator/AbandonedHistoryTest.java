@@ -247,6 +247,57 @@ class AbandonedHistoryTest extends BackupFixture {
     }
 
     @Test
+    void restoredOwnerKeepsItsShardAlthoughItsClockIsBehind() {
+        moveShard(1);
+        List<StorageHost> laterMembers = cluster.getGroupHosts(1);
+        restoreFilesExcept(backup, laterMembers);
+        cluster.getCoordinators().forEach(host -> host.setClockOffsetMillis(-300_000));
+        cluster.getCoordinators().forEach(Host::startProcess);
+        List.of(0, 2).forEach(groupId -> cluster.getGroupHosts(groupId).forEach(Host::startProcess));
+        runForSeconds(10);
+
+        assertHostsChangeNothing(laterMembers);
+    }
+
+    @Test
+    void declaredRestoreIgnoresTheStoreOfADrainedLaterGroup() {
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        laterHosts.getLast().killProcess();
+        cluster.runCommand(new AdminCommand.DrainGroup(3), AdminResult.Done.class);
+        runForSeconds(3);
+        restoreFilesExcept(backup, List.of());
+        declareRestore();
+        laterHosts.forEach(Host::startProcess);
+        runForSeconds(3);
+
+        startServers();
+
+        assertHostsChangeNothing(laterHosts);
+    }
+
+    @Test
+    void absentDirectoryWithTheTermOfAFastClockIsRefusedAfterADeclaredRestore() {
+        stopServers();
+        cluster.getCoordinators().forEach(host -> host.setClockOffsetMillis(86_400_000));
+        startServers();
+        cluster.getCoordinators().forEach(host -> host.setClockOffsetMillis(0));
+        StorageHost laterMember = cluster.getGroupHosts(0).getLast();
+        restoreFilesExcept(backup, List.of(laterMember));
+        declareRestore();
+        cluster.listStorageHosts().stream()
+                .filter(host -> !host.equals(laterMember))
+                .forEach(Host::startProcess);
+        runForSeconds(3);
+        cluster.runCommand(
+                new AdminCommand.RecoverGroup(0, List.of(laterMember.getNodeId()), List.of()), AdminResult.Done.class);
+
+        assertHostsChangeNothing(List.of(laterMember));
+
+        assertThat(cluster.fetchStatus().groups().getFirst().problem()).contains("written after a restored backup");
+    }
+
+    @Test
     void repeatedRestoresOfARecoveredClusterReuseNoKeyVersion() {
         runDeclaredRestore(backup);
         Backup recoveredBackup = takeBackup();

@@ -8,6 +8,7 @@ import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.PoolSettings;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,22 @@ class FormatLevel2RestoreTest extends BackupFixture {
 
         runCommand("SET", POOL_KEY, "1");
         assertThat(fetchVersion(POOL_KEY)).isGreaterThan(1L << 40);
+    }
+
+    /** This start equals a restart before {@code cluster upgrade}. */
+    @Test
+    @ExpectedFailure("the key version after an undeclared restore")
+    void undeclaredRestoreReusesNoKeyVersion() {
+        long lostVersion = fetchVersion(KEY);
+        stopServers();
+        restoreFiles(backup);
+        startServers();
+
+        runCommand("SET", KEY, "new");
+
+        assertThat(fetchVersion(KEY))
+                .as("the key version after an undeclared restore")
+                .isNotEqualTo(lostVersion);
     }
 
     private long fetchVersion(String key) {

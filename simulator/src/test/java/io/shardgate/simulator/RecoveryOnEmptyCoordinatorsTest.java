@@ -3,6 +3,8 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import java.util.List;
@@ -26,5 +28,32 @@ class RecoveryOnEmptyCoordinatorsTest extends RecoveryFixture {
 
         assertThat(readValue(token)).isEqualTo("1");
         scenario.checkRecovery();
+    }
+
+    @Test
+    void recoveredGroupOutranksTheTermOfAnAbandonedMember() {
+        incrementCounter();
+        StorageHost survivor = scenario.getPrimary(0);
+        StorageHost abandoned = scenario.getSyncFollower(0);
+        StorageHost emptied = scenario.getAsyncFollower(0);
+        survivor.killProcess();
+        scenario.awaitFailover(survivor);
+        scenario.runForMillis(1_000);
+        scenario.cluster.runCommand(new SwitchPrimary(0, ""), AdminResult.Done.class);
+        incrementCounter();
+        long abandonedTerm = abandoned.getStatus().term();
+        abandoned.killProcess();
+        emptied.replaceImage(new DiskImage());
+        rebuildCoordinators();
+        List.of(survivor, emptied).forEach(StorageHost::startProcess);
+        scenario.runForMillis(3_000);
+
+        runRecovery(new RecoverGroup(0, List.of(abandoned.getNodeId()), List.of()));
+
+        assertThat(survivor.getStatus().term()).isGreaterThan(abandonedTerm);
+        String token = incrementCounter();
+        abandoned.startProcess();
+        scenario.runForMillis(10_000);
+        assertThat(readValue(token)).isEqualTo("2");
     }
 }

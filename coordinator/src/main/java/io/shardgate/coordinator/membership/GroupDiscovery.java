@@ -87,9 +87,11 @@ final class GroupDiscovery {
                 .flatMap(move ->
                         Stream.of(move.getPlan().source(), move.getPlan().target()))
                 .anyMatch(route -> route.groupId() == groupId && route.groupIdentity() == membership.groupIdentity());
+        // A recovery would take the store of a third member that has missed the group's last moves.
+        boolean isRecoveryRunning = state.getGroups().values().stream().anyMatch(Group::isRecovering);
         return isOwnerUnconfirmed
                 || isInMove
-                || reporters.stream().filter(this::claimsNothing).count() >= 2;
+                || (reporters.stream().filter(this::claimsNothing).count() >= 2 && !isRecoveryRunning);
     }
 
     private boolean claimsNothing(Node node) {

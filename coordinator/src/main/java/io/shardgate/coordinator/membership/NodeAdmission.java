@@ -2,7 +2,6 @@ package io.shardgate.coordinator.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shardgate.coordinator.metadata.PoolsRecord;
 import io.shardgate.coordinator.state.AppointmentRule;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -15,7 +14,6 @@ import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.protocol.ClusterIds;
 import io.shardgate.protocol.Slots;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +85,9 @@ public final class NodeAdmission {
                         .filter(member -> !member.nodeId().equals(heartbeat.nodeId()))
                         .flatMap(member -> Stream.ofNullable(state.getNodes().get(member.nodeId())))
                         .map(Node::getHeartbeat)
-                        .noneMatch(peer -> peer.isBlank() || peer.term() >= heartbeat.lastTerm());
+                        .noneMatch(
+                                peer -> (peer.isBlank() && group.getMembership().hasMember(peer.nodeId()))
+                                        || peer.term() >= heartbeat.lastTerm());
     }
 
     /** Returns the node's group, or null if the node is refused, is in no group, or the cluster is not initialized. */
@@ -124,9 +124,7 @@ public final class NodeAdmission {
                 .count();
         if (isPlausible && agreeingCount >= 2) {
             LOGGER.warn("restored clusterId={} and shardCount={} from heartbeats", heartbeat.clusterId(), shardCount);
-            state.savePools(PoolsRecord.EMPTY);
-            state.saveCluster(
-                    state.getRecord().withClusterId(heartbeat.clusterId()).withPlacement(List.of()));
+            state.adoptClusterId(heartbeat.clusterId());
         }
     }
 

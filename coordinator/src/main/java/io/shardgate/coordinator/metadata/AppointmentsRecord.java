@@ -19,8 +19,13 @@ public record AppointmentsRecord(
         @Tag(4) List<TermRange> skippedTerms,
         @Tag(5) boolean isArchivePage)
         implements StoredMetadata.Entry {
-    /** The terms from {@code first} to {@code last}, both included. */
-    public record TermRange(@Tag(1) long first, @Tag(2) long last) {}
+    /**
+     * The terms from {@code first} to {@code last}, both included.
+     *
+     * @param listVersion that of a declared restore, or 0. For a directory with an older member list, the range has no end
+     */
+    public record TermRange(
+            @Tag(1) long first, @Tag(2) long last, @Tag(3) long listVersion) {}
 
     /** The key of an archive page sorts first, because a release without pages keeps the last record of each group. */
     @Override

@@ -16,6 +16,8 @@ final class OwnerConflicts {
 
     private final ClusterState state;
     private final Set<ShardRoute> loggedRoutes = new HashSet<>();
+    /** The routes that only their own group vouches for. Any other owner keeps a shard that it has used, whatever the clocks say. */
+    private final Set<ShardRoute> unprovenRoutes = new HashSet<>();
 
     OwnerConflicts(ClusterState state) {
         this.state = state;
@@ -28,13 +30,15 @@ final class OwnerConflicts {
         }
         ShardHistory known = state.getHistory(shard);
         ShardHistory reported = new ShardHistory(report.lostRanges(), report.sequence());
-        if (reported.isAbandonedBy(known)) {
-            logAbandonedRoute(report.route());
-            return false;
-        } else if (known.isAbandonedBy(reported)) {
+        if (unprovenRoutes.contains(shard.getRoute()) && known.isAbandonedBy(reported)) {
             logAbandonedRoute(shard.getRoute());
             state.replaceShardRoute(report.route());
             state.recoveryRecords.recordLostRanges(shard.id, report.lostRanges());
+        } else if (reported.hasDivergedFrom(known)) {
+            logAbandonedRoute(report.route());
+            return false;
+        } else if (shard.getMoves().isEmpty()) {
+            unprovenRoutes.add(report.route());
         }
         return true;
     }

@@ -181,7 +181,7 @@ final class RecoveryPlan {
         if (view == null
                 || (state.hasOtherKnownOwner(shard, reporter.group())
                         && new ShardHistory(view.lostRanges(), view.sequence())
-                                .isAbandonedBy(state.getHistory(shard)))) {
+                                .hasDivergedFrom(state.getHistory(shard)))) {
             return false;
         } else if (view.route().groupId() == reporter.group().id
                 || !state.hasOtherKnownOwner(shard, reporter.group())) {

@@ -45,8 +45,9 @@ public final class AppointmentHistory {
             appointments = appointments.subList(ARCHIVE_PAGE_SIZE, appointments.size());
         }
         List<TermRange> skippedTerms = current.skippedTerms().stream()
-                .map(range ->
-                        range.last() == UNBOUNDED_TERM ? new TermRange(range.first(), appointment.term() - 1) : range)
+                .map(range -> range.last() == UNBOUNDED_TERM
+                        ? new TermRange(range.first(), appointment.term() - 1, range.listVersion())
+                        : range)
                 .toList();
         saveRecord(current.withAppointments(appointments).withSkippedTerms(skippedTerms));
     }
@@ -60,7 +61,10 @@ public final class AppointmentHistory {
         if (getRecord(group.id, group.getMembership()).appointments().isEmpty()) {
             recordAppointment(group, new Appointment(restoredTerm, UNKNOWN_LOG_END, false));
         }
-        recordSkippedTerms(group, new TermRange(restoredTerm + 1, UNBOUNDED_TERM));
+        recordSkippedTerms(
+                group,
+                new TermRange(
+                        restoredTerm + 1, UNBOUNDED_TERM, group.getMembership().version()));
         // The clock is no bound for a term that is ahead of it, so as many terms as that difference are skipped.
         long skippedTermCount = Math.max(0, restoredTerm - context.getWallClockSeconds());
         group.updateRecord(stored -> stored.withAllocatedTerm(restoredTerm + skippedTermCount));
@@ -95,14 +99,16 @@ public final class AppointmentHistory {
     /**
      * Returns the next term of {@code group}. If all of its members have restarted, the cluster may have been restored from a
      * backup, and the following terms used already. The term then advances to the clock, and the skipped ones are stored.
+     * A forced recovery advances it too, because an absent member may have terms that no running one and no metadata knows.
      */
     public long reserveNextTerm(Group group) {
         long nextTerm = group.getAllocatedTerm() + 1;
         long clockTerm = context.getWallClockSeconds();
-        if (clockTerm <= nextTerm
-                || group.getRoute() == null
-                || !group.listNodes(Node::isVerified).isEmpty()) {
+        if (clockTerm <= nextTerm) {
             return nextTerm;
+        } else if (group.getRoute() == null
+                || !group.listNodes(Node::isVerified).isEmpty()) {
+            return group.isRecovering() ? clockTerm : nextTerm;
         }
         // Metadata that is behind a member cannot tell that no absent member has a skipped term.
         long appointedTerm = getLastAppointedTerm(group);
@@ -110,7 +116,7 @@ public final class AppointmentHistory {
                 && group.listNodes(node -> mayHaveCurrentLog(group, node)
                                 && node.getHeartbeat().lastTerm() > appointedTerm)
                         .isEmpty()) {
-            recordSkippedTerms(group, new TermRange(nextTerm, clockTerm - 1));
+            recordSkippedTerms(group, new TermRange(nextTerm, clockTerm - 1, 0));
         }
         return clockTerm;
     }
@@ -120,8 +126,9 @@ public final class AppointmentHistory {
         Membership membership = heartbeat.membership();
         return membership != null
                 && getRecord(heartbeat.groupId(), membership).skippedTerms().stream()
-                        .anyMatch(
-                                range -> range.first() <= heartbeat.lastTerm() && heartbeat.lastTerm() <= range.last());
+                        .anyMatch(range -> range.first() <= heartbeat.lastTerm()
+                                && (heartbeat.lastTerm() <= range.last()
+                                        || membership.version() < range.listVersion()));
     }
 
     /** Returns whether the sender has committed an entry that the group's current log lacks, although no forced recovery dropped it. */

@@ -6,19 +6,25 @@ import java.util.List;
 /** The sequences that one owner of a shard has used: those up to {@code sequence}, except {@code lostRanges}. */
 public record ShardHistory(List<SequenceRange> lostRanges, long sequence) {
     /**
-     * Returns whether a restart of {@code other} has skipped the point at which this history continued. {@code other} is then
-     * a restored backup that has since been written to or moved. A history that a forced recovery has kept is never abandoned.
+     * Returns whether this history has continued where {@code other} was restarted and then written or moved. That is never so
+     * for a history that a forced recovery has kept since.
      */
-    public boolean isAbandonedBy(ShardHistory other) {
-        List<SequenceRange> ownRanges = listRangesAbsentFrom(other);
+    public boolean hasDivergedFrom(ShardHistory other) {
         List<SequenceRange> otherRanges = other.listRangesAbsentFrom(this);
-        if (otherRanges.isEmpty() || !ownRanges.stream().allMatch(SequenceRange::isRestart)) {
-            return false;
-        }
-        SequenceRange skipped = otherRanges.getFirst();
-        long usedSequence =
-                ownRanges.isEmpty() ? sequence : ownRanges.getFirst().last() + 1;
-        return skipped.isRestart() && skipped.first() <= usedSequence && usedSequence <= skipped.last();
+        return !otherRanges.isEmpty()
+                && otherRanges.getFirst().isRestart()
+                && otherRanges.getFirst().first() <= findContinuation(other)
+                && listRangesAbsentFrom(other).stream().allMatch(SequenceRange::isRestart);
+    }
+
+    /** Returns whether the two histories have diverged, and by the clocks {@code other} began later. */
+    public boolean isAbandonedBy(ShardHistory other) {
+        return hasDivergedFrom(other) && findContinuation(other) < other.findContinuation(this);
+    }
+
+    private long findContinuation(ShardHistory other) {
+        List<SequenceRange> ownRanges = listRangesAbsentFrom(other);
+        return ownRanges.isEmpty() ? sequence : ownRanges.getFirst().last() + 1;
     }
 
     private List<SequenceRange> listRangesAbsentFrom(ShardHistory other) {
