@@ -24,17 +24,7 @@ class CoordinatorFaultTest {
 
     @Test
     void otherCoordinatorsContinueWhileOneDiskBlocks() throws IOException {
-        Path library = directory.resolve("file_interceptor.so");
-        RunningCommand.runProgram(
-                        RunningCommand.findProgram("gcc"),
-                        "-shared",
-                        "-fPIC",
-                        "-o",
-                        library,
-                        RunningCommand.CHECKOUT_DIRECTORY.resolve("disk/src/test/c/file_interceptor.c"),
-                        "-ldl",
-                        "-pthread")
-                .assertSuccess();
+        Path library = compileLibrary("disk/src/test/c/file_interceptor.c");
         try (CoordinatorCluster cluster = new CoordinatorCluster(
                 directory,
                 nodeId -> Map.of(
@@ -114,6 +104,45 @@ class CoordinatorFaultTest {
                         assertThat(page.get("problems")).isEmpty();
                     });
         }
+    }
+
+    @Test
+    void coordinatorsWithSlowDisksFormAQuorumAndReplaceAPrimary() throws IOException {
+        Path library = compileLibrary("acceptance/src/test/c/slow_sync.c");
+        Path marker = directory.resolve("slow-syncs");
+        try (CoordinatorCluster cluster = new CoordinatorCluster(
+                directory,
+                nodeId -> COORDINATOR_IDS.contains(nodeId)
+                        ? Map.of("LD_PRELOAD", library.toString(), "SLOW_SYNC_MARKER", marker.toString())
+                        : Map.of())) {
+            cluster.startCluster();
+            String primaryId = cluster.getStatus().at("/groups/0/primary").asString();
+            String leaderId = findZooKeeperLeader(cluster);
+
+            Files.createFile(marker);
+            cluster.stopNode(leaderId, "KILL");
+            cluster.startNode(leaderId);
+            cluster.stopNode(primaryId, "KILL");
+
+            assertThat(cluster.retryCommand(jedis -> jedis.set("gold", "1"))).isEqualTo("OK");
+        }
+    }
+
+    private Path compileLibrary(String sourcePath) {
+        Path library = directory.resolve("preload.so");
+        RunningCommand.runProgram(
+                        RunningCommand.findProgram("gcc"),
+                        "-Wall",
+                        "-Werror",
+                        "-shared",
+                        "-fPIC",
+                        "-o",
+                        library,
+                        RunningCommand.CHECKOUT_DIRECTORY.resolve(sourcePath),
+                        "-ldl",
+                        "-pthread")
+                .assertSuccess();
+        return library;
     }
 
     private void checkBlockedDisk(CoordinatorCluster cluster, String nodeId, Runnable furtherFault) throws IOException {

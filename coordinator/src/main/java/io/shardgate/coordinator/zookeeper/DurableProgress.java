@@ -2,7 +2,6 @@ package io.shardgate.coordinator.zookeeper;
 
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
-import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.file.FileEnvelope;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,10 +34,8 @@ record DurableProgress(
         return content == null ? null : CODEC.decodeRecord(content);
     }
 
-    /** Replaces the file atomically. The new name is durable after the next sync of the directory. */
-    void writeFile(Path databaseDirectory) throws IOException {
-        DurableFiles.replaceFileWithoutDirectorySync(
-                databaseDirectory.resolve(FILE_NAME), ENVELOPE.encodeContent(CODEC.encodeRecord(this)));
+    byte[] encodeFile() {
+        return ENVELOPE.encodeContent(CODEC.encodeRecord(this));
     }
 
     long getLastZxid() {

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,19 +48,23 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
         if (isClosed) {
             throw new IllegalStateException("a shutdown has closed " + getSnapDir());
         }
-        CompletableFuture<File> snapshotFile = new CompletableFuture<>();
-        Thread.ofPlatform().daemon().name("zookeeper-snapshot").start(() -> {
-            try {
-                snapshotFile.complete(writeSnapshot(dataTree, sessionTimeouts));
-            } catch (Throwable e) {
-                snapshotFile.completeExceptionally(e);
-            }
-        });
         try {
-            return snapshotFile.join();
+            return startWrite(() -> writeSnapshot(dataTree, sessionTimeouts)).join();
         } catch (CompletionException e) {
             throw new IOException("cannot write a snapshot in " + getSnapDir() + ": " + e.getCause(), e.getCause());
         }
+    }
+
+    private static <T> CompletableFuture<T> startWrite(Callable<T> write) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Thread.ofPlatform().daemon().name("zookeeper-write").start(() -> {
+            try {
+                result.complete(write.call());
+            } catch (Throwable e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
     }
 
     private File writeSnapshot(DataTree dataTree, ConcurrentHashMap<Long, Integer> sessionTimeouts) throws IOException {
@@ -143,9 +149,25 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
     /** ZooKeeper creates files without syncing their directory, and the progress must not name what a power loss can remove. */
     private void saveProgress() throws IOException {
         requireOpen();
-        super.commit();
-        DurableFiles.syncFile(getSnapDir().toPath());
-        progress.writeFile(getSnapDir().toPath());
+        Path directory = getSnapDir().toPath();
+        Path progressFile = directory.resolve(DurableProgress.FILE_NAME);
+        byte[] content = progress.encodeFile();
+        // The three syncs overlap, because in sequence they would exceed the ensemble's timeouts on a slow disk.
+        CompletableFuture<Path> replacement = startWrite(() -> DurableFiles.writeReplacement(progressFile, content));
+        CompletableFuture<Path> directorySync = startWrite(() -> {
+            DurableFiles.syncFile(directory);
+            return directory;
+        });
+        CompletableFuture<Path> logSync = startWrite(() -> {
+            super.commit();
+            return directory;
+        });
+        try {
+            CompletableFuture.allOf(replacement, directorySync, logSync).join();
+        } catch (CompletionException e) {
+            throw new IOException("cannot sync the files in " + directory + ": " + e.getCause(), e.getCause());
+        }
+        Files.move(replacement.join(), progressFile, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** Returns once no write is in progress. */

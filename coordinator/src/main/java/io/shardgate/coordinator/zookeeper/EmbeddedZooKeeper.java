@@ -27,7 +27,8 @@ final class EmbeddedZooKeeper implements AutoCloseable {
             Map.entry("standaloneEnabled", "false"),
             Map.entry("tickTime", "200"),
             Map.entry("syncLimit", "6"),
-            Map.entry("initLimit", "20"),
+            // A new epoch needs many syncs in sequence, and each may be slow.
+            Map.entry("initLimit", "60"),
             Map.entry("minSessionTimeout", String.valueOf(ZooKeeperClients.SESSION_TIMEOUT_MILLIS)),
             Map.entry("cnxTimeout", "1000"),
             Map.entry("fastleader.maxNotificationInterval", "800"),

@@ -56,15 +56,15 @@ public final class DurableFiles {
 
     /** Replaces the file atomically and durably. Calls for the same path must not overlap. */
     public static void replaceFile(Path path, byte[] content) throws IOException {
-        replaceFileWithoutDirectorySync(path, content);
+        Files.move(writeReplacement(path, content), path, StandardCopyOption.ATOMIC_MOVE);
         syncDirectory(getParent(path));
     }
 
-    /** Like {@link #replaceFile}, but a power loss before the next sync of the directory may restore the whole former file. */
-    public static void replaceFileWithoutDirectorySync(Path path, byte[] content) throws IOException {
+    /** Writes and syncs a temporary file that can be renamed to {@code path}, and returns it. */
+    public static Path writeReplacement(Path path, byte[] content) throws IOException {
         Path temporaryPath = Files.write(path.resolveSibling("." + path.getFileName() + ".tmp"), content);
         syncFile(temporaryPath);
-        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        return temporaryPath;
     }
 
     /** Returns the entries of {@code directory}, sorted by name. */
