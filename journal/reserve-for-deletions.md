@@ -29,3 +29,8 @@ On a volume without a free byte, level 0 may grow to 12 files before its compact
 `FullDiskTest` then refused a deletion once more. It enlarges its volumes and fills them at once, and one member's log shows a reserve of 3 MB
 instead of 20. The reserve did not grow for 5 s after a release, even with ample space. It now does, as `SpaceReserveTest` shows. A volume that
 is filled before the next measurement still leaves the smaller reserve.
+
+## Flushes
+
+A flush can still give away that part, as `FlushReserveTest` shows. Each batch releases the space of all memtables, because RocksDB may start a flush at any write, and its event
+listener is not usable. Keeping the part for deletions would pass that test, but a flush without space restarts the node, which is worse than a refused deletion. It was therefore not built.

@@ -9,4 +9,6 @@ so the scrub that confirmed the store had nothing to save, and the next start re
 
 **Fix.** The start saves the file when it removes a record. It costs one write.
 
-**Test.** `DisputedShardTest.recordOfAMissingCopyDoesNotApplyToALaterStore`, and the mutant `KeepRecordOfMissingCopy`.
+Another seed showed the same crash beside an old store that a snapshot was replacing. The record now has a sequence that only the copy reaches, and the start removes it if the store is below that.
+
+**Test.** `DisputedShardTest.recordOfAMissingCopyDoesNotApplyToALaterStore`, `replacedStoreIsACopyOnlyIfTheInstallationPrecededTheCrash`, and two mutants.

@@ -78,8 +78,15 @@ record DamageScenario(Scenario scenario) {
         scenario.runForMillis(1_500);
     }
 
-    /** Repairs one follower from the altered store of the other, and restarts it before the next scrub. Returns the third member. */
+    /** Like {@link #repairFromAlteredStore}, and runs until scrubs have disputed the shard. */
     StorageHost copyAlteredStore() {
+        StorageHost correctHost = repairFromAlteredStore();
+        scenario.runForMillis(30_000);
+        return correctHost;
+    }
+
+    /** Repairs one follower from the altered store of the other, and restarts it before the next scrub. Returns the third member. */
+    StorageHost repairFromAlteredStore() {
         StorageHost primary = scenario.getPrimary(0);
         StorageHost source = scenario.getSyncFollower(0);
         StorageHost follower = scenario.getAsyncFollower(0);
@@ -92,7 +99,6 @@ record DamageScenario(Scenario scenario) {
         requestLoss.endFault();
         follower.killProcess();
         follower.startProcess();
-        scenario.runForMillis(30_000);
         return primary;
     }
 

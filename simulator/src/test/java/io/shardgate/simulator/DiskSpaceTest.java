@@ -9,6 +9,7 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,22 @@ class DiskSpaceTest {
         members.forEach(this::fillByOtherProgram);
         scenario.runForMillis(1_000);
         assertThat(members).map(this::checkStop).allMatch(AdminResult.Done.class::isInstance);
+    }
+
+    @Test
+    @ExpectedFailure("a read beside a full follower")
+    void groupAnswersReadsAfterAFailoverBesideAFollowerThatHasStoppedFollowing() {
+        fillByOtherProgram(scenario.getAsyncFollower(0));
+        for (int index = 0; index < 200; index++) {
+            writeUntilSuccess("SET", getKey(index), VALUE);
+        }
+
+        scenario.getPrimary(0).killProcess();
+        scenario.runForMillis(15_000);
+
+        assertThat(scenario.runCommand("GET", getKey(0)).isError())
+                .as("a read beside a full follower")
+                .isFalse();
     }
 
     private AdminResult checkStop(StorageHost host) {

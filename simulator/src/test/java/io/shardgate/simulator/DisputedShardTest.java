@@ -9,9 +9,13 @@ import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.storage.runtime.ScrubSettings;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scrubs of shard 0 that meet copied stores. Group 0 also owns shard 2. */
 class DisputedShardTest {
@@ -46,8 +50,14 @@ class DisputedShardTest {
 
     @Test
     void snapshotKeepsTheDisputedStore() {
-        StorageHost correctHost = damage.copyAlteredStore();
-        correctHost.killProcess();
+        StorageHost correctHost = damage.repairFromAlteredStore();
+        scenario.runUntilSent(envelope -> envelope.message() instanceof StoreReport report
+                && report.copiedShardIds().contains(0));
+        scenario.submitDeposit();
+        damage.waitForProblem("no majority decides");
+        correctHost.cutPower();
+        assertThat(correctHost.getImage().getStoreSequence(findStoreId(correctHost, 0)))
+                .isLessThan(scenario.getTokenSequence());
         submitDepositsToOtherShard(60);
 
         correctHost.startProcess();
@@ -100,10 +110,35 @@ class DisputedShardTest {
         host.getImage().restoreStore(imageWithStore, storeId);
         host.startProcess();
 
-        StoreReport report =
-                (StoreReport) scenario.runUntilSent(hasType(StoreReport.class).and(Scenario.hasSender(host)))
-                        .message();
-        assertThat(report.copiedShardIds()).isEmpty();
+        assertThat(listCopiedShardIds(host)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacedStoreIsACopyOnlyIfTheInstallationPrecededTheCrash(boolean isInstalled) {
+        StorageHost host = scenario.getAsyncFollower(0);
+        StoreId storeId = findStoreId(host, 0);
+        host.killProcess();
+        DiskImage oldImage = host.getImage().createCopy();
+        damage.submitDeposits(60);
+        // Without reports, the snapshot keeps the old store until it has the copy.
+        scenario.network.dropMessages(hasType(StoreReport.class));
+        host.startProcess();
+        scenario.runUntil(() -> host.getImage().isCopy(storeId));
+        host.killProcess();
+        if (!isInstalled) {
+            host.getImage().restoreStore(oldImage, storeId);
+        }
+        damage.holdCopies(host, 0);
+
+        host.startProcess();
+
+        assertThat(listCopiedShardIds(host)).isEqualTo(isInstalled ? List.of(0) : List.of());
+    }
+
+    private List<Integer> listCopiedShardIds(StorageHost host) {
+        Envelope envelope = scenario.runUntilSent(hasType(StoreReport.class).and(Scenario.hasSender(host)));
+        return ((StoreReport) envelope.message()).copiedShardIds();
     }
 
     private void assertShardIsRefused() {

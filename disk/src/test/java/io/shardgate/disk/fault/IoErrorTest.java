@@ -1,10 +1,13 @@
 package io.shardgate.disk.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.shardgate.disk.fault.DiskWorkload.Operation;
 import io.shardgate.disk.fault.FileInterceptor.CallKind;
+import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +46,17 @@ class IoErrorTest extends InterceptorTestBase {
                     assertThat(workload.runOperation(operation, interceptor, faultInjector))
                             .isTrue();
                     workload.runOperation(Operation.RESTART, interceptor, () -> {});
+                })
+                .checkFinalSyncedState();
+    }
+
+    @Test
+    void runInWhichTheReserveGrowsHasAValidTrace() throws IOException {
+        Path dataDirectory = directory.resolve("disk");
+        new RecordedRun(interceptor, dataDirectory, AllowedContent.createForEmptyDisk(), 1, workload -> {
+                    workload.fillDisk();
+                    assertThatCode(() -> new SpaceReserve(dataDirectory).resizeReserve(1 << 20, 0))
+                            .doesNotThrowAnyException();
                 })
                 .checkFinalSyncedState();
     }

@@ -95,7 +95,11 @@ final class RecordedRun {
     private static Map<Path, Integer> hashFiles(Path root) throws IOException {
         Map<Path, Integer> hashes = new TreeMap<>();
         for (Path path : listFiles(root, "")) {
-            hashes.put(root.relativize(path), Arrays.hashCode(Files.readAllBytes(path)));
+            byte[] content = Files.readAllBytes(path);
+            // The trace lacks posix_fallocate, and so the size of the reserve.
+            boolean isEmptyReserve =
+                    path.equals(root.resolve("reserve")) && Arrays.equals(content, new byte[content.length]);
+            hashes.put(root.relativize(path), isEmptyReserve ? 0 : Arrays.hashCode(content));
         }
         return hashes;
     }

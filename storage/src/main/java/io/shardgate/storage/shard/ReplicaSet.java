@@ -71,6 +71,7 @@ public final class ReplicaSet {
                             storeId, () -> context.disk().openStore(storeId), getTimeMillis(), getReasonPrefix(storeId))
                     .ifPresent(store -> addReplica(storeId, store));
         }
+        replicas.forEach((storeId, replica) -> lineage.forgetUninstalledCopy(storeId, replica.getCommittedSequence()));
         context.getMetrics()
                 .registerGauge("shardgate_tail_bytes", "Size of the writes that the stores lack", this::getTailBytes);
         context.getMetrics()
@@ -218,9 +219,11 @@ public final class ReplicaSet {
     /** Makes {@code copy} the store {@code storeId}. A replica of that ID is closed first, and is not found meanwhile.
      * {@code callback} finds none either if the copy cannot be opened. */
     public void installCopy(StoreId storeId, CheckpointCopy copy, Runnable callback) {
+        ShardReplica replaced = replicas.get(storeId);
+        long minSequence = replaced == null ? 0 : replaced.getCommittedSequence() + 1;
         closeReplica(storeId, () -> {
             quarantineIfDisputed(storeId);
-            lineage.recordCopy(storeId);
+            lineage.recordCopy(storeId, minSequence);
             openReplica(storeId, () -> context.disk().installCopy(copy, storeId), callback);
         });
     }

@@ -31,7 +31,8 @@ public final class StoreLineage {
             @Tag(2) long moveId,
             @Tag(3) boolean isCopy,
             @Tag(4) boolean isDisputed,
-            @Tag(5) String checkpointId) {}
+            @Tag(5) String checkpointId,
+            @Tag(6) long minSequence) {}
 
     private record SavedLineage(@Tag(1) List<UnconfirmedStore> stores) {}
 
@@ -91,16 +92,16 @@ public final class StoreLineage {
 
     /** Notes the checkpoint from which a move has installed {@code storeId}. */
     public void recordOrigin(StoreId storeId, String checkpointId) {
-        updateStore(storeId, true, false, checkpointId);
+        updateStore(storeId, true, false, checkpointId, 0);
     }
 
     public void recordDispute(StoreId storeId) {
-        updateStore(storeId, isCopy(storeId), true, "");
+        updateStore(storeId, isCopy(storeId), true, "", 0);
     }
 
     /** Runs when a scrub has found three equal digests, or the store is gone. */
     public void forgetStore(StoreId storeId) {
-        updateStore(storeId, false, false, "");
+        updateStore(storeId, false, false, "", 0);
     }
 
     boolean isDisputed(StoreId storeId) {
@@ -108,14 +109,27 @@ public final class StoreLineage {
         return store != null && store.isDisputed();
     }
 
-    /** The record is durable before any later task of the maintenance lane runs. */
-    void recordCopy(StoreId storeId) {
-        updateStore(storeId, true, false, "");
+    /**
+     * The record is durable before any later task of the maintenance lane runs. {@code minSequence} is above that of the store which the copy
+     * replaces, or 0.
+     */
+    void recordCopy(StoreId storeId, long minSequence) {
+        updateStore(storeId, true, false, "", storesById.containsKey(storeId) ? 0 : minSequence);
     }
 
-    private void updateStore(StoreId storeId, boolean isCopy, boolean isDisputed, String checkpointId) {
+    /** Runs at the start. A store whose {@code sequence} is below that of its recorded copy was not replaced before the crash. */
+    void forgetUninstalledCopy(StoreId storeId, long sequence) {
+        UnconfirmedStore store = storesById.get(storeId);
+        if (store != null && sequence < store.minSequence()) {
+            forgetStore(storeId);
+        }
+    }
+
+    private void updateStore(
+            StoreId storeId, boolean isCopy, boolean isDisputed, String checkpointId, long minSequence) {
         UnconfirmedStore store = isCopy || isDisputed
-                ? new UnconfirmedStore(storeId.shardId(), storeId.moveId(), isCopy, isDisputed, checkpointId)
+                ? new UnconfirmedStore(
+                        storeId.shardId(), storeId.moveId(), isCopy, isDisputed, checkpointId, minSequence)
                 : null;
         if (!Objects.equals(store, store == null ? storesById.remove(storeId) : storesById.put(storeId, store))) {
             saveStores();
