@@ -98,6 +98,21 @@ class LostDiskTest extends RecoveryFixture {
     }
 
     @Test
+    void restartRecoversNoExclusionFromBeforeTheLastTermOfTheLog() {
+        excludeAsyncFollower();
+        primary.killProcess();
+        asyncFollower.startProcess();
+        scenario.awaitFailover(primary);
+        primary.startProcess();
+        scenario.runUntil(primary::isVerified);
+        asyncFollower.killProcess();
+
+        restartSurvivors();
+
+        assertGroupIsStopped();
+    }
+
+    @Test
     void blankMemberDoesNotConfirmTheTermOfOldMetadata() {
         excludeAsyncFollower();
         Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
@@ -105,8 +120,11 @@ class LostDiskTest extends RecoveryFixture {
         asyncFollower.startProcess();
         scenario.submitDeposit();
         primary.killProcess();
+        // A router that knows the later term would reveal the old metadata.
+        scenario.cluster.getRouters().forEach(Host::killProcess);
         asyncFollower.replaceImage(new DiskImage());
         restartCoordinators(oldMetadata);
+        scenario.cluster.getRouters().forEach(Host::startProcess);
         asyncFollower.startProcess();
         partition.endFault();
 

@@ -78,6 +78,14 @@ class AppointmentRuleTest {
     }
 
     @Test
+    void unverifiedMemberYieldsToALongerLogOfTheExcludedOne() {
+        FenceReply longerLog = new FenceReply("c", 1, TERM + 1, 1, TERM, 11, false, false, 1, Membership.NO_POSITION);
+
+        assertThat(listEligibleIds(createExcludingC("b", TERM, false), createUnverified("a", TERM), longerLog))
+                .containsExactly("c");
+    }
+
+    @Test
     void excludedMemberIsNotAppointedByItsOwnExclusion() {
         assertThat(listEligibleIds(createExcludingC("c", TERM, true), createUnverified("a", TERM)))
                 .isEmpty();
