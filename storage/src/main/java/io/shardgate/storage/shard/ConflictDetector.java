@@ -1,18 +1,22 @@
 package io.shardgate.storage.shard;
 
 import io.shardgate.core.row.LostHistory;
+import java.util.BitSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds whether the writes after a {@link StoreView} have changed a row that it has read, without retaining those writes. */
 public final class ConflictDetector {
-    /** Bounds the memory of a detector whose command is still running. Further changes count as a conflict. */
+    /** Bounds the memory of a detector whose command is still running. Further changes only set a bit, which is less exact. */
     private static final int MAX_PENDING_HASH_COUNT = 1 << 19;
+
+    private static final int OVERFLOW_BIT_COUNT = 1 << 26;
 
     private final ShardReplica replica;
     private final LostHistory lostHistory;
     private LongStream.Builder pendingHashes = LongStream.builder();
     private int pendingHashCount;
+    private BitSet overflowBits = new BitSet(0);
     private @Nullable ReadSet readSet;
     private boolean hasConflict;
 
@@ -41,7 +45,10 @@ public final class ConflictDetector {
     void setReadSet(ReadSet rows) {
         readSet = rows;
         hasConflict |= pendingHashCount > 0 && pendingHashes.build().anyMatch(rows::hasHash);
+        hasConflict |=
+                !overflowBits.isEmpty() && rows.streamHashes().anyMatch(hash -> overflowBits.get(getBitIndex(hash)));
         pendingHashes = LongStream.builder();
+        overflowBits = new BitSet(0);
     }
 
     void addWrite(TailWrite write) {
@@ -53,9 +60,17 @@ public final class ConflictDetector {
     private void addHash(long hash) {
         if (readSet != null) {
             hasConflict |= readSet.hasHash(hash);
-        } else {
+        } else if (pendingHashCount < MAX_PENDING_HASH_COUNT) {
             pendingHashes.add(hash);
-            hasConflict |= ++pendingHashCount > MAX_PENDING_HASH_COUNT;
+            if (++pendingHashCount == MAX_PENDING_HASH_COUNT) {
+                overflowBits = new BitSet(OVERFLOW_BIT_COUNT);
+            }
+        } else {
+            overflowBits.set(getBitIndex(hash));
         }
+    }
+
+    private static int getBitIndex(long hash) {
+        return (int) hash & (OVERFLOW_BIT_COUNT - 1);
     }
 }

@@ -5,6 +5,7 @@ import io.shardgate.core.row.RowTables;
 import io.shardgate.storage.cache.HeadFilter;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /** The rows on which a command's result depends, as hashes. A collision only reports a conflict that does not exist. */
 final class ReadSet {
@@ -42,6 +43,10 @@ final class ReadSet {
     /** Must follow the last addition, and precede {@link #hasHash}. */
     void sortHashes() {
         Arrays.sort(hashes, 0, hashCount);
+    }
+
+    LongStream streamHashes() {
+        return Arrays.stream(hashes, 0, hashCount);
     }
 
     boolean hasHash(long hash) {
