@@ -163,6 +163,39 @@ class WrongClockTest {
                 .startsWith("REQIDEXPIRED ");
     }
 
+    @Test
+    void routerWhoseClockStepsBackLetsNoExpiredIdExecute() {
+        assertIncrements(createRequestId(0));
+        scenario.router.setClockOffsetMillis(-DAY_MILLIS);
+        scenario.runForMillis(1_000);
+
+        assertThat(sendIncrement(createRequestId(-DAY_MILLIS / 2))).startsWith("REQIDEXPIRED ");
+    }
+
+    @Test
+    void routerThatStaysAheadAndTwoMembersThatStartAheadExpireNoCurrentId() {
+        setClocks(List.of(scenario.router), DAY_MILLIS);
+        restartHosts(List.of(scenario.router));
+        checkWritesUntil(getTrueTimeMillis() + 11 * MINUTE_MILLIS);
+        setClocks(members.subList(1, 3), DAY_MILLIS);
+        members.subList(1, 3).forEach(member -> restartHosts(List.of(member)));
+
+        assertIncrements(createRequestId(0));
+    }
+
+    /** The group cannot distinguish this from {@link #correctingOnlyTheRouterRestoresWrites}. */
+    @Test
+    @ExpectedFailure("a future ID after the router's step")
+    void routerWhoseClockStepsAheadLetsNoFutureIdExecute() {
+        assertIncrements(createRequestId(0));
+        scenario.router.setClockOffsetMillis(DAY_MILLIS);
+        scenario.runForMillis(1_000);
+
+        assertThat(sendIncrement(createRequestId(DAY_MILLIS)))
+                .as("a future ID after the router's step")
+                .startsWith("ERR");
+    }
+
     private void assertExpiryDuringReboot(List<? extends Host> hosts) {
         assertIncrements(createRequestId(0));
         String requestId = createRequestId(0);

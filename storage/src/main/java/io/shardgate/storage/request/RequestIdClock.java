@@ -36,10 +36,9 @@ final class RequestIdClock {
         }
         ClockReading router =
                 new ClockReading(routerMillis, call.request.routerStepMillis(), call.request.isRouterClockConfirmed());
-        // One confirmed clock excludes a short error, and two members with the router exclude a lasting error of a few
-        // clocks.
+        // One confirmed clock excludes a short error, and the agreement of all excludes a lasting error of a few.
         boolean isCertain = group.isAgreed()
-                || (group.agreeingCount() >= 2
+                || (group.agreeingCount() >= Math.max(2, group.clockCount())
                         && group.agreesWith(router)
                         && (router.isConfirmed() || group.confirmedAgreeingCount() > 0));
         // A time that suffices to free an ID's record also suffices to refuse the ID.
@@ -47,7 +46,7 @@ final class RequestIdClock {
                 Math.max(isCertain ? group.earliestAgreeingMillis() : group.earliestMillis(), group.confirmedMillis());
         return new TimeBounds(
                 group.timeMillis(),
-                Math.min(passedMillis, isCertain ? routerMillis : router.getEarlierMillis()),
+                Math.min(passedMillis, routerMillis),
                 isCertain ? group.timeMillis() : Math.max(group.latestMillis(), router.getLaterMillis()),
                 isCertain,
                 // A lone clock may be wrong, so it expires only the IDs that the shard already knew to be too old.
