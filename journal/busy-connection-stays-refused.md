@@ -8,6 +8,9 @@ Found by an independent model tester of the router. A job with 20,000 outstandin
 it, and ends the slot's refusal. A long pipeline may contain a plain write twice, so plain writes count only in the order of their failures.
 Ending the refusals at an input offset, or after a time, was rejected: the rest of a long pipeline waits in the kernels, and its unlock would run.
 
+A model tester showed that the first attempt's `Arrays.deepHashCode` took `HSET k item2 10` for a retry of `HSET k item1 20`, so an unlock ran. The hash now
+consists of two CRCs (`doesNotTakeASimilarWriteForARetry`).
+
 **Cost.** A table of at most 32,768 slots for each event loop.
 
 **What remains.** While input is always unparsed, a slot stays refused if its client repeats no failed write, or has over 16 failed plain writes on it.

@@ -6,4 +6,7 @@ Found by an independent model tester of the router: 230 to 370 of 2,000 commands
 
 **Fix.** After three quarters of that timeout, the commands that have not started get `TRYAGAIN`. **Cost:** some of those would have run in the last quarter.
 
+A model tester pointed out that one command for a paused group could still outlast the drain, and withhold all later replies. Deadlines now end before the exit
+(`RefusalTest.answersACommandForASilentGroupBeforeTheRouterStops`).
+
 **Test.** `SlowPipelineTest.terminatedRouterAnswersTheCommandsThatItHasReceived`.

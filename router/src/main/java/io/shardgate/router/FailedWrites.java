@@ -15,7 +15,7 @@ public final class FailedWrites {
     private static final int MAX_WRITES_PER_SLOT = 16;
 
     /** Equal for a write and its retry. {@code contentHash} covers the request ID, or the arguments of a plain write. */
-    public record WriteHash(int keyHash, int contentHash) {}
+    public record WriteHash(long keyHash, long contentHash) {}
 
     /** The writes of one connection and slot that have failed and were not repeated, in their order. */
     public static final class SlotWrites {

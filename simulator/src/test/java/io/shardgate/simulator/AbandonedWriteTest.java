@@ -159,6 +159,22 @@ class AbandonedWriteTest {
         assertThat(readSettledValue()).as("the value after the close").isEqualTo("0");
     }
 
+    /** No round trip has preceded the write on this connection. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void dropsTheFirstWriteOfARestartedRouterOnlyOnASlowLink(boolean isSlow, String expectedValue) {
+        firstRouter.killProcess();
+        firstRouter.startProcess();
+        scenario.runForMillis(2_000);
+        if (isSlow) {
+            delayStorageLinks(0);
+        }
+        RouterConnection newConnection = new RouterConnection(firstRouter);
+        newConnection.sendCommand(List.of("HSET", "inventory", "sword", "1"), replies::add);
+        newConnection.closeConnection();
+        assertThat(readSettledValue()).isEqualTo(expectedValue);
+    }
+
     /** The close follows the router's second send, and the link has been slow for a minute. */
     @Test
     void keepsAValueThatIsWrittenDuringTheSecondTransitOnASlowLink() {
@@ -192,6 +208,20 @@ class AbandonedWriteTest {
         sendWrite();
         connection.closeConnection();
         assertThat(readSettledValue()).isEqualTo(expectedValue);
+    }
+
+    /** A second round trip for the first write would last as long as a stall. */
+    @Test
+    void runsAClosedPipelineOnADistantNewPrimary() {
+        scenario.network.delayLinks(
+                (sender, receiver) -> sender.equals(firstRouter) || receiver.equals(firstRouter),
+                TimeUnit.MILLISECONDS.toNanos(130));
+        scenario.getPrimary(0).killProcess();
+        scenario.runForMillis(5_000);
+        sendWrite();
+        connection.sendCommand(List.of("HSET", "inventory", "sword", "2"), replies::add);
+        connection.closeConnection();
+        assertThat(readSettledValue()).isEqualTo("2");
     }
 
     /** The write is too young for every other check, so only the gap between the node's ticks shows the stall. */

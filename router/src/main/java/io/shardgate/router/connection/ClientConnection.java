@@ -160,6 +160,11 @@ public final class ClientConnection {
         refusedCommands = new RefusedCommands(errorText);
     }
 
+    /** Makes the ordered commands that start from now on time out by {@code deadlineNanos}. */
+    public void limitDeadlines(long deadlineNanos) {
+        pipeline.limitDeadlines(deadlineNanos);
+    }
+
     /** Answers the commands that have not started with {@code TRYAGAIN}, because the process is about to exit. */
     public void refuseUnstartedCommands() {
         if (multiplexedCalls == null && refusedCommands == null) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ final class CommandPipeline {
     /** The last temporary error that the router has computed itself, until it is written. */
     private @Nullable PendingCommand unwrittenRefusal;
 
+    private OptionalLong maxDeadlineNanos = OptionalLong.empty();
     private int waitingCount;
     private int unfinishedPartCount;
     private long unfinishedBytes;
@@ -234,6 +236,10 @@ final class CommandPipeline {
         }
     }
 
+    void limitDeadlines(long deadlineNanos) {
+        maxDeadlineNanos = OptionalLong.of(deadlineNanos);
+    }
+
     /** Makes the commands that have not started end in {@code TRYAGAIN}. */
     void refuseWaitingCommands() {
         for (PendingCommand command : pendingCommands) {
@@ -367,6 +373,9 @@ final class CommandPipeline {
             }
             readyCommands.remove();
             waitingCount--;
+            if (maxDeadlineNanos.isPresent() && maxDeadlineNanos.getAsLong() - command.deadlineNanos < 0) {
+                command.deadlineNanos = maxDeadlineNanos.getAsLong();
+            }
             command.startNanos = router.getEnvironment().getNanoTime();
             if (command.hasFailed) {
                 completeCommand(command, null, PipelineFailures.PREDECESSOR_ERROR);

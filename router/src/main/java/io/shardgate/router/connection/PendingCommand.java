@@ -4,11 +4,16 @@ import io.shardgate.core.message.DataMessage;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.FailedWrites.WriteHash;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /** A command in a {@link CommandPipeline}, from its arrival until its reply is written. */
@@ -99,11 +104,22 @@ final class PendingCommand {
         DataCommand firstWrite =
                 commands.stream().filter(DataCommand::isWrite).findFirst().orElseThrow();
         return new WriteHash(
-                Arrays.hashCode(firstWrite.findFirstKey()),
-                session != null
-                        ? Arrays.hashCode(session.requestId())
-                        : Arrays.deepHashCode(
-                                commands.stream().map(DataCommand::arguments).toArray()));
+                hashArguments(Stream.ofNullable(firstWrite.findFirstKey())),
+                hashArguments(
+                        session != null
+                                ? Stream.ofNullable(session.requestId())
+                                : commands.stream().flatMap(command -> Arrays.stream(command.arguments()))));
+    }
+
+    /** Unlike {@link Arrays#deepHashCode}, two CRCs differ for similar arguments. */
+    private static long hashArguments(Stream<byte[]> arguments) {
+        List<Checksum> checksums = List.of(new CRC32(), new CRC32C());
+        arguments.forEach(argument -> checksums.forEach(checksum -> {
+            checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, argument.length));
+            checksum.update(argument);
+        }));
+        return (checksums.getFirst().getValue() << Integer.SIZE)
+                | checksums.getLast().getValue();
     }
 
     void addSuccessor(PendingCommand successor) {

@@ -293,6 +293,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
                 advancePhase(Phase.DRAINING);
                 closeTimer.scheduleTask(timeoutNanos, () -> advancePhase(Phase.INPUT_ENDED));
             }
+            // The process exits after twice the timeout.
+            connection.limitDeadlines(environment.getNanoTime() + 2 * timeoutNanos - timeoutNanos / 8);
             environment.scheduleTask(timeoutNanos + timeoutNanos / 2, () -> {
                 if (!isOutputClosed) {
                     connection.refuseUnstartedCommands();

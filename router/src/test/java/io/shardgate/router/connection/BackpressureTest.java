@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,6 +53,28 @@ class BackpressureTest {
             requests.forEach(request -> fixture.sendReply(request, "+OK\r\n", 1));
         }
         assertThat(requestCounts).containsExactly(1, 2, 4, 7, 7, 1);
+    }
+
+    /** The primary completes 200 writes in a second, and each connection may start one. */
+    @Test
+    @ExpectedFailure("the replies of the pipelines")
+    void slowsDownMorePipelinesOfLargeWritesThanAPrimaryAnswersInOneTimeout() {
+        List<RecordingClient> clients = Stream.generate(() -> new RecordingClient(fixture.router))
+                .limit(400)
+                .toList();
+        for (RecordingClient pipeliningClient : clients) {
+            pipeliningClient.queueCommands("SET b " + "x".repeat(100_000), "PING");
+        }
+        var requests = new ArrayDeque<>(fixture.takeRequests());
+        for (int index = 0; index < clients.size(); index++) {
+            clients.forEach(RecordingClient::parseQueuedCommands);
+            requests.addAll(fixture.takeRequests());
+            fixture.environment.advanceMillis(5);
+            fixture.sendReply(requests.remove(), "+OK\r\n", 1);
+        }
+        assertThat(clients.stream().map(RecordingClient::takeOutput).distinct())
+                .as("the replies of the pipelines")
+                .allMatch(output -> output.startsWith("+OK"));
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.testing.FakeEnvironment;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -107,6 +108,25 @@ class RefusalTest {
         }
     }
 
+    /** The two saves have the same {@code Arrays.deepHashCode}. */
+    @Test
+    void doesNotTakeASimilarWriteForARetry() {
+        sendAheadOfUnparsedInput("PING");
+        sendAheadOfUnparsedInput("HSET b item1 20");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
+        sendAheadOfUnparsedInput("HSET b item2 10");
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    @Test
+    void answersACommandForASilentGroupBeforeTheRouterStops() {
+        client.connection.limitDeadlines(fixture.router.computeDeadlineNanos());
+        fixture.environment.advanceMillis(1_000);
+        client.sendCommands("GET b");
+        fixture.environment.advanceMillis(500);
+        assertThat(client.takeOutput()).startsWith("-TRYAGAIN");
+    }
+
     @Test
     void refusesARepeatedWriteThatWasReceivedBeforeTheError() {
         client.sendCommands("SESSION NEW REQID order-1 SET b 1");
@@ -114,6 +134,17 @@ class RefusalTest {
         fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
         client.parseQueuedCommands();
         assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    /** This input equals one long pipeline, whose later commands on the slot must not run. */
+    @Test
+    @ExpectedFailure("the sends of the later write")
+    void runsALaterWriteWithoutARetryOnAConnectionThatAlwaysHasUnparsedInput() {
+        sendAheadOfUnparsedInput("SET b 1");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
+        fixture.environment.advanceMillis(10_000);
+        sendAheadOfUnparsedInput("SET b 2");
+        assertThat(fixture.takeRequests()).as("the sends of the later write").hasSize(1);
     }
 
     private void sendAheadOfUnparsedInput(String command) {

@@ -12,10 +12,12 @@ import io.shardgate.protocol.command.CommandTable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -39,6 +41,7 @@ final class TransitGuard {
     /** For each connection, a lower bound of the difference between this node's clock and its router's. */
     private final Map<Peer, Long> clockOffsetsByRouter = new HashMap<>();
 
+    private final Set<Peer> pingedPeers = new HashSet<>();
     private final SequencedMap<WriteId, Refusal> refusals = new LinkedHashMap<>();
 
     /** For the keys of refused writes, the index of the first refusal since the key's last write. */
@@ -62,7 +65,7 @@ final class TransitGuard {
 
     /** Starts a round trip on a new connection, which saves its first plain write a refusal. */
     void measureClockOffset(Peer router, long nowNanos) {
-        if (!clockOffsetsByRouter.containsKey(router)) {
+        if (pingedPeers.add(router)) {
             router.sendMessage(new Ping(nowNanos));
         }
     }
@@ -77,6 +80,7 @@ final class TransitGuard {
 
     void handleDisconnect(Peer peer) {
         clockOffsetsByRouter.remove(peer);
+        pingedPeers.remove(peer);
     }
 
     void removeOldRefusals(long nowNanos) {
