@@ -23,8 +23,8 @@ write to those keys has arrived since the refusal.
 
 The first attempt took its round trip only from the refusal of a connection's first plain write. That added a round trip to the freeze of a distant move,
 and failed `FreezeBudgetTest`. A node now also pings a router that asks for its route, as routers do before a move. A model tester then showed that
-with a round trip of 260 ms, the refusal after a switchover lasted as long as a stall, and dropped a closed pipeline. So the ping now follows a connection's first
-request of any kind, and a router asks a new primary for its route (`runsAClosedPipelineOnADistantNewPrimary`).
+with a round trip of 260 ms, the refusal after a switchover lasted as long as a stall, and dropped a closed pipeline. So a router now
+also asks a new primary for its route (`runsAClosedPipelineOnADistantNewPrimary`).
 
 **Cost.** On such a link a plain write takes two transits, so above 750 ms it ends in `TIMEOUT`, and a contended key can get errors. A connection's first
 plain write can take one more round trip, which counts as an `UNAVAILABLE` refusal. `PingReply` has a new field, which earlier releases skip.
@@ -37,21 +37,22 @@ This too was recorded as impossible, because a client that writes and closes wit
 last. If it is ordered directly before a newer write that replaces the same value, it has run and changes nothing: the Thomas write rule.
 
 Before it sends a plain write, the router asks `TCP_INFO` whether the close has arrived and how old the last input is, which holds for any length of pause.
-The primary's `RecentOverwrites` has the last 1.5 s of writes. If later ones have replaced or deleted every key or field that the write replaces or deletes, only its
-request record is logged. With pauses of 0.1, 0.2 and 0.3 s on real processes, 108 of 108 newer values were overwritten before, and none after. All 108
-writes to other keys ran.
+The primary's `RecentOverwrites` has the last 1.5 s of writes. If a later one has replaced all that a `SET` or `HSET` writes, and both replies would be the same in
+that order, only the request record is logged. The history is then linearizable.
 
-Rejected: dropping the write if its key has changed loses writes to other fields, and omitting only some fields or steps shows half of a transaction. The first
-attempt answered without a log entry, which the simulator's check of unique sequences caught.
+The first attempt also covered deletions, transactions and the later commands of a pipeline. A model tester showed three losses of an acknowledged `SET` without any
+fault: a `TXN` with a failed guard counted as an overwrite, so did an `EXEC` that had watched the key, and a write was ordered before its pipeline's earlier commands.
+Both writes must now be single commands, and the older one the first of its pipeline. Answering without a log entry failed the simulator's check of unique sequences.
 
-**Cost.** One system call for each connection and iteration with a plain write, up to 8 MiB of heap on a primary, and three fields that earlier releases skip.
+**Cost.** One system call for each connection and iteration with a plain write, up to 8 MiB of heap on a primary, and a field that earlier releases skip.
 The effect on throughput was not measured.
 
 Tests: `keepsANewerValueAfterAShortPauseOfTheRouter`, `ordersClosedWritesBeforeNewerOnesAfterAShortPause`.
 
 ## What remains
 
-- **After a wait below a stall, a write that cannot be ordered first.** Either write is an increment or conditional, or the newer one replaces only a part. The
+- **After a wait below a stall, a write that cannot be ordered first.** Either write is an increment, conditional or a transaction, the older is a deletion or
+  follows other commands of its pipeline, or the newer one adds a field or replaces only a part. The
   newer write is acknowledged, so the older can only run last or not at all, and each breaks one promise. `keepsANewerIncrementAfterAShortPauseOfTheRouter` is
   expected to fail.
 - **A delay before the router, or a short one after its send.** Nothing shows the age of the write, or that its client has left.

@@ -20,6 +20,10 @@ public final class FailedWrites {
     /** The writes of one connection and slot that have failed and were not repeated, in their order. */
     public static final class SlotWrites {
         private final List<WriteHash> writeHashes = new ArrayList<>(1);
+
+        /** For each of those, the end of the input that was received before its error was written. */
+        private final List<Long> errorOffsets = new ArrayList<>(1);
+
         private boolean isTruncated;
 
         /** The end of the input that was received before the last error was written. */
@@ -33,27 +37,40 @@ public final class FailedWrites {
 
         /** A write that {@code wasStarted} precedes those that are still refused. */
         public void addWrite(WriteHash writeHash, boolean wasStarted) {
-            if (containsWrite(writeHash)) {
+            if (writeHashes.contains(writeHash)) {
                 return;
             }
             if (writeHashes.size() == MAX_WRITES_PER_SLOT) {
                 isTruncated = true;
                 writeHashes.removeLast();
+                errorOffsets.removeLast();
             }
-            writeHashes.add(wasStarted ? 0 : writeHashes.size(), writeHash);
+            int index = wasStarted ? 0 : writeHashes.size();
+            writeHashes.add(index, writeHash);
+            errorOffsets.add(index, Long.MAX_VALUE);
         }
 
-        public boolean containsWrite(WriteHash writeHash) {
-            return writeHashes.contains(writeHash);
+        public void setErrorOffset(WriteHash writeHash, long offset) {
+            errorOffset = offset;
+            int index = writeHashes.indexOf(writeHash);
+            if (index >= 0) {
+                errorOffsets.set(index, offset);
+            }
         }
 
         public boolean containsKeyOf(WriteHash writeHash) {
             return writeHashes.stream().anyMatch(failed -> failed.keyHash() == writeHash.keyHash());
         }
 
-        /** Removes the oldest write and returns true, if it has {@code writeHash}. */
-        public boolean removeOldestWrite(WriteHash writeHash) {
-            return writeHashes.indexOf(writeHash) == 0 && writeHashes.remove(writeHash);
+        /** Removes the write and returns true, if its repetition at {@code inputOffset} was received after its error. */
+        public boolean removeRetriedWrite(WriteHash writeHash, long inputOffset, boolean mustBeOldest) {
+            int index = writeHashes.indexOf(writeHash);
+            if (index < 0 || (mustBeOldest && index > 0) || inputOffset <= errorOffsets.get(index)) {
+                return false;
+            }
+            writeHashes.remove(index);
+            errorOffsets.remove(index);
+            return true;
         }
 
         public boolean isEmpty() {

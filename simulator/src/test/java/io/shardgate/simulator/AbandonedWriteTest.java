@@ -2,6 +2,8 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.ReplicationMessage.Ack;
@@ -216,7 +218,7 @@ class AbandonedWriteTest {
         scenario.network.delayLinks(
                 (sender, receiver) -> sender.equals(firstRouter) || receiver.equals(firstRouter),
                 TimeUnit.MILLISECONDS.toNanos(130));
-        scenario.getPrimary(0).killProcess();
+        scenario.cluster.runCommand(new AdminCommand.SwitchPrimary(0, ""), AdminResult.Done.class);
         scenario.runForMillis(5_000);
         sendWrite();
         connection.sendCommand(List.of("HSET", "inventory", "sword", "2"), replies::add);
@@ -242,9 +244,13 @@ class AbandonedWriteTest {
     @CsvSource(delimiter = '|', textBlock = """
             PING | HSET inventory sword 1 | HSET inventory shield 2 | 1 2
             HSET inventory sword 2 | HSET inventory sword 1 | PING | 1 0
-            PING | HSET inventory sword 1,HSET inventory sword 3,HSET inventory shield 1 | HSET inventory sword 2 | 2 1
-            PING | HDEL inventory sword | SESSION NEW REQID order-1 TXN 4 HSET inventory sword 2 | 2 0
-            PING | MULTI,DEL inventory,HSET inventory sword 1,EXEC | MULTI,DEL inventory,HSET inventory shield 2,EXEC | - 2
+            PING | HSET inventory sword 1 | HDEL inventory sword | - 0
+            PING | HSET inventory sword 1 | SESSION NEW REQID order-1 HSET inventory shield 2 sword 2 | 2 2
+            PING | HSET inventory sword 1 shield 1 | HSET inventory sword 2 | 1 1
+            HDEL inventory sword | HSET inventory sword 1 | HDEL inventory sword | 1 0
+            PING | HSET inventory sword 1 | TXN 3 REQUIREVERSION inventory 999999 4 HSET inventory sword 2 | 1 0
+            PING | HSET inventory sword 1 | WATCH inventory,MULTI,HSET inventory sword 2,EXEC | 1 0
+            PING | HSET inventory sword 1,HSET inventory shield 1 | HDEL inventory shield | 1 1
             PING | HSET inventory sword 1 | TXN 4 HSET inventory sword 2 2 GET inventory | 1 0
             PING | HSETNX inventory sword 1,HDEL inventory sword | HDEL inventory sword | - 0
             PING | HSET inventory sword 1,HSET inventory sword 3 | PING | 3 0

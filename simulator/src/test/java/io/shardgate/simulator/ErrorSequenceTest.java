@@ -70,6 +70,10 @@ class ErrorSequenceTest {
 
     @Test
     void sessionThatDiscardsTheRaisedTokenReadsNoOlderValueOnAnotherRouter() {
+        assertOldTokenReadsNewValueAfterError();
+    }
+
+    private void assertOldTokenReadsNewValueAfterError() {
         assertThat(scenario.runCommand("SESSION", token, "REQID", "b", "INCR", "k")
                         .getText())
                 .startsWith("WRONGTYPE");
@@ -89,7 +93,7 @@ class ErrorSequenceTest {
     @ExpectedFailure("the type after the error")
     void sessionThatDiscardsTheRaisedTokenReadsNoOlderValueFromAnUnreachableFollower() {
         scenario.network.holdMessages(hasType(Ping.class).and(hasReceiver(scenario.getAsyncFollower(0))));
-        sessionThatDiscardsTheRaisedTokenReadsNoOlderValueOnAnotherRouter();
+        assertOldTokenReadsNewValueAfterError();
     }
 
     @Test

@@ -25,9 +25,7 @@ public sealed interface DataMessage extends Message {
      * @param waitedMillis for how long a plain write has already waited, up to the time of a stall
      * @param routerStepMillis the router's wall clock minus {@code routerTimeMillis}, or 0 unless that is a step
      * @param isRouterClockConfirmed whether {@code routerTimeMillis} derives from a wall clock that ran without a step for ten minutes
-     * @param connectionId equal for the writes of one client connection, or 0
      * @param closedAgeMillis for a plain write whose client has closed, a lower bound of its time in the router; otherwise 0
-     * @param isBatch whether such a write consists of commands that the router can also send one at a time
      */
     @Tag(1)
     record DataRequest(
@@ -50,9 +48,8 @@ public sealed interface DataMessage extends Message {
             @Tag(17) long waitedMillis,
             @Tag(18) long routerStepMillis,
             @Tag(19) boolean isRouterClockConfirmed,
-            @Tag(20) long connectionId,
-            @Tag(21) long closedAgeMillis,
-            @Tag(22) boolean isBatch)
+
+            @Tag(21) long closedAgeMillis)
             implements DataMessage {
         /** Creates a request without the router's request timeout, watched keys or an earlier wait. */
         public DataRequest(
@@ -90,9 +87,7 @@ public sealed interface DataMessage extends Message {
                     0,
                     0,
                     false,
-                    0,
-                    0,
-                    false);
+                    0);
         }
 
         /** Creates a request without a floor, the router's time, a flow or a timeout. */

@@ -130,9 +130,7 @@ final class RequestPathCodecs {
         writeHighTagLong(output, 17, request.waitedMillis());
         writeHighTagLong(output, 18, request.routerStepMillis());
         writeHighTagBoolean(output, 19, request.isRouterClockConfirmed());
-        writeHighTagLong(output, 20, request.connectionId());
         writeHighTagLong(output, 21, request.closedAgeMillis());
-        writeHighTagBoolean(output, 22, request.isBatch());
         writeEnd(output, DATA_REQUEST);
     }
 
@@ -157,9 +155,7 @@ final class RequestPathCodecs {
                 readHighTagLong(input, 17),
                 readHighTagLong(input, 18),
                 readHighTagLong(input, 19) != 0,
-                readHighTagLong(input, 20),
-                readHighTagLong(input, 21),
-                readHighTagLong(input, 22) != 0);
+                readHighTagLong(input, 21));
     }
 
     private static void writeReply(ByteBuf output, DataReply reply) {

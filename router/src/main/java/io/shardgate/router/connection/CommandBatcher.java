@@ -89,7 +89,7 @@ final class CommandBatcher {
                 null,
                 first.deadlineNanos,
                 true,
-                pipeline.createOrigin(first, true),
+                pipeline.createOrigin(first),
                 client.getClientHash(),
                 first.deadlineNanos);
         router.submitRequest(request, received -> {

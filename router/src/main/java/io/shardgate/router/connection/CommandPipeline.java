@@ -83,9 +83,13 @@ final class CommandPipeline {
         return stallGuard;
     }
 
-    RequestOrigin createOrigin(PendingCommand command, boolean isBatch) {
+    RequestOrigin createOrigin(PendingCommand command) {
         return new RequestOrigin(
-                stallGuard, command.isPlainWrite(), command.inputOffset, command.watchStartNanos, isBatch);
+                stallGuard,
+                command.isPlainWrite(),
+                command.inputOffset,
+                command.watchStartNanos,
+                !command.isFirstInPipeline);
     }
 
     boolean isEmpty() {

@@ -117,7 +117,7 @@ final class DataCommands {
                 session == null ? null : session.requestId(),
                 pending.deadlineNanos,
                 pipeline.isPipelining() || collector.isPaced,
-                pipeline.createOrigin(pending, false),
+                pipeline.createOrigin(pending),
                 client.getClientHash(),
                 pending.deadlineNanos);
         router.submitRequest(request, received -> {

@@ -83,6 +83,10 @@ final class PendingCommand {
     /** Whether this write has failed by itself, and not because of a predecessor. */
     boolean isFailureCause;
 
+    /** Set once this write has failed. */
+    @Nullable
+    WriteHash failedWriteHash;
+
     byte @Nullable [] replyPrefix;
     byte @Nullable [] reply;
 

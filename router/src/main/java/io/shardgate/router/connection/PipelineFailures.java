@@ -139,14 +139,16 @@ final class PipelineFailures {
             writes.priorRefusalCount = generalRefusalCount;
             writes.holdEndNanos = router.getEnvironment().getNanoTime();
         }
-        writes.addWrite(write.computeWriteHash(), write.isFailureCause);
-        writes.errorOffset = Long.MAX_VALUE;
+        WriteHash writeHash = write.computeWriteHash();
+        write.failedWriteHash = writeHash;
+        writes.addWrite(writeHash, write.isFailureCause);
+        writes.setErrorOffset(writeHash, Long.MAX_VALUE);
     }
 
     void recordWrittenError(PendingCommand write) {
         SlotWrites writes = failedWrites.findWrites(connectionId, write.slots[0]);
-        if (writes != null) {
-            writes.errorOffset = channel.getReceivedBytes();
+        if (writes != null && write.failedWriteHash != null) {
+            writes.setErrorOffset(write.failedWriteHash, channel.getReceivedBytes());
             if (write.isFailureCause && hasPipelined) {
                 writes.holdEndNanos = router.getEnvironment().getNanoTime() + SLOT_HOLD_NANOS;
             }
@@ -187,11 +189,10 @@ final class PipelineFailures {
         if (isSlotRefused(slot)) {
             // A long pipeline may contain a plain write twice, so it counts as a retry only in the order of the
             // failures.
-            if (command.inputOffset <= writes.errorOffset
-                    || !writes.containsWrite(writeHash)
-                    || (command.isPlainWrite() && !writes.removeOldestWrite(writeHash))) {
+            boolean endsRefusal = !command.isPlainWrite() && command.inputOffset > writes.errorOffset;
+            if (!writes.removeRetriedWrite(writeHash, command.inputOffset, !endsRefusal)) {
                 return false;
-            } else if (command.isPlainWrite() && !writes.isEmpty()) {
+            } else if (!endsRefusal && !writes.isEmpty()) {
                 return true;
             } else if (!command.isPlainWrite() && writes.priorRefusalCount == generalRefusalCount) {
                 areAllSlotsRefused = false;

@@ -4,7 +4,6 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.StallObserver;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -33,7 +32,6 @@ final class StallGuard implements StallObserver {
     private final StallDetector detector;
     private final ClientChannel channel;
     private final Runnable decisionListener;
-    private final long connectionId;
     private long pipelineStartNanos;
     private int checkedStallCount;
 
@@ -53,7 +51,6 @@ final class StallGuard implements StallObserver {
         this.channel = channel;
         this.decisionListener = decisionListener;
         environment = router.getEnvironment();
-        connectionId = Objects.hash(environment.getNodeId(), environment.getNanoTime());
         detector = router.getStallDetector();
     }
 
@@ -86,11 +83,6 @@ final class StallGuard implements StallObserver {
         if (!isCheckScheduled) {
             startChecks(channel.hasUnparsedInput() || channel.isInputPaused() ? REQUEST_STALL_CHECK_COUNT : 0);
         }
-    }
-
-    @Override
-    public long getConnectionId() {
-        return connectionId;
     }
 
     @Override

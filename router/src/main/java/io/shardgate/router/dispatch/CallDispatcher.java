@@ -240,7 +240,7 @@ public final class CallDispatcher {
         metrics.recordSend(call);
         ShardRequest request = call.request;
         RequestOrigin origin = request.origin();
-        long closedAgeMillis = origin != null && origin.isPlainWrite()
+        long closedAgeMillis = origin != null && origin.isPlainWrite() && !origin.hasPredecessor()
                 ? TimeUnit.NANOSECONDS.toMillis(origin.stallObserver().measureClosedAgeNanos())
                 : 0;
         node.peer.sendMessage(new DataRequest(
@@ -263,9 +263,7 @@ public final class CallDispatcher {
                 computeWaitedMillis(call, nowNanos),
                 call.isWrite ? requestIds.getClockStepMillis() : 0,
                 call.isWrite && requestIds.isClockConfirmed(),
-                call.isWrite && origin != null ? origin.stallObserver().getConnectionId() : 0,
-                closedAgeMillis,
-                closedAgeMillis > 0 && origin != null && origin.isBatch()));
+                closedAgeMillis));
     }
 
     private static long computeWaitedMillis(RoutedRequest call, long nowNanos) {

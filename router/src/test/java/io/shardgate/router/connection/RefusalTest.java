@@ -128,6 +128,15 @@ class RefusalTest {
     }
 
     @Test
+    void runsARetryThatWasReceivedBeforeTheErrorOfALaterWrite() {
+        client.sendCommands("SET b 1");
+        client.queueCommands("SET b 2");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
+        client.sendCommands("SET b 1");
+        assertThat(RouterFixture.formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET b 1");
+    }
+
+    @Test
     void refusesARepeatedWriteThatWasReceivedBeforeTheError() {
         client.sendCommands("SESSION NEW REQID order-1 SET b 1");
         client.queueCommands("SESSION NEW REQID order-1 SET b 1");

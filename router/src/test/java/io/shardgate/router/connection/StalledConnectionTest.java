@@ -40,6 +40,16 @@ class StalledConnectionTest {
     }
 
     @Test
+    void resendsHeldWriteOnlyAfterReadingPausedInput() {
+        client.sendCommands("SET b old");
+        var stalledRequest = fixture.takeOnlyRequest();
+        client.isInputPaused = true;
+        fixture.environment.advanceMillis(500);
+        fixture.sendRefusal(stalledRequest, RefusalReason.UNAVAILABLE);
+        assertNoWriteIsSent();
+    }
+
+    @Test
     void readsAheadWhileRequestIsStalledInFlight() {
         client.sendCommands("SET b first");
         fixture.environment.advanceMillis(500);

@@ -13,7 +13,6 @@ import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
-import io.shardgate.protocol.command.InternalCommands;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,12 +20,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys and fields that a primary has recently replaced or deleted. A closed connection's plain write that only replaces or deletes
- * those is ordered before these writes if it reached its router before them, and so changes nothing (the Thomas write rule).
+ * The keys and fields that a primary has recently replaced or deleted. A closed connection's write that reached its router before such
+ * a write is ordered directly before it, and so changes nothing (the Thomas write rule). That requires that the newer write covers all
+ * of it, and that both have the same replies in this order.
  *
  * <p>Few writes need this, so the recorded ones are parsed only on demand.
  */
@@ -43,23 +42,17 @@ final class RecentOverwrites {
     /** A whole key, or one of its fields. */
     private record Target(ByteBuffer key, @Nullable ByteBuffer field) {}
 
-    private record KeyUse(ByteBuffer key, long connectionId) {}
-
     private static final class Write {
         final byte[][] arguments;
         final byte[] reply;
-        final long connectionId;
         final long timeNanos;
         final long sizeBytes;
-        long index;
         List<Target> targets = List.of();
-        List<KeyUse> keyUses = List.of();
 
         Write(StorageRequest call, byte[] reply) {
             boolean mayHaveLongValue = call.requestBytes > Limits.MAX_NAME_BYTES;
             this.reply = reply;
             arguments = mayHaveLongValue ? dropLongValues(call.request.arguments()) : call.request.arguments();
-            connectionId = call.request.connectionId();
             timeNanos = computeInputNanos(call) - (call.request.closedAgeMillis() > 0 ? AGE_MARGIN_NANOS : 0);
             sizeBytes = (mayHaveLongValue ? Arguments.estimateHeapBytes(arguments) : call.requestBytes)
                     + reply.length
@@ -70,14 +63,10 @@ final class RecentOverwrites {
     private final ArrayDeque<Write> indexedWrites = new ArrayDeque<>();
     private final ArrayDeque<Write> newerWrites = new ArrayDeque<>();
     private final Map<Target, Write> writesByTarget = new HashMap<>();
-    private final Map<KeyUse, Write> writesByKeyUse = new HashMap<>();
-    private long indexedCount;
     private long usedBytes;
 
-    @SuppressWarnings("ReferenceEquality")
     void recordWrite(StorageRequest call, WriteResult result) {
-        if (!result.changes().isEmpty()
-                && result.reply() != call.getWriteRequest().findPresetReply()) {
+        if (!result.changes().isEmpty() && call.getWriteRequest().findPresetReply() == null) {
             Write write = new Write(call, result.reply());
             newerWrites.add(write);
             usedBytes += write.sizeBytes;
@@ -94,7 +83,6 @@ final class RecentOverwrites {
             }
             usedBytes -= writes.remove().sizeBytes;
             oldest.targets.forEach(target -> writesByTarget.remove(target, oldest));
-            oldest.keyUses.forEach(keyUse -> writesByKeyUse.remove(keyUse, oldest));
         }
     }
 
@@ -102,53 +90,26 @@ final class RecentOverwrites {
         indexedWrites.clear();
         newerWrites.clear();
         writesByTarget.clear();
-        writesByKeyUse.clear();
         usedBytes = 0;
     }
 
-    /** Makes the next execution of the write {@code call} change no key, if newer writes have replaced all that it writes. */
+    /** Makes the next execution of the write {@code call} change no key, if a newer write has replaced all that it writes. */
     void omitIfSuperseded(StorageRequest call) {
-        byte[] reply = call.getWriteRequest().findPresetReply() == null ? findSupersededReply(call) : null;
-        if (reply != null) {
-            // The copy is never the reply of an execution.
-            call.getWriteRequest().setPresetReply(reply.clone());
-        }
-    }
-
-    private byte @Nullable [] findSupersededReply(StorageRequest call) {
         DataCommand command = call.request.closedAgeMillis() > 0 ? parseCommand(call.request.arguments()) : null;
-        if (command == null) {
-            return null;
+        // The reply of a deletion depends on the value before the newer write.
+        if (command == null || command.type().isDeletion()) {
+            return;
         }
         while (!newerWrites.isEmpty()) {
             indexWrite(newerWrites.remove());
         }
-        List<byte[]> replies = new ArrayList<>();
-        List<DataCommand> steps = listSteps(command);
-        for (DataCommand step : steps) {
-            List<Target> targets = listTargets(step);
-            if (!targets.isEmpty() && targets.stream().allMatch(target -> isSuperseded(target, call))) {
-                boolean hasStatusReply = step.type() == CommandType.SET || step.type() == CommandType.HMSET;
-                replies.add(hasStatusReply ? RespValues.OK : ZERO_REPLY);
-            }
+        List<Target> targets = listTargets(command);
+        Write write = targets.isEmpty() ? null : writesByTarget.get(targets.getFirst());
+        if (write != null
+                && write.timeNanos - computeInputNanos(call) > 0
+                && targets.stream().allMatch(target -> write.equals(writesByTarget.get(target)))) {
+            call.getWriteRequest().setPresetReply(command.type() == CommandType.HSET ? ZERO_REPLY : RespValues.OK);
         }
-        if (replies.size() == steps.size()) {
-            return command.steps().isEmpty() ? replies.getFirst() : RespValues.joinArray(replies);
-        }
-        // A transaction is atomic, but the commands of a batch are judged one at a time.
-        return call.request.isBatch() && !replies.isEmpty()
-                ? RespWriter.encodeError(InternalCommands.UNBATCH_ERROR)
-                : null;
-    }
-
-    /** A write cannot be ordered before an earlier one of its connection, such as an unlock before its lock. */
-    private boolean isSuperseded(Target target, StorageRequest call) {
-        Write ownWrite = writesByKeyUse.get(new KeyUse(target.key(), call.request.connectionId()));
-        return Stream.of(target, new Target(target.key(), null))
-                .map(writesByTarget::get)
-                .anyMatch(write -> write != null
-                        && (ownWrite == null || write.index > ownWrite.index)
-                        && write.timeNanos - computeInputNanos(call) > 0);
     }
 
     /** Returns a time by which the write had reached its router. */
@@ -158,49 +119,39 @@ final class RecentOverwrites {
 
     private void indexWrite(Write write) {
         indexedWrites.add(write);
-        write.index = indexedCount++;
         DataCommand command = parseCommand(write.arguments);
-        if (command == null) {
-            return;
+        if (command != null && hasReplyOfOverwrite(command, write.reply)) {
+            write.targets = listTargets(command);
+            write.targets.forEach(target -> writesByTarget.put(target, write));
         }
-        write.keyUses = command.getKeys().stream()
-                .map(key -> new KeyUse(ByteBuffer.wrap(key), write.connectionId))
-                .toList();
-        write.keyUses.forEach(keyUse -> writesByKeyUse.put(keyUse, write));
-        if (!command.steps().isEmpty() && write.reply[0] != '*') {
-            return;
-        }
-        List<DataCommand> steps = listSteps(command).stream()
-                .filter(step -> step.type().getCategory() != CommandType.Category.INTERNAL)
-                .toList();
-        // A TXN fails as a whole, and each command of an EXEC by itself.
-        List<byte[]> replies = command.type() == CommandType.SHARDEXEC ? RespValues.splitArray(write.reply) : null;
-        write.targets = new ArrayList<>();
-        for (int index = 0; index < steps.size(); index++) {
-            if ((replies == null ? write.reply : replies.get(index))[0] != '-') {
-                write.targets.addAll(listTargets(steps.get(index)));
-            }
-        }
-        write.targets.forEach(target -> writesByTarget.put(target, write));
     }
 
-    /** Returns what {@code step} replaces or deletes; nothing if its effect or reply depends on the previous value. */
-    private static List<Target> listTargets(DataCommand step) {
-        byte[][] arguments = step.arguments();
+    /** Returns whether {@code command} would also get {@code reply} directly after its keys or fields were set. */
+    private static boolean hasReplyOfOverwrite(DataCommand command, byte[] reply) {
+        return switch (command.type()) {
+            case SET -> reply[0] == '+';
+            case HSET -> Arrays.equals(reply, ZERO_REPLY);
+            case DEL, HDEL ->
+                reply[0] == ':'
+                        && RespValues.readInteger(reply, 0)
+                                == listTargets(command).size();
+            default -> false;
+        };
+    }
+
+    /** Returns what {@code command} replaces or deletes; nothing if its effect depends on the previous value. */
+    private static List<Target> listTargets(DataCommand command) {
+        byte[][] arguments = command.arguments();
         List<Target> targets = new ArrayList<>();
-        if (step.type() == CommandType.DEL || (step.type() == CommandType.SET && arguments.length == 3)) {
-            step.getKeys().forEach(key -> targets.add(new Target(ByteBuffer.wrap(key), null)));
-        } else if (step.type() == CommandType.HDEL
-                || step.type().getLayout() == CommandType.Layout.KEY_FIELD_VALUE_PAIRS) {
-            for (int index = 2; index < arguments.length; index += step.type() == CommandType.HDEL ? 1 : 2) {
+        if (command.type() == CommandType.DEL || (command.type() == CommandType.SET && arguments.length == 3)) {
+            command.getKeys().forEach(key -> targets.add(new Target(ByteBuffer.wrap(key), null)));
+        } else if (command.type() == CommandType.HDEL
+                || command.type().getLayout() == CommandType.Layout.KEY_FIELD_VALUE_PAIRS) {
+            for (int index = 2; index < arguments.length; index += command.type() == CommandType.HDEL ? 1 : 2) {
                 targets.add(new Target(ByteBuffer.wrap(arguments[1]), ByteBuffer.wrap(arguments[index])));
             }
         }
         return targets;
-    }
-
-    private static List<DataCommand> listSteps(DataCommand command) {
-        return command.steps().isEmpty() ? List.of(command) : command.steps();
     }
 
     private static @Nullable DataCommand parseCommand(byte[][] arguments) {

@@ -120,7 +120,6 @@ public final class RequestHandler {
     public void handleRequest(Peer router, DataRequest request) {
         StorageRequest call = new StorageRequest(router, request);
         call.recordArrival(context.getNanoTime());
-        transitGuard.measureClockOffset(router, call.readNanos);
         if (request.clusterId() != data.member().getClusterId()) {
             responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         } else if (ages.hasWatchBeforeStart(request)) {
