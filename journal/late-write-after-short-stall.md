@@ -31,31 +31,26 @@ plain write can take one more round trip, which counts as an `UNAVAILABLE` refus
 
 Tests: `dropsAWriteOnAStorageLinkThatStaysSlow`, `keepsAValueThatIsWrittenDuringTheSecondTransitOnASlowLink`, `runsTheWriteOfAWaitingClientOnASlowLink`.
 
-## Fixed: an overwrite after a short wait in the router
+## Failed: ordering the late write first
 
-This too was recorded as impossible, because a client that writes and closes without waiting looks the same, and its write must run. But it need not run
-last. If it is ordered directly before a newer write that replaces the same value, it has run and changes nothing: the Thomas write rule.
+A client that writes and closes without waiting looks like one that has given up, and its write must run. But it need not run last. Ordered directly before a
+newer write that replaces the same value, it would change nothing: the Thomas write rule.
 
-Before it sends a plain write, the router asks `TCP_INFO` whether the close has arrived and how old the last input is, which holds for any length of pause.
-The primary's `RecentOverwrites` has the last 1.5 s of writes. If a later one has replaced all that a `SET` or `HSET` writes, and both replies would be the same in
-that order, only the request record is logged. The history is then linearizable.
+This was built. The router asked `TCP_INFO` whether the close had arrived and how old the last input was. The primary remembered 1.5 s of writes, and logged only
+the request record of a write that later ones had replaced. With pauses of 0.1 to 0.3 s on real processes, 108 of 108 newer values were overwritten without it, and
+none with it.
 
-The first attempt also covered deletions, transactions and the later commands of a pipeline. A model tester showed three losses of an acknowledged `SET` without any
-fault: a `TXN` with a failed guard counted as an overwrite, so did an `EXEC` that had watched the key, and a write was ordered before its pipeline's earlier commands.
-Both writes must now be single commands, and the older one the first of its pipeline. Answering without a log entry failed the simulator's check of unique sequences.
+A model tester then showed three losses of an acknowledged `SET` without any fault, for a client that had closed only its sending side. A `TXN` with a failed guard
+counted as an overwrite, so did an `EXEC` that had watched the key, and a write was ordered before its pipeline's earlier commands.
 
-**Cost.** One system call for each connection and iteration with a plain write, up to 8 MiB of heap on a primary, and a field that earlier releases skip.
-The effect on throughput was not measured.
-
-Tests: `keepsANewerValueAfterAShortPauseOfTheRouter`, `ordersClosedWritesBeforeNewerOnesAfterAShortPause`.
+The rule is linearizable only for the first command of a pipeline, a `SET` or `HSET`, against one newer command outside a transaction whose reply does not change.
+The commit "Supersede a closed write only where the history stays linearizable" has that version. It was removed too: it covers few real saves, and any mistake
+in it acknowledges a write that never ran.
 
 ## What remains
 
-- **After a wait below a stall, a write that cannot be ordered first.** Either write is an increment, conditional or a transaction, the older is a deletion or
-  follows other commands of its pipeline, or the newer one adds a field or replaces only a part. The
-  newer write is acknowledged, so the older can only run last or not at all, and each breaks one promise. `keepsANewerIncrementAfterAShortPauseOfTheRouter` is
-  expected to fail.
-- **A delay before the router, or a short one after its send.** Nothing shows the age of the write, or that its client has left.
-- **A newer write that the primary does not remember,** after a move, a failover or 8 MiB of later writes. That would need a time in each stored field.
+- **A pause below a stall.** The newer write is acknowledged, so in general the older one can only run last or not at all. The first overwrites the value, and the
+  second breaks the promise that writes before a close run. A lower threshold only moves the boundary. `keepsANewerValueAfterAShortPauseOfTheRouter` is expected to fail.
+- **A delay before the router.** Nothing shows the age of the write.
 - **A write with a request ID.** It is promised to run. Its client can order it by repeating it until it is answered.
 - **A write that got `TIMEOUT`.** It may be on its way to a primary that the router cannot reach.

@@ -38,9 +38,6 @@ public enum IoBackend {
 
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
 
-    private static final int TCP_ESTABLISHED = 1;
-    private static final long MAX_KERNEL_TICK_MILLIS = 10;
-
     /** Returns epoll where it is available, and NIO elsewhere. */
     public static IoBackend detectDefault() {
         return Epoll.isAvailable() ? EPOLL : NIO;
@@ -77,18 +74,6 @@ public enum IoBackend {
             return info.lastDataSent() <= intervalMillis && info.retransmits() == 0;
         }
         return false;
-    }
-
-    /**
-     * Returns a lower bound of the time since the kernel last received data for {@code channel}, if it has also received the peer's
-     * close. Otherwise, and with NIO, returns 0.
-     */
-    public static long measureClosedAgeMillis(Channel channel) {
-        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-            EpollTcpInfo info = socket.tcpInfo();
-            return info.state() == TCP_ESTABLISHED ? 0 : Math.max(0, info.lastDataRecv() - MAX_KERNEL_TICK_MILLIS);
-        }
-        return 0;
     }
 
     /** Sets the socket options of a connection between processes. */

@@ -25,7 +25,6 @@ public sealed interface DataMessage extends Message {
      * @param waitedMillis for how long a plain write has already waited, up to the time of a stall
      * @param routerStepMillis the router's wall clock minus {@code routerTimeMillis}, or 0 unless that is a step
      * @param isRouterClockConfirmed whether {@code routerTimeMillis} derives from a wall clock that ran without a step for ten minutes
-     * @param closedAgeMillis for a plain write whose client has closed, a lower bound of its time in the router; otherwise 0
      */
     @Tag(1)
     record DataRequest(
@@ -47,9 +46,7 @@ public sealed interface DataMessage extends Message {
             @Tag(16) long watchAgeMillis,
             @Tag(17) long waitedMillis,
             @Tag(18) long routerStepMillis,
-            @Tag(19) boolean isRouterClockConfirmed,
-
-            @Tag(21) long closedAgeMillis)
+            @Tag(19) boolean isRouterClockConfirmed)
             implements DataMessage {
         /** Creates a request without the router's request timeout, watched keys or an earlier wait. */
         public DataRequest(
@@ -86,8 +83,7 @@ public sealed interface DataMessage extends Message {
                     0,
                     0,
                     0,
-                    false,
-                    0);
+                    false);
         }
 
         /** Creates a request without a floor, the router's time, a flow or a timeout. */

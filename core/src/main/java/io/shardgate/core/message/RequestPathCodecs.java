@@ -130,7 +130,6 @@ final class RequestPathCodecs {
         writeHighTagLong(output, 17, request.waitedMillis());
         writeHighTagLong(output, 18, request.routerStepMillis());
         writeHighTagBoolean(output, 19, request.isRouterClockConfirmed());
-        writeHighTagLong(output, 21, request.closedAgeMillis());
         writeEnd(output, DATA_REQUEST);
     }
 
@@ -154,8 +153,7 @@ final class RequestPathCodecs {
                 readHighTagLong(input, 16),
                 readHighTagLong(input, 17),
                 readHighTagLong(input, 18),
-                readHighTagLong(input, 19) != 0,
-                readHighTagLong(input, 21));
+                readHighTagLong(input, 19) != 0);
     }
 
     private static void writeReply(ByteBuf output, DataReply reply) {

@@ -45,14 +45,6 @@ public interface ClientChannel {
         return 0;
     }
 
-    /**
-     * Returns a lower bound of the time since the last input reached this host if the client has closed its side, and otherwise 0.
-     * The close need not have been reported yet.
-     */
-    default long measureClosedAgeNanos() {
-        return 0;
-    }
-
     /** Returns a hash of the client's host address. */
     default int getHostHash() {
         return 0;

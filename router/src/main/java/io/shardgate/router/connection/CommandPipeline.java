@@ -84,12 +84,7 @@ final class CommandPipeline {
     }
 
     RequestOrigin createOrigin(PendingCommand command) {
-        return new RequestOrigin(
-                stallGuard,
-                command.isPlainWrite(),
-                command.inputOffset,
-                command.watchStartNanos,
-                !command.isFirstInPipeline);
+        return new RequestOrigin(stallGuard, command.isPlainWrite(), command.inputOffset, command.watchStartNanos);
     }
 
     boolean isEmpty() {

@@ -372,8 +372,7 @@ final class MultiplexedCalls {
                         stallGuard,
                         command.isWrite() && requestId == null,
                         arrival.inputOffset(),
-                        OptionalLong.empty(),
-                        false),
+                        OptionalLong.empty()),
                 client.getClientHash(),
                 clientDeadlineNanos);
     }

@@ -86,11 +86,6 @@ final class StallGuard implements StallObserver {
     }
 
     @Override
-    public long measureClosedAgeNanos() {
-        return channel.measureClosedAgeNanos();
-    }
-
-    @Override
     public Decision checkWrite(long inputOffset) {
         if (shouldDelayWrites()) {
             return Decision.WAIT;

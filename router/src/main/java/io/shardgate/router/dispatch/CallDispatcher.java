@@ -239,10 +239,6 @@ public final class CallDispatcher {
         call.recordSend(node, nowNanos);
         metrics.recordSend(call);
         ShardRequest request = call.request;
-        RequestOrigin origin = request.origin();
-        long closedAgeMillis = origin != null && origin.isPlainWrite() && !origin.hasPredecessor()
-                ? TimeUnit.NANOSECONDS.toMillis(origin.stallObserver().measureClosedAgeNanos())
-                : 0;
         node.peer.sendMessage(new DataRequest(
                 calls.assignCallId(call),
                 routes.getClusterId(),
@@ -262,8 +258,7 @@ public final class CallDispatcher {
                 computeWatchAgeMillis(request, nowNanos),
                 computeWaitedMillis(call, nowNanos),
                 call.isWrite ? requestIds.getClockStepMillis() : 0,
-                call.isWrite && requestIds.isClockConfirmed(),
-                closedAgeMillis));
+                call.isWrite && requestIds.isClockConfirmed()));
     }
 
     private static long computeWaitedMillis(RoutedRequest call, long nowNanos) {

@@ -8,11 +8,6 @@ import java.util.OptionalLong;
  * @param isPlainWrite whether the request is a write for which the client has sent no request ID
  * @param inputOffset the end of the request in the connection's input
  * @param watchStartNanos for an {@code EXEC} with watched keys, when the first {@code WATCH} arrived
- * @param hasPredecessor whether the request must be ordered after earlier commands of its pipeline
  */
 public record RequestOrigin(
-        StallObserver stallObserver,
-        boolean isPlainWrite,
-        long inputOffset,
-        OptionalLong watchStartNanos,
-        boolean hasPredecessor) {}
+        StallObserver stallObserver, boolean isPlainWrite, long inputOffset, OptionalLong watchStartNanos) {}

@@ -23,9 +23,6 @@ public interface StallObserver {
     /** Returns whether a stall has delayed the request that ends at {@code inputOffset} of the connection's input. */
     boolean hasWaitedThroughStall(long inputOffset);
 
-    /** Returns a lower bound of the time since the connection's last input if its client has closed it, and otherwise 0. */
-    long measureClosedAgeNanos();
-
     /** Decides about the plain write that ends at {@code inputOffset}. */
     Decision checkWrite(long inputOffset);
 }

@@ -12,7 +12,6 @@ import io.netty.channel.socket.DuplexChannel;
 import io.shardgate.router.Router;
 import io.shardgate.router.connection.ClientChannel;
 import io.shardgate.router.connection.ClientConnection;
-import io.shardgate.transport.IoBackend;
 import io.shardgate.transport.NettyEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -73,14 +72,6 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private boolean wasUnwritable;
     private boolean isPeerOutputShutDown;
 
-    /** A time by which all input that was read had reached this host. */
-    private long lastInputNanos;
-
-    /** Whether the kernel was asked for a close in this iteration of the event loop. */
-    private boolean isCloseChecked;
-
-    private boolean isCloseInKernel;
-
     /** Whether the socket takes no more output, so that replies are dropped. */
     private boolean isOutputClosed;
 
@@ -127,7 +118,6 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
             if (connection.isIdle()) {
                 replyDelay.recordPipelineStart();
             }
-            lastInputNanos = isCloseInKernel ? lastInputNanos : environment.getNanoTime();
             input.appendInput((ByteBuf) message);
             environment.runGuarded(readTask);
             deferService();
@@ -244,19 +234,6 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     @Override
-    public long measureClosedAgeNanos() {
-        if (!isCloseChecked && !isCloseInKernel) {
-            isCloseChecked = isServiceDeferred;
-            long ageMillis = IoBackend.measureClosedAgeMillis(channel);
-            if (ageMillis > 0) {
-                isCloseInKernel = true;
-                lastInputNanos = environment.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
-            }
-        }
-        return isCloseInKernel || isPeerOutputShutDown ? environment.getNanoTime() - lastInputNanos : 0;
-    }
-
-    @Override
     public int getHostHash() {
         return channel.remoteAddress() instanceof InetSocketAddress address
                 ? address.getAddress().hashCode()
@@ -369,7 +346,6 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         }
         advanceCommands();
         isServiceDeferred = false;
-        isCloseChecked = false;
         if (flowControl.hasTimedOut()) {
             LOGGER.warn(
                     "Closing client {}: it has read no reply for {} ms",

@@ -30,8 +30,6 @@ public final class RouterConnection {
     /** Commands that are sent at the same time arrive as one packet. */
     private long lastSendNanos = -1;
 
-    private long closeArrivalNanos = Long.MAX_VALUE;
-
     public RouterConnection(RouterHost host) {
         this.host = host;
         context = host.getContext();
@@ -86,7 +84,6 @@ public final class RouterConnection {
     }
 
     public void closeConnection() {
-        closeArrivalNanos = Math.min(closeArrivalNanos, context.scheduler().getNowNanos() + latencyNanos);
         callRouter(ClientConnection::handleClose);
         routerSide = null;
     }
@@ -130,12 +127,6 @@ public final class RouterConnection {
         @Override
         public void writeBytes(byte[] bytes) {
             context.scheduler().scheduleAction(latencyNanos, () -> receiveBytes(bytes));
-        }
-
-        @Override
-        public long measureClosedAgeNanos() {
-            long nowNanos = context.scheduler().getNowNanos();
-            return nowNanos < closeArrivalNanos ? 0 : Math.max(0, nowNanos - lastSendNanos - latencyNanos);
         }
 
         @Override

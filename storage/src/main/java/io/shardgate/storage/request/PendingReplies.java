@@ -3,7 +3,6 @@ package io.shardgate.storage.request;
 import io.shardgate.commands.WriteResult;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import java.util.ArrayDeque;
-import java.util.function.BiConsumer;
 
 /**
  * The replies of a primary that wait for a commit. They have a size limit of their own, because a retry adds a reply but no
@@ -16,12 +15,10 @@ final class PendingReplies {
 
     private final Responder responder;
     private final long maxBytes;
-    private final BiConsumer<StorageRequest, WriteResult> resultListener;
     private final ArrayDeque<PendingReply> replies = new ArrayDeque<>();
     private long usedBytes;
 
-    PendingReplies(Responder responder, long maxBytes, BiConsumer<StorageRequest, WriteResult> resultListener) {
-        this.resultListener = resultListener;
+    PendingReplies(Responder responder, long maxBytes) {
         this.responder = responder;
         this.maxBytes = maxBytes;
     }
@@ -39,7 +36,6 @@ final class PendingReplies {
         // The responder already limits the reserved bytes of large requests.
         long sizeBytes = REPLY_OVERHEAD_BYTES + call.requestBytes - call.reservedBytes + result.reply().length;
         usedBytes += sizeBytes;
-        resultListener.accept(call, result);
         replies.add(new PendingReply(index, call, result, sizeBytes));
     }
 

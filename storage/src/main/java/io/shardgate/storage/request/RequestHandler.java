@@ -64,7 +64,6 @@ public final class RequestHandler {
     private final ReadExecutor reads;
     private final HeadPrefetcher prefetcher;
     private final RequestAges ages;
-    private final RecentOverwrites overwrites = new RecentOverwrites();
     private final TransitGuard transitGuard = new TransitGuard();
 
     /** The sequences that sessions have seen in errors, whose tokens they may have ignored. */
@@ -112,7 +111,7 @@ public final class RequestHandler {
                 workers,
                 new WriteLocks(responder),
                 this::dispatchWrite);
-        this.pendingReplies = new PendingReplies(responder, context.settings().tailBytes(), overwrites::recordWrite);
+        this.pendingReplies = new PendingReplies(responder, context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.reads = new ReadExecutor(context, engine, responder, roles, workers);
     }
@@ -165,7 +164,6 @@ public final class RequestHandler {
 
     public void stopServing() {
         pendingReplies.refuseReplies();
-        overwrites.clearWrites();
         serving = null;
         isHoldingWrites = false;
     }
@@ -229,7 +227,6 @@ public final class RequestHandler {
 
     public void handleTick() {
         ages.handleTick();
-        overwrites.removeOldWrites(context.getNanoTime());
         transitGuard.removeOldRefusals(context.getNanoTime());
         confirmations.handleTick();
     }
@@ -329,7 +326,6 @@ public final class RequestHandler {
         } else if (gate == null
                 || gate.admitCall(
                         call, writeContext.isLarge(call), serving.primary().getUncommittedBytes())) {
-            overwrites.omitIfSuperseded(call);
             serving.writes().executeWrite(call, shard);
             if (isActivating) {
                 // The write has waited for the handoff already.
