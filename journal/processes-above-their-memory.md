@@ -2,12 +2,13 @@
 
 **Found by** a review of the journal: routers with 9,000 TLS connections, and busy storage nodes below 1 GiB, had exceeded `--memory`.
 
-**Measured.** A router of 768 MiB with 9,900 TLS connections, each with an incomplete `SET` of 60 KB, peaked at 704 MiB in two rounds. Under the commands of
+**Measured.** A router of 768 MiB with 9,900 TLS connections, each with an incomplete `SET` of 60 KB, peaked at 704 MiB in two rounds. Under the first half of
 `CommandLimitsTest`, storage nodes of 768 MiB peaked at 799 to 813 MiB, and the router at 638.
 
 **Cause.** The record cache had at least an eighth of `--memory`, even where the heap, RocksDB and the JVM left less.
 
-**Fix, in part.** That minimum ends at 48 MiB, so the parts fit from 768 MiB.
+**Fix, in part.** That minimum ends at 48 MiB, so the planned parts fit from 768 MiB. Under the whole test, which ends with the largest writes,
+the nodes still peaked at 790, 845 and 860 MiB. That memory is outside the heap, and its cause is not traced.
 
 **Cost.** A node of 768 MiB caches 50 MiB instead of 96. Nodes of up to 384 MiB, or of 860 MiB and more, are unchanged.
 
