@@ -36,8 +36,11 @@ public final class StorageProcess extends ServerProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageProcess.class);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
-    /** A volume that overflows again within this time stops the process. */
+    /** A volume that overflows again within this time continues a series of restarts. */
     private static final Duration MIN_REOPENING_INTERVAL = Duration.ofSeconds(5);
+
+    /** A longer series of restarts stops the process. */
+    private static final int MAXIMUM_REOPENING_COUNT = 3;
 
     /** A close that takes longer is a hang, as for the watchdog. */
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
@@ -52,6 +55,7 @@ public final class StorageProcess extends ServerProcess {
     private long nextReopeningNanos = System.nanoTime();
     private volatile @Nullable RunningNode runningNode;
     private int quarantineCount;
+    private int reopeningCount;
 
     private StorageProcess(StorageProcessSettings settings) {
         super(
@@ -160,7 +164,8 @@ public final class StorageProcess extends ServerProcess {
      * space between its release from the reserve and the write.
      */
     private synchronized void reopenFiles(Throwable cause) {
-        if (isClosed() || getFailure().isDone() || System.nanoTime() - nextReopeningNanos < 0) {
+        reopeningCount = System.nanoTime() - nextReopeningNanos < 0 ? reopeningCount + 1 : 1;
+        if (isClosed() || getFailure().isDone() || reopeningCount > MAXIMUM_REOPENING_COUNT) {
             super.handleFailure(cause);
             return;
         }

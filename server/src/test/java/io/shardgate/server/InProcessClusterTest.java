@@ -192,6 +192,26 @@ class InProcessClusterTest {
         assertThat(process.getFailure()).as("the failure after a slow close").isNotDone();
     }
 
+    @Test
+    void nodeRestartsThreeTimesInARowBeforeAFullVolumeStopsIt() {
+        StorageProcess process = storageProcesses.get(getGroup().asyncFollower());
+        for (int overflowCount = 1; overflowCount <= 4; overflowCount++) {
+            CountDownLatch closeLatch = new CountDownLatch(1);
+            AutoCloseable _ = process.<AutoCloseable>addResource(closeLatch::countDown);
+
+            process.handleFailure(new IOException("No space left on device"));
+
+            await().atMost(TIMEOUT)
+                    .until(() ->
+                            closeLatch.getCount() == 0 || process.getFailure().isDone());
+            // This call waits for the restart, which holds the monitor of the process.
+            assertThat(process.isClosed()).isFalse();
+            assertThat(process.getFailure().isDone())
+                    .as("the failure at overflowCount=%d", overflowCount)
+                    .isEqualTo(overflowCount == 4);
+        }
+    }
+
     private FileDisk openDisk(String nodeId) {
         return FileDisk.openDisk(new DiskSettings(directory.resolve(nodeId), 32 << 20, nodeId, "unused:1"));
     }
