@@ -9,8 +9,10 @@ import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.StateFileEditor;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.storage.state.GroupSnapshot;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,9 +55,12 @@ class DisputedShardTest {
         StorageHost correctHost = damage.repairFromAlteredStore();
         scenario.runUntilSent(envelope -> envelope.message() instanceof StoreReport report
                 && report.copiedShardIds().contains(0));
+        byte[] savedState = correctHost.getImage().readStateFile(GroupSnapshot.FILE_NAME);
         scenario.submitDeposit();
         damage.waitForProblem("no majority decides");
         correctHost.cutPower();
+        // The crash precedes the next save, so the start does not know that the deposit has committed.
+        StateFileEditor.updateStateFile(correctHost.getImage(), GroupSnapshot.FILE_NAME, _ -> savedState);
         assertThat(correctHost.getImage().getStoreSequence(findStoreId(correctHost, 0)))
                 .isLessThan(scenario.getTokenSequence());
         submitDepositsToOtherShard(60);
