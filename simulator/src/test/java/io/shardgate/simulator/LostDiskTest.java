@@ -21,6 +21,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.workload.SessionWrite;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -274,10 +275,20 @@ class LostDiskTest extends RecoveryFixture {
 
     @Test
     void diskThatOldMetadataHasUnlistedJoinsAgain() {
+        assertRejoinAfterTwoRollbacks(2);
+    }
+
+    @Test
+    @ExpectedFailure("was replaced by")
+    void diskThatOldMetadataOfAHigherVersionHasUnlistedJoinsAgain() {
+        assertRejoinAfterTwoRollbacks(3);
+    }
+
+    private void assertRejoinAfterTwoRollbacks(int undoneJoinCount) {
         Map<String, byte[]> firstMetadata = scenario.cluster.getMetadata().copyContents();
         Fault loss =
                 scenario.network.dropMessages(hasType(MembershipUpdate.class).or(hasType(JoinGrant.class)));
-        for (int joinCount = 0; joinCount < 2; joinCount++) {
+        for (int joinCount = 0; joinCount < undoneJoinCount; joinCount++) {
             asyncFollower.replaceImage(new DiskImage());
             asyncFollower.startProcess();
             scenario.runUntilSent(hasType(JoinGrant.class));
