@@ -23,6 +23,7 @@ final class ConvergenceController {
     private static final double INEFFECTIVE_RATIO = 0.9 / THROTTLED_RATIO;
 
     private static final int MAX_UNTHROTTLED_SECONDS = 60;
+    private static final int TREND_WINDOWS = 50;
     private static final int MAX_INEFFECTIVE_WINDOWS = 30;
     private static final int MIN_WINDOWS_BEFORE_THROTTLE = 5;
     private static final int MAX_WINDOWS_BEFORE_THROTTLE = 100;
@@ -35,6 +36,10 @@ final class ConvergenceController {
     private long windowImportedSequence;
     private double writesPerSecond;
     private double drainedPerSecond;
+
+    /** The trend of the backlog. The two rates above are too noisy to show a slow convergence. */
+    private double shrinkPerSecond;
+
     private double admittedPerSecond;
     private double unthrottledPerSecond;
     private int divergingWindowCount;
@@ -77,6 +82,7 @@ final class ConvergenceController {
             writesPerSecond = smoothRate(writesPerSecond, appendedSequence - windowAppendedSequence, elapsedNanos);
             long drainedCount = importedSequence - windowImportedSequence;
             drainedPerSecond = smoothRate(drainedPerSecond, drainedCount, elapsedNanos);
+            shrinkPerSecond += (drainedPerSecond - writesPerSecond - shrinkPerSecond) / TREND_WINDOWS;
             // A target that drains nothing has failed, and no throttle would help.
             adjustThrottle(
                     isSaturated && drainedCount > 0 && !isDrainBelowFloor(), appendedSequence - importedSequence);
@@ -96,7 +102,8 @@ final class ConvergenceController {
 
     private void adjustThrottle(boolean isDrainLimited, long backlogWriteCount) {
         boolean endsSoon = isThrottleOptional
-                && backlogWriteCount < MAX_UNTHROTTLED_SECONDS * (drainedPerSecond - writesPerSecond);
+                && backlogWriteCount
+                        < MAX_UNTHROTTLED_SECONDS * Math.max(shrinkPerSecond, drainedPerSecond - writesPerSecond);
         boolean isDiverging = !endsSoon && writesPerSecond > CONVERGING_RATIO * drainedPerSecond;
         divergingWindowCount = isDrainLimited ? Math.max(0, divergingWindowCount + (isDiverging ? 1 : -1)) : 0;
         boolean isRecovered = !isDrainLimited || unthrottledPerSecond < RECOVERED_RATIO * drainedPerSecond;

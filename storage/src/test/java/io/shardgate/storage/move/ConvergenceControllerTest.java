@@ -50,6 +50,14 @@ class ConvergenceControllerTest {
         assertThat(admittedPerSecond).isZero();
     }
 
+    @Test
+    void unevenDrainThatEndsSoonGetsNoThrottle() {
+        appendedSequence = 2 * WRITES_PER_SECOND;
+        runCatchUp(4, 10_000);
+        runCatchUp(1, 7_500);
+        assertThat(admittedPerSecond).isZero();
+    }
+
     private void runCatchUp(int seconds, int drainedPerSecond) {
         for (int window = 0; window < seconds * WINDOWS_PER_SECOND; window++) {
             double limit = admittedPerSecond == 0 ? WRITES_PER_SECOND : admittedPerSecond;
