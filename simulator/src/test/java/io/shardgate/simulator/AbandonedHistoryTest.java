@@ -7,6 +7,7 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,21 @@ class AbandonedHistoryTest extends AbandonedHistoryCases {
         addGroup();
         moveShard(3);
         runUndeclaredRestore();
+
+        assertRebuildKeepsNewWrite();
+    }
+
+    /** The two owners' ranges equal those after one restore of the earlier backup, with their roles exchanged. */
+    @Test
+    @ExpectedFailure("the owner after the rebuild")
+    void rebuiltCoordinatorsChooseTheOwnerOfTheLastOfTwoRestores() {
+        Backup laterBackup = takeBackup();
+        runUndeclaredRestore();
+        addGroup();
+        moveShard(3);
+        stopServers();
+        restoreFiles(laterBackup);
+        startServers();
 
         assertRebuildKeepsNewWrite();
     }

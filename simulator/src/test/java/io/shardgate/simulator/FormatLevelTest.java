@@ -17,10 +17,12 @@ import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -180,6 +182,23 @@ class FormatLevelTest {
         newCluster.waitUntilHealthy();
 
         assertThat(newCluster.fetchStatus().formatLevel()).isEqualTo(NEXT_LEVEL);
+    }
+
+    @Test
+    @ExpectedFailure("the level of a new cluster")
+    void newClusterReachesHighestLevelOnceAMissingCoordinatorStarts() {
+        SimulationContext context = new SimulationContext(1, null);
+        SimulatedCluster newCluster = new SimulatedCluster(context, ClusterSettings.createDefault(1, 1, 1));
+        Host missing = newCluster.getCoordinators().getFirst();
+        context.scheduler().scheduleAction(Durations.SECOND, missing::killProcess);
+        newCluster.createCluster();
+
+        missing.startProcess();
+        newCluster.waitUntilHealthy();
+
+        assertThat(newCluster.fetchStatus().formatLevel())
+                .as("the level of a new cluster")
+                .isEqualTo(CURRENT_LEVEL);
     }
 
     private void upgradeCluster() {

@@ -100,6 +100,8 @@ class LostHistoryTest extends RecoveryFixture {
 
     @Test
     void savedStateProvesOlderWritesWithoutTheAppointments() {
+        // The saves that follow the start of a cluster would cover the write too.
+        scenario.runForMillis(60_000);
         assertTokenSurvivesLossAfter(13_000);
     }
 

@@ -7,6 +7,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.MoveMessage.CopyRequest;
 import io.shardgate.core.message.MoveMessage.ExportRequest;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.MoveMessage.MoveOffer;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -133,7 +134,10 @@ class RestartSkipTest extends BackupFixture {
 
     @Test
     void targetRefusesARangeThatPrecedesItsCheckpoint() {
-        var copyDelay = cluster.getNetwork().dropMessages(envelope -> envelope.hasContent(ExportRequest.class));
+        Fault copyLoss = cluster.getNetwork().dropMessages(envelope -> envelope.hasContent(CopyRequest.class));
+        Fault exportLoss = cluster.getNetwork()
+                .dropMessages(envelope -> envelope.hasContent(ExportRequest.class)
+                        || (envelope.message() instanceof MoveOffer offer && offer.checkpoint() != null));
         cluster.getAdmin().sendCommand(new AdminCommand.MoveShard(0, 1), Durations.SECOND, _ -> {});
         runForSeconds(1);
         Backup movingBackup = takeBackup();
@@ -143,7 +147,7 @@ class RestartSkipTest extends BackupFixture {
         restoreFiles(movingBackup);
         startProcesses();
 
-        copyDelay.endFault();
+        List.of(copyLoss, exportLoss).forEach(Fault::endFault);
         runForSeconds(10);
 
         assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isEqualTo(1);
