@@ -339,6 +339,24 @@ class LostDiskTest extends RecoveryFixture {
     }
 
     @Test
+    void rebuildEndsAfterTheOtherFollowerFailsTogetherWithTheElectedCoordinator() {
+        scenario.submitDeposit();
+        restartCoordinators(scenario.cluster.getMetadata().copyContents());
+        scenario.cluster.waitUntilHealthy();
+        Fault loss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(asyncFollower)));
+        asyncFollower.replaceImage(new DiskImage());
+        asyncFollower.startProcess();
+        scenario.runForMillis(200);
+
+        syncFollower.killProcess();
+        scenario.getElectedCoordinator().killProcess();
+        loss.endFault();
+        scenario.submitDeposit();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
+    }
+
+    @Test
     void forcedRecoveryListsANewDiskWithoutTheThirdMember() {
         String token = incrementCounter();
         excludeAsyncFollower();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param appointeeIncarnation the process that was chosen for {@code appointedTerm}, or 0 if that is unknown
  * @param excludesBlankFollowers no member ran an earlier release when the group last had a primary
  * @param initialExclusion the exclusion with which {@code appointedTerm} begins, if one is known
+ * @param confirmedIncarnation the last blank process that was known not to depend on a deposed primary, or 0
  */
 @Tag(2)
 public record GroupRecord(
@@ -37,14 +38,15 @@ public record GroupRecord(
         @Tag(20) @Nullable LogPosition commitFloor,
         @Tag(21) long appointeeIncarnation,
         @Tag(22) boolean excludesBlankFollowers,
-        @Tag(23) @Nullable InitialExclusion initialExclusion)
+        @Tag(23) @Nullable InitialExclusion initialExclusion,
+        @Tag(24) long confirmedIncarnation)
         implements StoredMetadata.Entry {
     /** The appointee, whose log ended at {@code logEnd}, logs the exclusion of {@code position} as the second entry of its term. */
     public record InitialExclusion(
             @Tag(1) int position, @Tag(2) LogPosition logEnd) {}
 
     public static GroupRecord createInitial(int groupId, Membership membership) {
-        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null);
+        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null, 0);
     }
 
     @Override
@@ -67,7 +69,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                confirmedIncarnation);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -85,7 +88,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                confirmedIncarnation);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -103,7 +107,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                confirmedIncarnation);
     }
 
     public GroupRecord withCreated(boolean isNowCreated) {
@@ -121,7 +126,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                confirmedIncarnation);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -139,7 +145,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                confirmedIncarnation);
     }
 
     public GroupRecord withRecovering(boolean isNowRecovering) {
@@ -157,7 +164,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                confirmedIncarnation);
     }
 
     public GroupRecord withAppointedTerm(
@@ -176,7 +184,8 @@ public record GroupRecord(
                 commitFloor,
                 newAppointeeIncarnation,
                 excludesBlankFollowers,
-                newInitialExclusion);
+                newInitialExclusion,
+                confirmedIncarnation);
     }
 
     public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
@@ -194,7 +203,8 @@ public record GroupRecord(
                 newCommitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                confirmedIncarnation);
     }
 
     public GroupRecord withBlankFollowerExclusion(boolean isSupported) {
@@ -212,7 +222,27 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 isSupported,
-                initialExclusion);
+                initialExclusion,
+                confirmedIncarnation);
+    }
+
+    public GroupRecord withConfirmedIncarnation(long newIncarnation) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding,
+                commitFloor,
+                appointeeIncarnation,
+                excludesBlankFollowers,
+                initialExclusion,
+                newIncarnation);
     }
 
     public GroupRecord withRebuilding(boolean isNowRebuilding) {
@@ -230,6 +260,7 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                confirmedIncarnation);
     }
 }

@@ -158,6 +158,10 @@ public final class Group {
         return stored.appointedTerm();
     }
 
+    public long getConfirmedIncarnation() {
+        return stored.confirmedIncarnation();
+    }
+
     public boolean isRebuilding() {
         return stored.isRebuilding();
     }
