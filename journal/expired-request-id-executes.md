@@ -10,11 +10,11 @@ no longer matters.
 The ten minutes after two members start were first thought impossible to fix, because a downtime looks like a start with clocks that are ahead. That ignored two sources:
 
 - One confirmed clock, a member's or the router's, excludes a short error. If the router and all reachable members, at least two, agree with it, the time is certain. Each write now carries
-  whether its router's clock is confirmed, and its pending step. The step also makes a correction of only the router's clock take effect at once, if all were behind.
+  whether its router's clock is confirmed, and its pending step.
 - The monotonic clock outlasts a process. The member file stores its offset from the wall clock; if that is unchanged at the next start, the downtime was real.
 
-An independent model tester found two mistakes in the first version. It let two members and the router outvote a correct member, and it let a router's step backward
-admit expired IDs.
+An independent model tester found two mistakes in the first version. It let two members and the router outvote a correct member, and it let a router's step
+admit expired and future IDs. That had made a correction of only the router's clock take effect at once, but a correction and a wrong step look the same, so it was undone.
 
 A stored refusal also lacked the suggested time when it was repeated with `permanent:`.
 
@@ -29,8 +29,7 @@ every process has the same inputs as in such a fault, so refusing the old ID wou
 A refusal is stored, and would fail a correct purchase for good. An accepted ID still executes at most once.
 
 **Cost.** If two members have been ahead for over ten minutes, a router that is ahead too now refuses correct IDs at once, and not only once records are freed.
-So does a router or member that has been ahead that long, if all the others start with its time. While a group cannot confirm its time, a router's step forward admits
-IDs from that future, as a member's step always did; it cannot be distinguished from a correction. If all clocks start ahead, a member's must be corrected.
+So does a router or member that has been ahead that long, if all the others start with its time.
 
 **Tests.** `WrongClockTest.oneMemberThatIsBehindLetsNoExpiredIdExecute`. That class also has the downtimes, and an expected failure for each
 row above. `ExpiryDuringDowntimeTest` restarts all real processes.

@@ -8,7 +8,8 @@
 **Cause.** The record cache had at least an eighth of `--memory`, even where the heap, RocksDB and the JVM left less.
 
 **Fix, in part.** That minimum ends at 48 MiB, so the planned parts fit from 768 MiB. Under the whole test, which ends with the largest writes,
-the nodes still peaked at 790, 845 and 860 MiB. That memory is outside the heap, and its cause is not traced.
+the nodes still peaked at 790, 845 and 860 MiB. An independent model tester reached 994 of 768 and 1,194 of 1,024 MiB with stored replies of 32 MB.
+That memory is outside the heap. Its cause is not traced; the suspects are RocksDB's copies of such a row in a batch, a memtable, a flush and a compaction.
 
 **Cost.** A node of 768 MiB caches 50 MiB instead of 96. Nodes of up to 384 MiB, or of 860 MiB and more, are unchanged.
 

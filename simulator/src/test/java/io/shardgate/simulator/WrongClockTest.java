@@ -183,9 +183,7 @@ class WrongClockTest {
         assertIncrements(createRequestId(0));
     }
 
-    /** The group cannot distinguish this from {@link #correctingOnlyTheRouterRestoresWrites}. */
     @Test
-    @ExpectedFailure("a future ID after the router's step")
     void routerWhoseClockStepsAheadLetsNoFutureIdExecute() {
         assertIncrements(createRequestId(0));
         scenario.router.setClockOffsetMillis(DAY_MILLIS);
@@ -210,7 +208,9 @@ class WrongClockTest {
                 .startsWith("REQIDEXPIRED ");
     }
 
+    /** The group cannot distinguish this from {@link #routerWhoseClockStepsAheadLetsNoFutureIdExecute}. */
     @Test
+    @ExpectedFailure("a current ID after the router's correction")
     void correctingOnlyTheRouterRestoresWrites() {
         List<Host> hosts = new ArrayList<>(members);
         hosts.add(scenario.router);

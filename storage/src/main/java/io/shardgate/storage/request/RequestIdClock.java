@@ -47,7 +47,7 @@ final class RequestIdClock {
         return new TimeBounds(
                 group.timeMillis(),
                 Math.min(passedMillis, routerMillis),
-                isCertain ? group.timeMillis() : Math.max(group.latestMillis(), router.getLaterMillis()),
+                isCertain ? group.timeMillis() : Math.max(group.latestMillis(), routerMillis),
                 isCertain,
                 // A lone clock may be wrong, so it expires only the IDs that the shard already knew to be too old.
                 group.clockCount() == 1 ? 0 : earlierUptimeMillis + uptimeMillis);
