@@ -109,6 +109,9 @@ public final class AppointmentHistory {
         } else if (group.getRoute() == null
                 || !group.listNodes(Node::isVerified).isEmpty()) {
             return group.isRecovering() ? clockTerm : nextTerm;
+        } else if (!group.isRecovering() && group.listNodes(Node::isActive).isEmpty()) {
+            // Silent members have not been seen to restart, and the metadata may be behind all of them.
+            return nextTerm;
         }
         // Metadata that is behind a member cannot tell that no absent member has a skipped term.
         long appointedTerm = getLastAppointedTerm(group);
