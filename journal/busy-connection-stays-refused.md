@@ -14,6 +14,8 @@ consists of two CRCs (`doesNotTakeASimilarWriteForARetry`).
 **Cost.** A table of at most 32,768 slots for each event loop.
 
 **What remains.** While input is always unparsed, a slot stays refused if its client repeats no failed write, or has over 16 failed plain writes on it.
-The first input equals one long pipeline, whose later commands must not run.
+The first input equals one long pipeline, whose later commands must not run. A refused write is also a failed one, so it refuses those received before its
+own error. With 20,000 writes outstanding, a model tester's load therefore kept 1 to 2% of errors. It kept 50 to 66% while a slot had only one error offset,
+instead of one for each write (`runsARetryThatWasReceivedBeforeTheErrorOfALaterWrite`).
 
 **Tests.** `RefusalTest.runsARetryOnAConnectionThatAlwaysHasUnparsedInput`, `runsPlainRetriesOnlyInTheirOrderWhileInputIsUnparsed`.
