@@ -22,9 +22,7 @@ is 450 ms or more, the node refuses the write and watches its keys. The router s
 write to those keys has arrived since the refusal.
 
 The first attempt took its round trip only from the refusal of a connection's first plain write. That added a round trip to the freeze of a distant move,
-and failed `FreezeBudgetTest`. A node now also pings a router that asks for its route, as routers do before a move. A model tester then showed that
-with a round trip of 260 ms, the refusal after a switchover lasted as long as a stall, and dropped a closed pipeline. So a router now
-also asks a new primary for its route (`runsAClosedPipelineOnADistantNewPrimary`).
+and failed `FreezeBudgetTest`. A node now also pings a router that asks for its route, as routers do before a move.
 
 **Cost.** On such a link a plain write takes two transits, so above 750 ms it ends in `TIMEOUT`, and a contended key can get errors. A connection's first
 plain write can take one more round trip, which counts as an `UNAVAILABLE` refusal. `PingReply` has a new field, which earlier releases skip.

@@ -146,14 +146,9 @@ public final class CommandEngine {
             if (lookup.storedRecord() != null) {
                 return answerDuplicate(lookup.storedRecord(), request);
             }
-            byte[] presetReply = request.findPresetReply();
-            if (presetReply != null) {
-                reply = presetReply;
-            } else if (RequestBatch.isBatch(command)) {
-                reply = executeBatch(rows, execution, command, time);
-            } else {
-                reply = execution.executeCommand(command);
-            }
+            reply = RequestBatch.isBatch(command)
+                    ? executeBatch(rows, execution, command, time)
+                    : execution.executeCommand(command);
             lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
         } catch (CommandException refusal) {
             reply = RespWriter.encodeError(refusal.getMessage());

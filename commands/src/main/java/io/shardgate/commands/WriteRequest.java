@@ -16,7 +16,6 @@ public final class WriteRequest {
     List<ChunkedValue> chunkedValues = List.of();
 
     private final byte[][] arguments;
-    private byte @Nullable [] presetReply;
     private @Nullable DataCommand command;
     private long digest;
 
@@ -28,15 +27,6 @@ public final class WriteRequest {
     /** Returns the values that {@link CommandEngine#speculateWrite} selected to be logged ahead of the write. */
     public List<ChunkedValue> getChunkedValues() {
         return chunkedValues;
-    }
-
-    /** Makes later executions store {@code reply} under the request ID, and change no key. */
-    public void setPresetReply(byte[] reply) {
-        presetReply = reply;
-    }
-
-    public byte @Nullable [] findPresetReply() {
-        return presetReply;
     }
 
     /** Returns a value whose further chunks must be logged before the write executes, if there is one. */

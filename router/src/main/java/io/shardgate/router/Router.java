@@ -38,7 +38,6 @@ import io.shardgate.router.routing.CommitReporter;
 import io.shardgate.router.routing.Group;
 import io.shardgate.router.routing.MapSubscription;
 import io.shardgate.router.routing.Node;
-import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.TrafficReporter;
 import java.util.OptionalLong;
@@ -364,11 +363,6 @@ public final class Router implements StateMachine {
         }
         if (groupRoute != null && routes.updateGroup(groupRoute, isPublished)) {
             monitor.handleGroupRouteChange();
-            Group group = routes.findGroup(groupRoute.groupId());
-            if (group != null && group.submittedCount > 0) {
-                // A new primary refuses the first plain write unless it has measured a round trip.
-                group.getNode(Role.PRIMARY).requestRoute(environment.getNanoTime(), PRECONNECT_INTERVAL_NANOS);
-            }
         }
     }
 
