@@ -11,4 +11,4 @@ so the scrub that confirmed the store had nothing to save, and the next start re
 
 Another seed showed the same crash beside an old store that a snapshot was replacing. The record now has a sequence that only the copy reaches, and the start removes it if the store is below that.
 
-**Test.** `DisputedShardTest.recordOfAMissingCopyDoesNotApplyToALaterStore`, `replacedStoreIsACopyOnlyIfTheInstallationPrecededTheCrash`, and two mutants.
+**Test.** `DisputedShardTest.recordOfAMissingCopyDoesNotApplyToALaterStore`, `replacedStoreIsACopyOnlyIfTheInstallationPrecededTheCrash`, and two mutants. They replace the test of that seed, whose schedule changes with the code.
