@@ -207,7 +207,7 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         assertThat(readValue(token)).isEqualTo("2");
     }
 
-    private enum DataLoss {
+    enum DataLoss {
         STORES,
         DISK,
         /** The primary restarts before it can exclude the member. */

@@ -44,15 +44,18 @@ final class BlockedGroups implements NetworkObserver {
     /** When the last message was sent or delivered that justifies the end of the position's exclusion. */
     private final Map<Position, Long> readmissionNanosByPosition = new HashMap<>();
 
-    private boolean isMetadataRolledBack;
+    private final Map<Integer, Long> appointedTermsByGroupId = new HashMap<>();
 
     BlockedGroups(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
-    /** Old metadata may lack the term of an exclusion, which then proves nothing. */
+    /** Call it after a rollback. An exclusion counts again once it is reported in a term that the metadata has appointed. */
     void recordMetadataRollback() {
-        isMetadataRolledBack = true;
+        exclusionNanosByPosition.clear();
+        StoredMetadata.decodeEntries(cluster.getMetadata().copyContents())
+                .groups()
+                .forEach(group -> appointedTermsByGroupId.put(group.groupId(), group.appointedTerm()));
     }
 
     @Override
@@ -87,6 +90,7 @@ final class BlockedGroups implements NetworkObserver {
         if (heartbeat.needsNewTerm()) {
             IntStream.range(0, 3).forEach(index -> allowReadmission(heartbeat.groupId(), index));
         } else if (heartbeat.route() != null
+                && heartbeat.term() == appointedTermsByGroupId.getOrDefault(heartbeat.groupId(), 0L)
                 && !heartbeat.isServing()
                 && heartbeat.primarySilenceMillis() < 100
                 && heartbeat.commitIndex() == heartbeat.lastIndex()) {
@@ -97,6 +101,7 @@ final class BlockedGroups implements NetworkObserver {
 
     private void checkAppointment(Heartbeat appointee, Appoint appoint) {
         int groupId = appointee.groupId();
+        appointedTermsByGroupId.merge(groupId, appoint.term(), Math::max);
         if (!appoint.excludedNodeId().isEmpty() && appointee.membership() != null) {
             // Only one position can be excluded, although two can be blank.
             int excludedIndex = appointee.membership().findPosition(appoint.excludedNodeId());
@@ -166,7 +171,7 @@ final class BlockedGroups implements NetworkObserver {
         long appointedTerm = readAppointedTerm(missingHost.getGroupId());
         int position = membership.findPosition(missingHost.getNodeId());
         return survivors.stream().noneMatch(status -> status.isServing() && status.term() == term)
-                && (isMetadataRolledBack || !mustBeExcluded(new Position(missingHost.getGroupId(), position)))
+                && !mustBeExcluded(new Position(missingHost.getGroupId(), position))
                 && !survivors.stream().allMatch(Heartbeat::isLogVerified)
                 && !survivors.stream()
                         .allMatch(

@@ -236,9 +236,9 @@ final class DiskLosses implements NetworkObserver {
             return false;
         }
         isMetadataRolledBack = true;
-        blockedGroups.recordMetadataRollback();
         cluster.getCoordinators().forEach(Host::cutPower);
         cluster.getMetadata().restoreContents(chooseMostlyRecent(oldMetadata));
+        blockedGroups.recordMetadataRollback();
         return true;
     }
 
