@@ -1,11 +1,11 @@
-# A new cluster can stay at format level 2
+# A new cluster stayed at format level 2
 
 **Found by** an independent model tester of the restore fixes, as a lead that the simulator then reproduced.
 
-**Symptom.** If a coordinator is missing during `cluster init`, the level stays 2 until `cluster upgrade`. A backup of that cluster needs `cluster restore`.
+**Symptom.** If a coordinator was missing during `cluster init`, the level silently stayed 2, at which a restore without `cluster restore` is unsafe.
 
-**Cause.** The level is raised only if every process is known to support it, and `cluster init` tries that once.
+**Cause.** The level was raised only if every process was known to support it.
 
-**Not fixed.** No fix was tried.
+**Fix.** Only running processes count. One of an earlier release that starts later stops, as it does after any upgrade.
 
-**Test.** `FormatLevelTest.newClusterReachesHighestLevelOnceAMissingCoordinatorStarts` is expected to fail.
+**Test.** `FormatLevelTest.newClusterReachesHighestLevelOnceAMissingCoordinatorStarts`.

@@ -10,4 +10,4 @@ A large stored row, such as a stored reply, is counted before it is allocated. T
 
 **Cost.** Such commands run one at a time.
 
-**Tests.** `CommandWorkTest.reportsTheUsageOfRepeatedNamesAndOfBacktracking` and `CommandLimitsTest`.
+**Tests.** `CommandWorkTest.reportsTheUsageOfRepeatedNamesAndOfPatterns` and `CommandLimitsTest`.

@@ -22,7 +22,6 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulationContext;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -185,7 +184,6 @@ class FormatLevelTest {
     }
 
     @Test
-    @ExpectedFailure("the level of a new cluster")
     void newClusterReachesHighestLevelOnceAMissingCoordinatorStarts() {
         SimulationContext context = new SimulationContext(1, null);
         SimulatedCluster newCluster = new SimulatedCluster(context, ClusterSettings.createDefault(1, 1, 1));

@@ -82,12 +82,11 @@ public final class FormatLevelManager {
         }
     }
 
-    /** A new cluster has no earlier release to return to, so it starts at the highest level if its processes allow that. */
+    /** A new cluster has no earlier release to return to, so it starts at the highest level if its running processes allow that. */
     void chooseInitialLevel() {
         if (!state.isInitialized()
                 && level < context.getMaxFormatLevel()
-                && listOutdatedProcesses().isEmpty()
-                && listMissingProcesses().isEmpty()) {
+                && listOutdatedProcesses().isEmpty()) {
             raiseLevel(context.getMaxFormatLevel(), "the cluster is new");
         }
     }
