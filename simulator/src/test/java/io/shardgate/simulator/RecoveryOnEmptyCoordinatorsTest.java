@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryOnEmptyCoordinatorsTest extends RecoveryFixture {
     RecoveryOnEmptyCoordinatorsTest() {
@@ -28,6 +31,26 @@ class RecoveryOnEmptyCoordinatorsTest extends RecoveryFixture {
 
         assertThat(readValue(token)).isEqualTo("1");
         scenario.checkRecovery();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstPreviewListsTheOnlySurvivingDisk(boolean isRestarted) {
+        String token = incrementCounter();
+        StorageHost survivor = scenario.getPrimary(0);
+        List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0))
+                .forEach(host -> host.replaceImage(new DiskImage()));
+        if (isRestarted) {
+            survivor.killProcess();
+        }
+        scenario.cluster.getGroupHosts(0).forEach(StorageHost::startProcess);
+        rebuildCoordinators();
+
+        RecoveryPreview preview = fetchPreview(0);
+
+        assertThat(preview.waitReasons()).isEmpty();
+        assertThat(preview.candidates()).hasSize(3);
+        assertThat(preview.shards()).map(RecoveryPreview.ShardOutcome::sequence).containsExactly(getSequence(token));
     }
 
     @Test

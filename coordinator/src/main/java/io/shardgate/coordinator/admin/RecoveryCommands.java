@@ -225,7 +225,10 @@ public final class RecoveryCommands {
         }
         // A replaced disk, for example, is admitted only once the recovery has begun. Every later plan is checked
         // again.
-        boolean awaitsAdmission = preview.candidates().size() < runningCount
+        boolean awaitsAdmission = Math.min(
+                                preview.candidates().size(),
+                                group.listNodes(Node::isActive).size())
+                        < runningCount
                 && command.abandonedMemberIds().containsAll(preview.absentMemberIds());
         if (!awaitsAdmission && !command.listMissingOptions(preview).isEmpty()) {
             throw new AdminCommandException(

@@ -197,7 +197,12 @@ public final class GroupRecovery {
 
         preview = plan == null
                 ? new RecoveryPreview(
-                        group.id, "", List.of(), listAbsentMemberIds(group), List.of(), describeUnadmittedMembers())
+                        group.id,
+                        "",
+                        List.of(),
+                        listAbsentMemberIds(group),
+                        List.of(),
+                        describeUnadmittedMembers(List.of()))
                 : createPreview(plan, listAbsentMemberIds(group));
         previewAtMillis = context.getMillis();
         if (group.isRecovering()) {
@@ -259,7 +264,7 @@ public final class GroupRecovery {
                     copy == null ? 0 : copy.sequence(),
                     state.getShards().get(shardId).getSequence()));
         }
-        List<String> waitReasons = new ArrayList<>(describeUnadmittedMembers());
+        List<String> waitReasons = new ArrayList<>(describeUnadmittedMembers(plan.candidates));
         plan.awaitedGroupIds.forEach(
                 groupId -> waitReasons.add(
                         "group " + groupId
@@ -275,8 +280,10 @@ public final class GroupRecovery {
                 group.id, plan.primary.node().getId(), candidates, absentMemberIds, shards, waitReasons);
     }
 
-    private List<String> describeUnadmittedMembers() {
+    private List<String> describeUnadmittedMembers(List<Answer> candidates) {
         return group.listNodes(node -> node.isRunning() && !node.isActive()).stream()
+                .filter(node ->
+                        candidates.stream().noneMatch(answer -> answer.node().equals(node)))
                 .map(node -> node.getId() + ", which runs with lastTerm="
                         + node.getHeartbeat().lastTerm()
                         + " and lastIndex=" + node.getHeartbeat().lastIndex() + ", must join"

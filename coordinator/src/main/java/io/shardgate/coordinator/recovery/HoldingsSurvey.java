@@ -128,7 +128,18 @@ final class HoldingsSurvey {
     }
 
     private boolean isSurveyed(Node node) {
-        return (node.isActive() && state.findGroupOf(node.getId()) != null) || isFormerHolder(node);
+        return (node.isActive() && state.findGroupOf(node.getId()) != null)
+                || isFormerHolder(node)
+                || joinsWithRecovery(node);
+    }
+
+    /** No member joins a group whose list is being rebuilt. The recovery ends that rebuild, so its preview must include them. */
+    private boolean joinsWithRecovery(Node node) {
+        return group.isRebuilding()
+                && !group.isRecovering()
+                && group.getMembership().hasMember(node.getId())
+                && node.isRunning()
+                && node.getRefusalReason().isEmpty();
     }
 
     /** Returns whether the node has stores of this cluster, and would not become a member in a recovery of their group. */
@@ -151,6 +162,9 @@ final class HoldingsSurvey {
     }
 
     private List<Appointment> listAppointments(Heartbeat heartbeat) {
+        if (heartbeat.clusterId() == 0) {
+            return List.of();
+        }
         Group diskGroup = state.findGroupOfDisk(heartbeat);
         return diskGroup != null
                 ? state.appointments.listAppointments(diskGroup)
@@ -173,7 +187,8 @@ final class HoldingsSurvey {
         return answer != null
                         && answer.node().equals(state.getNodes().get(nodeId))
                         && isSurveyed(answer.node())
-                        && answer.node().isActive() == (answer.memberGroup() != null)
+                        && (answer.node().isActive() || joinsWithRecovery(answer.node()))
+                                == (answer.memberGroup() != null)
                         && answer.node().getHeartbeat().incarnation()
                                 == answer.holdings().incarnation()
                 ? answer
