@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.Message;
@@ -13,6 +15,7 @@ import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.ActivationNotice;
 import io.shardgate.core.message.MoveMessage.ChangeBatch;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.ReplicationMessage.Ack;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -21,11 +24,15 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ControlEntry.Activate;
+import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced recovery keeps what either group of a move holds, and leaves the shard with one owner. */
 class RecoveryDuringMoveTest extends RecoveryFixture {
@@ -105,6 +112,58 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
 
         assertThat(readValue(token)).isEqualTo("2");
         scenario.checkRecovery();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logOfAnAbortedMoveContinuesAnEarlierStoreOfItsTarget(boolean hasGap) {
+        checkRecoveryAfterAbortedMove(0, hasGap);
+    }
+
+    @Test
+    @ExpectedFailure("the recovered counter")
+    void logOfAnAbortedMoveContinuesAStoreOfAThirdGroup() {
+        checkRecoveryAfterAbortedMove(2, false);
+    }
+
+    /** Group 0 keeps the store of shard 0 after its move to group 1. Group 1 is lost during the next move, and so are the imported stores. */
+    private void checkRecoveryAfterAbortedMove(int targetGroupId, boolean hasGap) {
+        String firstToken = incrementCounter();
+        Fault grantLoss = scenario.network.dropMessages(Scenario.hasType(DeletionGrant.class));
+        scenario.completeMove(0, 1);
+        if (hasGap) {
+            incrementCounter();
+        }
+        Fault statusLoss = scenario.network.dropMessages(
+                envelope -> envelope.message() instanceof ImportStatus status && status.committedSequence() >= 0);
+        long moveId = scenario.startMove(0, targetGroupId);
+        scenario.runForMillis(1_000);
+        String lastToken = incrementCounter();
+        Fault handoffLoss = scenario.network.dropMessages(Scenario.hasType(Handoff.class));
+        statusLoss.endFault();
+        scenario.runUntilSent(envelope -> envelope.message() instanceof ImportStatus status
+                && status.committedSequence() == getSequence(lastToken));
+        ImportStatus lastStatus = (ImportStatus)
+                scenario.runUntilSent(Scenario.hasType(ImportStatus.class)).message();
+        scenario.cluster.getGroupHosts(1).forEach(host -> host.replaceImage(new DiskImage()));
+        scenario.sendProbe(scenario.getPrimary(targetGroupId), new AbortNotice(lastStatus.move()));
+        scenario.runForMillis(3_000);
+        for (StorageHost host : scenario.cluster.getGroupHosts(targetGroupId)) {
+            host.cutPower();
+            host.getImage().deleteStore(new StoreId(0, moveId));
+        }
+        List.of(grantLoss, handoffLoss).forEach(Fault::endFault);
+        scenario.cluster.listStorageHosts().forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+
+        runRecovery(new RecoverGroup(1, List.of(), List.of(1)));
+        scenario.cluster.listStorageHosts().forEach(Host::cutPower);
+        scenario.checkRecovery();
+
+        assertThat(scenario.runCommand("GET", key).getText())
+                .as("the recovered counter")
+                .isEqualTo(hasGap ? "1" : "2");
+        assertThat(readValue(hasGap ? firstToken : lastToken)).isEqualTo(hasGap ? "1" : "2");
     }
 
     @Test

@@ -76,23 +76,42 @@ final class HoldingsReporter {
         replaysByStoreId.values().forEach(CopyReplay::advanceReplay);
     }
 
-    /** Starts the replays that are due, and returns whether every fetched copy has the logged writes that continue it. */
-    private boolean completeFetchedCopies(Report report) {
+    /** Starts the replays that are due, and returns whether every fetched or unused copy has the logged writes that continue it. */
+    private boolean completeCopies(Report report) {
         LogProjection projection = report.projection();
         long lastIndex =
                 report.isKeptLogCertain() ? projection.getIndex() : data.state().getCommitIndex();
         advanceReplays();
         for (ShardReplica replica : data.replicas().listReplicas()) {
             ShardState shard = projection.findShard(replica.getStoreId().shardId());
-            if (roles.getRole() == null
-                    && projection.isAwaitingRecovery(replica.getStoreId())
-                    && shard != null
-                    && shard.getSequence() > replica.getCommittedSequence()) {
-                replaysByStoreId.computeIfAbsent(
-                        replica.getStoreId(), _ -> new CopyReplay(data, roles, shard, replica, lastIndex));
+            if (shard == null || shard.getSequence() <= replica.getCommittedSequence()) {
+                continue;
+            }
+            if (roles.getRole() == null && projection.isAwaitingRecovery(replica.getStoreId())) {
+                startReplay(shard, replica, lastIndex);
+            } else if (precedesAbortedMove(replica.getStoreId(), shard, projection)) {
+                startReplay(shard, replica, data.state().getCommitIndex());
             }
         }
         return replaysByStoreId.values().stream().allMatch(CopyReplay::isComplete);
+    }
+
+    /** Returns whether the committed log has imported the writes of {@code shard} into a later store, which it no longer uses. */
+    private boolean precedesAbortedMove(StoreId storeId, ShardState shard, LogProjection projection) {
+        ShardState committed = data.state().findShard(storeId.shardId());
+        return committed != null
+                && !committed.getPhase().hasStore()
+                && committed.getSequence() == shard.getSequence()
+                && storeId.moveId() < committed.getStoreId().moveId()
+                && !projection.isAwaitingRecovery(storeId)
+                && projection.getLoggedSequence(storeId) < 0;
+    }
+
+    private void startReplay(ShardState shard, ShardReplica replica, long lastIndex) {
+        CopyReplay replay = replaysByStoreId.get(replica.getStoreId());
+        if (replay == null || replay.getLastSequence() < shard.getSequence()) {
+            replaysByStoreId.put(replica.getStoreId(), new CopyReplay(data, roles, shard, replica, lastIndex));
+        }
     }
 
     private void continueReport(Report report) {
@@ -118,7 +137,7 @@ final class HoldingsReporter {
     }
 
     private void sendReport(Report report) {
-        if (data.replicas().hasBusyStore() || !completeFetchedCopies(report)) {
+        if (data.replicas().hasBusyStore() || !completeCopies(report)) {
             // That store would be missing or incomplete, although it may be the best copy.
             return;
         }

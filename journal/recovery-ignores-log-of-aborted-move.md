@@ -1,0 +1,13 @@
+# A forced recovery ignored the log of an aborted move
+
+**Found by** the simulator's `SurvivingWriteIsKept`, in one seed of an intermediate build, and then scripted. A shard's owner lost all disks during a move
+back to its former owner. That group had lost the imported store, but still had its earlier store and a log that continued it. The recovery dropped the logged writes.
+
+**Cause.** Only the new primary of the recovered group replayed its log into an older store.
+
+**Fix.** Every surveyed node first replays its committed log into such a store, as far as the sequences are contiguous. It remains open if the
+store is in a third group, because a recovery transfers stores, and no log entries.
+
+**Cost.** One pass over that node's log, only in this case.
+
+**Test.** `RecoveryDuringMoveTest.logOfAnAbortedMoveContinuesAnEarlierStoreOfItsTarget`.
