@@ -2,18 +2,29 @@ package io.shardgate.simulator;
 
 import static io.shardgate.simulator.DamageScenario.findStoreId;
 import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.runtime.PlacementSettings;
+import io.shardgate.core.admin.AdminCommand.ReplaceNode;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.RepairMessage.StoreReport;
+import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.StateFileEditor;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.storage.log.ControlEntry.ScrubBegin;
 import io.shardgate.storage.runtime.ScrubSettings;
 import io.shardgate.storage.state.GroupSnapshot;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +51,95 @@ class DisputedShardTest {
         assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
         scenario.checkRecovery();
         assertThat(correctHost.getImage().listAlteredStores()).isEmpty();
+    }
+
+    @Test
+    void spareDoesNotReplaceAMemberDuringADispute() {
+        StorageHost correctHost = damage.copyAlteredStore();
+        scenario.cluster.addStorageHost(0).startProcess();
+
+        correctHost.killProcess();
+        scenario.runForMillis(PlacementSettings.DEFAULT.replaceAfterMillis() + 30_000);
+
+        assertThat(scenario.fetchGroup(0).memberIds()).contains(correctHost.getNodeId());
+        damage.waitForProblem("waits: " + correctHost.getNodeId() + " may have the only correct store");
+        correctHost.startProcess();
+        scenario.runForMillis(30_000);
+        assertShardIsRefused();
+    }
+
+    @Test
+    void nodeReplaceWaitsUntilTheDisputeEnds() {
+        StorageHost correctHost = damage.copyAlteredStore();
+        StorageHost spare = scenario.cluster.addStorageHost(0);
+        spare.startProcess();
+        List<AdminResult> results = new ArrayList<>();
+
+        scenario.cluster
+                .getAdmin()
+                .sendCommand(
+                        new ReplaceNode(correctHost.getNodeId(), spare.getNodeId(), false), 300 * SECOND, results::add);
+        scenario.runForMillis(30_000);
+
+        assertThat(results).isEmpty();
+        assertShardIsRefused();
+        Fault sourceSelection = scenario.network.dropMessages(hasType(StoreRequest.class)
+                .and(Scenario.hasReceiver(correctHost).negate()));
+        for (StorageHost host : scenario.cluster.getGroupHosts(0)) {
+            if (!host.getImage().listAlteredStores().isEmpty()) {
+                damage.rebuildMember(host);
+                scenario.runUntil(() -> host.getImage().listStores().size() == 2);
+            }
+        }
+        sourceSelection.endFault();
+        assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
+    }
+
+    @Test
+    void lossOfOneDiskDoesNotEndTheDispute() {
+        StorageHost correctHost = damage.copyAlteredStore();
+
+        damage.rebuildMember(correctHost);
+        scenario.runForMillis(30_000);
+        scenario.cluster.getGroupHosts(0).forEach(StorageHost::cutPower);
+        scenario.cluster.getGroupHosts(0).forEach(StorageHost::startProcess);
+        scenario.runForMillis(30_000);
+
+        assertShardIsRefused();
+        damage.rebuildMember(scenario.cluster.getGroupHosts(0).stream()
+                .filter(host -> !host.equals(correctHost))
+                .findFirst()
+                .orElseThrow());
+        scenario.checkRecovery();
+    }
+
+    @Test
+    void disputedShardWaitsForAtMostOneOtherScrub() {
+        Scenario slowScenario = DamageScenario.createScenario(1, 4, new ScrubSettings(2_000, 1_000));
+        DamageScenario slowDamage = new DamageScenario(slowScenario);
+        slowDamage.submitDeposits(30);
+        slowDamage.copyAlteredStore();
+        slowDamage.waitForProblem("no majority decides");
+        for (int shardId = 1; shardId < 4; shardId++) {
+            String key =
+                    slowScenario.players.getShardPlayers(shardId).getFirst().getProfileKey() + ":padding";
+            for (int index = 0; index < 60; index++) {
+                slowScenario.runCommand("SET", key + index, "x");
+            }
+        }
+        List<Envelope> appends = slowScenario.recordMessages(
+                hasType(ScrubBegin.class).and(Scenario.hasReceiver(slowScenario.getSyncFollower(0))));
+
+        slowScenario.runForMillis(60_000);
+
+        String shardIds = appends.stream()
+                .flatMap(envelope -> ((Append) envelope.message()).entries().stream())
+                .map(entry -> ControlEntry.decodePayload(entry.payload()) instanceof ScrubBegin(int shardId)
+                        ? String.valueOf(shardId)
+                        : "")
+                .collect(Collectors.joining());
+        assertThat(shardIds).contains("01", "02", "03").doesNotContainPattern("[1-3]{2}");
     }
 
     @Test

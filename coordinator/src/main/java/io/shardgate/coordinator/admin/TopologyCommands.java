@@ -168,6 +168,10 @@ public final class TopologyCommands {
         if (formerMember == null && group.getAllocatedTerm() > 0 && !group.hasQuorumWithout(oldNodeId)) {
             return new Pending(
                     "the other two members of groupId=" + group.id + " must be verified: " + group.describeProblem());
+        } else if (formerMember == null && hasDisputedShard(group)) {
+            return new Pending(
+                    oldNodeId
+                            + " may have the only correct store of a shard whose replicas differ; choose a store first, and start a lost member under its own node ID with an empty data directory");
         } else if (formerMember != null && isRebuiltByLonePrimary(group, oldNodeId)) {
             return new Pending("groupId=" + group.id + " could not appoint a primary after the return of " + newNodeId
                     + "; start its third member, or let the rebuild of " + oldNodeId + " finish");
@@ -176,6 +180,14 @@ public final class TopologyCommands {
         state.requestLog.startOperation(requestId, replacement);
         supervisors.getSupervisor(group).replaceMember(oldNodeId, newMember);
         return awaitReplacement(replacement);
+    }
+
+    /** A former member can report a dispute that has ended, so only active members count. */
+    private static boolean hasDisputedShard(Group group) {
+        return group.listNodes(Node::isActive).stream()
+                .map(node -> node.getHeartbeat().storeHealth())
+                .anyMatch(
+                        health -> health != null && !health.mismatchedShardIds().isEmpty());
     }
 
     /** Such a group serves again when the rebuild ends, but a new term would need a forced recovery. */

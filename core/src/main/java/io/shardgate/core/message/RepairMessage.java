@@ -40,7 +40,8 @@ public sealed interface RepairMessage extends Message {
             @Tag(21) long slowIntervalCount,
             @Tag(40) long storeBytes,
             @Tag(41) List<Integer> copiedShardIds,
-            @Tag(42) List<CopyOrigin> copyOrigins)
+            @Tag(42) List<CopyOrigin> copyOrigins,
+            @Tag(43) long diskId)
             implements RepairMessage {}
 
     record CopyOrigin(@Tag(1) long moveId, @Tag(2) String checkpointId) {}

@@ -217,7 +217,9 @@ final class DiskLosses implements NetworkObserver {
 
     private void scheduleLostHostCheck(StorageHost lostHost, StorageHost spare) {
         cluster.getContext().scheduler().scheduleAction(20 * SECOND, () -> {
-            if (blockedGroups.isBlockedWithout(lostHost)) {
+            // No spare replaces a member during a dispute.
+            if (blockedGroups.isBlockedWithout(lostHost)
+                    || new DisputedShards(cluster).hasDispute(lostHost.getGroupId())) {
                 restartLostHost(spare.getNodeId());
             }
         });

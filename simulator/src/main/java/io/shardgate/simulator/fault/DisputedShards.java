@@ -12,9 +12,12 @@ import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
+import io.shardgate.storage.state.GroupSnapshot;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Acts as the operator of a shard whose stores cannot decide which of them is correct. It changes no store of a shard that has a
@@ -46,7 +49,8 @@ record DisputedShards(SimulatedCluster cluster) {
             if (members.stream()
                     .allMatch(host -> getHealth(host).mismatchedShardIds().contains(storeId.shardId()))) {
                 members.forEach(host -> archiveQuarantines(host.getImage()));
-                if (members.stream().allMatch(DisputedShards::isIntact) && rebuildAlteredMember(members, storeId)) {
+                if (members.stream().allMatch(DisputedShards::isIntact)
+                        && (rebuildAlteredMember(members, storeId) || rebuildSecondMember(members, storeId))) {
                     return;
                 }
             }
@@ -73,10 +77,48 @@ record DisputedShards(SimulatedCluster cluster) {
                         && envelope.receiver() instanceof StorageHost source
                         && hasAlteredStore(source, storeId));
         cluster.getContext().scheduler().scheduleAction(CHECK_INTERVAL_NANOS, sourceSelection::endFault);
+        rebuildMember(member);
+        return true;
+    }
+
+    /** Returns whether a rebuild has begun, which requires three equal stores of which exactly one was rebuilt during the dispute. */
+    private boolean rebuildSecondMember(List<StorageHost> members, StoreId storeId) {
+        List<Long> diskIds =
+                members.stream().map(host -> host.getStatus().diskId()).toList();
+        boolean areEqual = members.stream()
+                        .map(host -> hasAlteredStore(host, storeId))
+                        .distinct()
+                        .count()
+                == 1;
+        Optional<StorageHost> member = streamSavedShards(members.getFirst())
+                .filter(shard -> areEqual && shard.getStoreId().equals(storeId))
+                .flatMap(shard -> Stream.ofNullable(shard.scrubResult()))
+                .filter(result -> result.needsSecondRebuild(diskIds))
+                .flatMap(result -> members.stream()
+                        .filter(host -> result.disputedDiskIds()
+                                .contains(host.getStatus().diskId())))
+                .findFirst();
+        member.ifPresent(this::rebuildMember);
+        return member.isPresent();
+    }
+
+    private void rebuildMember(StorageHost member) {
         cluster.getContext().recordEvent("operator.rebuildDisputedMember", member);
         member.replaceImage(new DiskImage());
         member.startProcess();
-        return true;
+    }
+
+    /** Returns whether the saved state of any host of {@code groupId} has a disputed shard. */
+    boolean hasDispute(int groupId) {
+        return cluster.getGroupHosts(groupId).stream()
+                .flatMap(DisputedShards::streamSavedShards)
+                .anyMatch(shard ->
+                        shard.scrubResult() != null && shard.scrubResult().isMismatched());
+    }
+
+    private static Stream<GroupSnapshot.Shard> streamSavedShards(StorageHost host) {
+        return Stream.ofNullable(host.getImage().readStateFile(GroupSnapshot.FILE_NAME))
+                .flatMap(content -> GroupSnapshot.decodeSnapshot(content, Integer.MAX_VALUE).shards().stream());
     }
 
     private static void archiveQuarantines(DiskImage image) {

@@ -114,6 +114,7 @@ public sealed interface ControlEntry {
      * The three members' digests for the ScrubBegin at {@code beginIndex}.
      *
      * @param hasCopiedMajority exactly two digests are equal, and one of those stores may be a copy of the other
+     * @param diskIds the disks of the members that took part, except those of an earlier release
      */
     @Tag(21)
     record ScrubEnd(
@@ -121,7 +122,8 @@ public sealed interface ControlEntry {
             @Tag(2) long beginIndex,
             @Tag(3) long timeMillis,
             @Tag(4) List<Long> digests,
-            @Tag(5) boolean hasCopiedMajority)
+            @Tag(5) boolean hasCopiedMajority,
+            @Tag(6) List<Long> diskIds)
             implements ScrubEntry {}
 
     /** A step of one shard's move. */

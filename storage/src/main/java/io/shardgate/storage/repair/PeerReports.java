@@ -219,7 +219,8 @@ public final class PeerReports {
                 copies.stream().map(StoreId::shardId).toList(),
                 copies.stream()
                         .flatMap(storeId -> Stream.ofNullable(lineage.findOrigin(storeId)))
-                        .toList());
+                        .toList(),
+                data.member().getDiskId());
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());
             if (peer.isWritable()) {

@@ -48,13 +48,13 @@ final class ScrubSchedule {
     }
 
     /**
-     * The shard with the oldest attempt goes first, so that one whose scrubs fail does not delay the others. A shard that matches
-     * {@code hasUnconfirmedCopy} does not wait for the interval.
+     * A disputed shard goes first, and then the oldest attempt, so that a shard whose scrubs fail does not delay the others.
+     * A shard that matches {@code hasUnconfirmedCopy} does not wait for the interval.
      */
     Optional<ShardState> findDueShard(Predicate<ShardState> hasUnconfirmedCopy) {
         return state.listShards().stream()
                 .filter(shard -> isDue(shard, hasUnconfirmedCopy))
-                .max(Comparator.comparingLong(this::getAttemptAgeMillis));
+                .max(Comparator.comparing(ShardState::isDisputed).thenComparingLong(this::getAttemptAgeMillis));
     }
 
     /** Returns the longest time for which an owned shard has had no successful scrub. */

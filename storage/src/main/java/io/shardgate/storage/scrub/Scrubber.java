@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +80,10 @@ public final class Scrubber {
             running.scrub().applyResult(end, shard.isDisputed());
         }
         stopScrub();
+        if (shard.isDisputed()) {
+            // Its start delay counts from ScrubEnd, so that another shard's scrub can begin meanwhile.
+            schedule.recordAttempt(shard);
+        }
         if (entry instanceof ScrubBegin && shard.getPhase().isOwner()) {
             schedule.recordAttempt(shard);
             ShardReplica replica = data.replicas().findReplica(shard.getStoreId());
@@ -156,7 +161,15 @@ public final class Scrubber {
                         current.beginIndex(),
                         context.environment().getWallClockMillis(),
                         digests,
-                        hasCopiedMajority));
+                        hasCopiedMajority,
+                        listDiskIds(reports)));
+    }
+
+    private List<Long> listDiskIds(List<StoreReport> reports) {
+        return Stream.concat(
+                        Stream.of(data.member().getDiskId()), reports.stream().map(StoreReport::diskId))
+                .filter(diskId -> diskId != 0)
+                .toList();
     }
 
     private void stopScrub() {

@@ -83,7 +83,8 @@ class RebuildTrackerTest {
                     slowIntervalCount,
                     0,
                     List.of(),
-                    List.of());
+                    List.of(),
+                    0);
             tracker.updateRates(elapsedSeconds * SECOND, report, elapsedSeconds - lagSeconds);
         }
     }
