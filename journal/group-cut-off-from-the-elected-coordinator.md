@@ -11,6 +11,9 @@ reached every node.
 contacts, and the nodes that ask to join. The elected one resigns if another reaches two members in more groups. The former rule decides only a tie,
 so no two coordinators resign for each other. The first version counted contacts from before the partition, which caused a needless election.
 
+An independent model tester then caused repeated resignations with a group that kept pausing, and with one that reached only a coordinator whose
+disk hung. A node that the elected coordinator has heard within 3 s now counts as reached, and only a candidate's contacts count.
+
 **Remainder.** If every coordinator misses a different group, one group stays without failover. That would need the fences and appointments to be relayed.
 
 **Cost.** `StallReport` has a new, skippable field.

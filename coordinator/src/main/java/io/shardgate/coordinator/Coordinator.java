@@ -66,7 +66,7 @@ public final class Coordinator implements StateMachine {
             if (message instanceof LinkFaultReport report && report.nodeId().equals(settings.nodeId())) {
                 resignIfIsolated(report.faults());
             } else if (message instanceof StallReport report
-                    && elected.getIsolationDetector().recordReport(sender, report)) {
+                    && elected.getIsolationDetector().recordReport(sender, report, isCandidate(report.nodeId()))) {
                 LOGGER.info(
                         "coordinator {} resigns: another coordinator reaches more groups or storage nodes",
                         settings.nodeId());
@@ -113,6 +113,10 @@ public final class Coordinator implements StateMachine {
                     connectedIds);
             store.resignElection();
         }
+    }
+
+    private boolean isCandidate(String nodeId) {
+        return candidates.stream().anyMatch(candidate -> candidate.nodeId().equals(nodeId));
     }
 
     private List<String> listPeerAddresses() {

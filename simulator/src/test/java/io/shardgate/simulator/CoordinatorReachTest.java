@@ -1,8 +1,10 @@
 package io.shardgate.simulator;
 
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.message.ControlMessage.RelayContacts;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Host;
@@ -60,6 +62,39 @@ class CoordinatorReachTest {
     @Test
     void coordinatorStaysElectedIfEachOtherOneMissesAGroupToo() {
         cutEachCoordinatorFromOneGroup();
+
+        assertNoResignation();
+    }
+
+    @Test
+    void repeatedPausesOfOneGroupCauseNoResignation() {
+        for (int round = 0; round < 20; round++) {
+            long startNanos = round * 1_200 * MILLISECOND;
+            scenario.context
+                    .scheduler()
+                    .scheduleAction(startNanos, () -> members.forEach(host -> host.setPaused(true)));
+            scenario.context
+                    .scheduler()
+                    .scheduleAction(
+                            startNanos + 1_050 * MILLISECOND, () -> members.forEach(host -> host.setPaused(false)));
+        }
+
+        assertNoResignation();
+    }
+
+    @Test
+    void relayThatIsNoCandidateCausesNoResignation() {
+        cutLinks(elected, members);
+        scenario.network.dropMessages(envelope -> envelope.hasContent(StallReport.class)
+                && scenario.cluster.getCoordinators().contains(envelope.sender()));
+        ProbeHost relay = new ProbeHost(scenario.network, "relay");
+        List<String> nodeIds = scenario.cluster.listStorageHosts().stream()
+                .map(Host::getNodeId)
+                .toList();
+        StallReport report = new StallReport("relay", false, false, new RelayContacts(nodeIds, nodeIds));
+        for (int round = 0; round < 20; round++) {
+            scenario.context.scheduler().scheduleAction(round * SECOND, () -> relay.sendMessage(elected, report));
+        }
 
         assertNoResignation();
     }

@@ -41,7 +41,7 @@ public final class IsolationDetector {
     }
 
     /** Records a report of an {@link UnansweredNodeRelay}, and returns whether this coordinator should resign. */
-    public boolean recordReport(Peer relay, StallReport report) {
+    public boolean recordReport(Peer relay, StallReport report, boolean namesCandidate) {
         long nowMillis = context.getMillis();
         RelayContacts contacts = report.contacts();
         if (contacts == null && !report.isUnanswered()) {
@@ -57,6 +57,9 @@ public final class IsolationDetector {
         }
         if (contacts == null) {
             recordOutage(relay, report.nodeId(), nowMillis);
+        } else if (!namesCandidate) {
+            // A coordinator outside the election could not become the successor.
+            connectedIdsByRelay.remove(relay);
         } else {
             connectedIdsByRelay.put(relay, Set.copyOf(contacts.connectedNodeIds()));
             // A refused duplicate of a running node asks every coordinator too.
@@ -92,9 +95,9 @@ public final class IsolationDetector {
     /** The number of groups decides first, so that no two coordinators resign for each other. */
     private boolean isBetterRelay(Peer relay, Set<String> unansweredIds, Set<String> answeredIds) {
         Set<String> connectedIds = connectedIdsByRelay.getOrDefault(relay, Set.of());
-        long ownGroupCount = countReachedGroups(answeredIds::contains);
+        long ownGroupCount = countReachedGroups(this::wasHeardRecently);
         long relayGroupCount = countReachedGroups(nodeId ->
-                unansweredIds.contains(nodeId) || (answeredIds.contains(nodeId) && connectedIds.contains(nodeId)));
+                unansweredIds.contains(nodeId) || (wasHeardRecently(nodeId) && connectedIds.contains(nodeId)));
         return relayGroupCount == ownGroupCount
                 ? unansweredIds.size() > answeredIds.size()
                 : relayGroupCount > ownGroupCount;
@@ -106,6 +109,12 @@ public final class IsolationDetector {
                 .filter(group ->
                         group.listMemberIds().stream().filter(isReached).count() >= 2)
                 .count();
+    }
+
+    /** A node also sends to every coordinator after its own pause. */
+    private boolean wasHeardRecently(String nodeId) {
+        Node node = state.getNodes().get(nodeId);
+        return node != null && node.getSilenceMillis() < CONFIRMATION_MILLIS;
     }
 
     private boolean isRunning(String nodeId) {

@@ -58,7 +58,9 @@ public final class UnansweredNodeRelay {
         RelayContacts contacts =
                 new RelayContacts(List.copyOf(contactNanosByNodeId.keySet()), List.copyOf(joiningNodeIds));
         for (String address : peerAddresses.get()) {
-            environment.getCoordinatorPeer(address).sendMessage(new StallReport("", false, false, contacts));
+            environment
+                    .getCoordinatorPeer(address)
+                    .sendMessage(new StallReport(environment.getNodeId(), false, false, contacts));
             nodeIds.forEach(nodeId ->
                     environment.getCoordinatorPeer(address).sendMessage(new StallReport(nodeId, false, true)));
         }

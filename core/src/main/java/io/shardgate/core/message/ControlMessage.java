@@ -96,7 +96,7 @@ public sealed interface ControlMessage extends Message {
      * @param isStalled the process is running, but its event loop has not completed an iteration in time. If false, the
      *     message only keeps the connection open
      * @param isUnanswered the sender is a coordinator that is not elected, and has received the node's heartbeats
-     * @param contacts sent by such a coordinator in a report without a node ID
+     * @param contacts sent by such a coordinator in a report with its own node ID
      */
     @Tag(71)
     record StallReport(
