@@ -69,7 +69,7 @@ class CoordinatorReachTest {
     @Test
     void repeatedPausesOfOneGroupCauseNoResignation() {
         for (int round = 0; round < 20; round++) {
-            long startNanos = round * 1_200 * MILLISECOND;
+            long startNanos = round * 1_200L * MILLISECOND;
             scenario.context
                     .scheduler()
                     .scheduleAction(startNanos, () -> members.forEach(host -> host.setPaused(true)));
