@@ -6,6 +6,6 @@
 
 **Cause.** The refusals belonged to the connection, so the router that the client had just left counted as a healthy replacement.
 
-**Fix.** For 30 s it is no replacement, unless no connection works.
+**Fix.** A new connection inherits its router's refusals, and gets only the probe. A first fix did not count that router as a replacement for 30 s; another tester showed that a dead router still counted as one.
 
 **Test.** `ClientRecoveryTest.avoidsARefusingRouterThatHasNoReplacement`.

@@ -78,8 +78,8 @@ final class CallDispatcher {
     /** The routers without a connection, least recently tried first. */
     private final Queue<InetSocketAddress> unusedRouters;
 
-    /** When the last connection to each router was drained because of its refusals. */
-    private final Map<InetSocketAddress, Long> drainNanosByRouter = new HashMap<>();
+    /** The last refusal of each unused router whose last connection refused every call. */
+    private final Map<InetSocketAddress, Long> refusalNanosByRouter = new HashMap<>();
 
     private final @Nullable ShardAffinity affinity;
     private String lastConnectionError = "no connection attempt has ended";
@@ -190,6 +190,9 @@ final class CallDispatcher {
             affinity.removeConnection(connection);
         }
         unusedRouters.add(connection.getAddress());
+        if (connection.isRefusing()) {
+            refusalNanosByRouter.put(connection.getAddress(), connection.getLastRefusalNanos());
+        }
         lastConnectionError = errorText;
         identity.recordConnectionError(errorText);
         // Every router gets one prompt attempt before the backoff starts.
@@ -440,7 +443,7 @@ final class CallDispatcher {
         for (RouterConnection connection : connections) {
             connection.checkTimeouts(nowNanos);
         }
-        drainRefusingConnection(nowNanos);
+        drainRefusingConnection();
         if (nowNanos - nextConnectionNanos >= 0) {
             openConnections();
         }
@@ -450,28 +453,15 @@ final class CallDispatcher {
     }
 
     /** Only one drains at a time, because during an outage of the cluster every router refuses. */
-    private void drainRefusingConnection(long nowNanos) {
+    private void drainRefusingConnection() {
         for (RouterConnection connection : connections) {
-            if (connection.isRefusing() && !hasDrainingConnection() && hasReplacementRouter(nowNanos)) {
-                drainNanosByRouter.put(connection.getAddress(), nowNanos);
+            if (connection.needsReplacement() && !unusedRouters.isEmpty() && !hasDrainingConnection()) {
                 connection.startDrain();
                 if (affinity != null) {
                     affinity.removeConnection(connection);
                 }
             }
         }
-    }
-
-    /** A router that refused recently is a replacement only if no connection works, because it would again delay its first calls. */
-    private boolean hasReplacementRouter(long nowNanos) {
-        boolean hasWorkingConnection =
-                connections.stream().anyMatch(connection -> connection.canSendCall() && !connection.isRefusing());
-        return unusedRouters.stream().anyMatch(router -> {
-            Long drainNanos = drainNanosByRouter.get(router);
-            return drainNanos == null
-                    || !hasWorkingConnection
-                    || nowNanos - drainNanos > RouterConnection.PROBE_INTERVAL_NANOS;
-        });
     }
 
     private boolean hasDrainingConnection() {
@@ -488,6 +478,10 @@ final class CallDispatcher {
             }
             missingCount--;
             RouterConnection connection = new RouterConnection(settings, router, this);
+            Long refusalNanos = refusalNanosByRouter.remove(router);
+            if (refusalNanos != null) {
+                connection.inheritRefusals(refusalNanos);
+            }
             connections.add(connection);
             if (affinity != null) {
                 affinity.addConnection(connection);

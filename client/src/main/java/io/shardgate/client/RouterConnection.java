@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A multiplexed connection. A call's ID is its index in a table, and is reused only after its reply. */
 final class RouterConnection extends RespConnection {
     private static final int POOL_PUSH_ELEMENT_COUNT = 2;
-    static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final CallDispatcher dispatcher;
     private final long routerTimeoutNanos;
@@ -35,6 +35,7 @@ final class RouterConnection extends RespConnection {
     private boolean isReady;
     private boolean isDraining;
     private boolean wasLastCallRefused;
+    private boolean hasOwnReply;
     private long firstRefusalNanos;
     private long lastRefusalNanos;
 
@@ -56,6 +57,22 @@ final class RouterConnection extends RespConnection {
     /** Returns whether every reply for a router timeout has been {@code TRYAGAIN} or {@code TIMEOUT}, as if no node is reachable. */
     boolean isRefusing() {
         return wasLastCallRefused && lastRefusalNanos - firstRefusalNanos > routerTimeoutNanos;
+    }
+
+    /** A connection that has only inherited its refusals stays until its own probe is refused. */
+    boolean needsReplacement() {
+        return isRefusing() && hasOwnReply;
+    }
+
+    long getLastRefusalNanos() {
+        return lastRefusalNanos;
+    }
+
+    /** Continues the refusals of an earlier connection to the same router. */
+    void inheritRefusals(long refusalNanos) {
+        wasLastCallRefused = true;
+        lastRefusalNanos = refusalNanos;
+        firstRefusalNanos = refusalNanos - 2 * routerTimeoutNanos;
     }
 
     /** A refusing router gets an occasional single call, which shows whether it has recovered. */
@@ -175,6 +192,7 @@ final class RouterConnection extends RespConnection {
             firstRefusalNanos = wasLastCallRefused ? firstRefusalNanos : lastRefusalNanos;
         }
         wasLastCallRefused = isRefused;
+        hasOwnReply = true;
     }
 
     /** After the last fragment, the call belongs to the thread that decodes large replies. */

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A temporary fault must leave no lasting failure in the client. */
 class ClientRecoveryTest extends FakeRouterFixture {
@@ -122,8 +122,8 @@ class ClientRecoveryTest extends FakeRouterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void avoidsARefusingRouterThatHasNoReplacement(int isolatedCount) throws Exception {
+    @CsvSource({"1, 0", "2, 0", "2, 1"})
+    void avoidsARefusingRouterThatHasNoReplacement(int isolatedCount, int deadCount) throws Exception {
         AtomicInteger refusalCount = new AtomicInteger();
         FakeRouter[] routers = new FakeRouter[isolatedCount + 1];
         for (int index = 0; index < isolatedCount; index++) {
@@ -134,6 +134,7 @@ class ClientRecoveryTest extends FakeRouterFixture {
         }
         routers[isolatedCount] = new FakeRouter(call -> call.sendReply(1, ":1"));
         resources.addAll(List.of(routers));
+        List.of(routers).subList(0, deadCount).forEach(FakeRouter::close);
         Session session = connectClient(
                         createSettings(routers).setConnectionsPerThread(2).setRouterTimeout(Duration.ofSeconds(1)))
                 .createSession();
