@@ -72,7 +72,9 @@ public final class PoolChecker implements NetworkObserver, DiskObserver {
 
     private void checkCatalog(PoolCatalog catalog) {
         for (int index = 0; index < catalog.pools().size(); index++) {
-            PoolDefinition pool = catalog.pools().get(index).withBinding("", 0);
+            // Old metadata accepts a proposal again with a later initial sequence, and each group uses the one in its
+            // own log.
+            PoolDefinition pool = catalog.pools().get(index).withBinding("", 0).withInitialSequence(0);
             if (index == pools.size()) {
                 pools.add(pool);
             } else if (!pools.get(index).equals(pool)) {
