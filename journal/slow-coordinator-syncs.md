@@ -10,4 +10,6 @@
 
 **Cost.** If a new ZooKeeper leader is paused or cut off while it forms its epoch, the others wait up to 12 s for it.
 
+**What remains.** Another tester got no failover with syncs of 700 ms, probably because a proposal that arrives during a sync waits for two. `coordinatorsReplaceAPrimaryWithAnySyncBelowOneSecond` is expected to fail.
+
 **Test.** `CoordinatorFaultTest.coordinatorsWithSlowDisksFormAQuorumAndReplaceAPrimary`.

@@ -13,4 +13,7 @@ A process on the coordinator's own host could still occupy the 60 connections th
 the coordinator from reconnecting. ZooKeeper's connection factories have no hook between the accept and the first packet, so `UnauthenticatedClients` polls them, and closes
 all but the eight newest. A local process that opens over 1,000 connections a second can still make an attempt fail.
 
+**What remains.** With TLS, ZooKeeper lists a connection only after its handshake, and builds a TLS context for each. An independent model tester expired the coordinator's session with 70 idle local connections;
+`clientPortLimitsUnfinishedTlsHandshakes` is expected to fail.
+
 **Tests.** `UnauthenticatedPeerTest.refusesDigestCredentials`, `idleLocalConnectionsDoNotBlockTheClientPort` and `clientPortIsNotBoundToTheWildcardAddress`.

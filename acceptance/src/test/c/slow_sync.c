@@ -1,11 +1,11 @@
-// A preloaded library that delays each sync by 400 ms while the file named by SLOW_SYNC_MARKER exists.
+// A preloaded library that delays each sync by SLOW_SYNC_MILLIS while the file named by SLOW_SYNC_MARKER exists.
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 static int run_delayed_sync(long syscall_number, int descriptor) {
     const char *marker_path = getenv("SLOW_SYNC_MARKER");
-    if (marker_path && access(marker_path, F_OK) == 0) usleep(400000);
+    if (marker_path && access(marker_path, F_OK) == 0) usleep(1000 * atoi(getenv("SLOW_SYNC_MILLIS")));
     return (int)syscall(syscall_number, descriptor);
 }
 

@@ -4,9 +4,11 @@ import static io.shardgate.acceptance.faults.CoordinatorCluster.COORDINATOR_IDS;
 import static io.shardgate.acceptance.faults.CoordinatorCluster.MEMBER_IDS;
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.RunningCommand;
+import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,12 +110,28 @@ class CoordinatorFaultTest {
 
     @Test
     void coordinatorsWithSlowDisksFormAQuorumAndReplaceAPrimary() throws IOException {
+        checkFailoverWithSlowSyncs(400);
+    }
+
+    @Test
+    @ExpectedFailure("the failover")
+    void coordinatorsReplaceAPrimaryWithAnySyncBelowOneSecond() throws IOException {
+        checkFailoverWithSlowSyncs(950);
+    }
+
+    private void checkFailoverWithSlowSyncs(int delayMillis) throws IOException {
         Path library = compileLibrary("acceptance/src/test/c/slow_sync.c");
         Path marker = directory.resolve("slow-syncs");
         try (CoordinatorCluster cluster = new CoordinatorCluster(
                 directory,
                 nodeId -> COORDINATOR_IDS.contains(nodeId)
-                        ? Map.of("LD_PRELOAD", library.toString(), "SLOW_SYNC_MARKER", marker.toString())
+                        ? Map.of(
+                                "LD_PRELOAD",
+                                library.toString(),
+                                "SLOW_SYNC_MARKER",
+                                marker.toString(),
+                                "SLOW_SYNC_MILLIS",
+                                String.valueOf(delayMillis))
                         : Map.of())) {
             cluster.startCluster();
             String primaryId = cluster.getStatus().at("/groups/0/primary").asString();
@@ -124,7 +142,10 @@ class CoordinatorFaultTest {
             cluster.startNode(leaderId);
             cluster.stopNode(primaryId, "KILL");
 
-            assertThat(cluster.retryCommand(jedis -> jedis.set("gold", "1"))).isEqualTo("OK");
+            assertThatCode(() -> assertThat(cluster.retryCommand(jedis -> jedis.set("gold", "1")))
+                            .isEqualTo("OK"))
+                    .as("the failover")
+                    .doesNotThrowAnyException();
         }
     }
 

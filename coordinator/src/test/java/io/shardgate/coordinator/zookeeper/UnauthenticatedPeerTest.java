@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.Ports;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -137,6 +138,27 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
                         openSession(sockets.getLast());
                     }))
                     .as("failure of a session beside idle local connections")
+                    .isNull();
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure("the oldest connection")
+    void clientPortLimitsUnfinishedTlsHandshakes() throws Exception {
+        startMember(0, 1, SECRET, createTlsKeys());
+        awaitElected(1);
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int i = 0; i < 12; i++) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), basePort + CLIENT_PORT_OFFSET));
+            }
+            sockets.getFirst().setSoTimeout(3_000);
+            assertThat(catchThrowable(() -> sockets.getFirst().getInputStream().readAllBytes()))
+                    .as("failure to read the end of the oldest connection")
                     .isNull();
         } finally {
             for (Socket socket : sockets) {
