@@ -113,6 +113,9 @@ public final class LearnedCoordinators {
         } else if (isCache) {
             // A cache outlasts its cluster, so another cluster with all configured addresses takes precedence.
             alternatives = List.of(new Entry(configuredAddresses, configuredAddresses), stored);
+        } else {
+            // This adds the checksum to the file of an earlier release.
+            writer.execute(() -> storeEntry(stored));
         }
         return new CoordinatorDirectory(alternatives, entry -> writer.execute(() -> storeEntry(entry)));
     }

@@ -64,6 +64,18 @@ class LearnedCoordinatorsTest {
                 .doesNotContain("g");
     }
 
+    @Test
+    void startAddsAMissingChecksum() throws IOException {
+        storeLearnedAddresses();
+        Path file = directory.resolve("learned-coordinators");
+        Files.writeString(file, Files.readString(file).replaceAll("#crc32c=.*\n", ""));
+        assertThat(file).content().doesNotContain("crc32c=");
+
+        startNode("node", false, "a", "b", "c");
+
+        assertThat(file).content().contains("crc32c=", "members=d,e,f");
+    }
+
     private List<String> startNode(String ownAddress, boolean isAdopting, String... configuredAddresses) {
         LearnedCoordinators learned =
                 LearnedCoordinators.locateInDataDirectory(directory, ownAddress, List.of(configuredAddresses));
