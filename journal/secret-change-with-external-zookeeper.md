@@ -10,6 +10,6 @@ access logs the cause.
 
 Starting again under a path that derives from the secret was rejected: it loses pins and appointments, and two secrets could elect two coordinators.
 
-**Cost.** The data directory holds a key to the metadata, readable by its owner only. One coordinator must have run this release with the former secret.
+**Cost.** The data directory holds a key to the metadata, readable by its owner only. Most coordinators must have run this release with the former secret.
 
 **Test.** `ZooKeeperMetadataStoreTest.existingEnsembleSurvivesAChangeOfTheClusterSecret`.

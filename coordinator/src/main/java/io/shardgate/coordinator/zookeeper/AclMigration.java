@@ -9,7 +9,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooDefs;
@@ -63,12 +65,23 @@ final class AclMigration {
                 return true;
             }
             List<String> paths = ZKUtil.listSubTreeBFS(handle, ROOT_PATH);
-            if (formerCredential.length == 0 || handle.getACL(ROOT_PATH, null).equals(acl)) {
+            if (formerCredential.length == 0) {
                 return true;
-            } else if (paths.stream().anyMatch(path -> path.startsWith(ZooKeeperMetadataStore.ELECTION_PATH + "/"))) {
+            }
+            String votePrefix = ROOT_PATH + "/secret-" + UUID.nameUUIDFromBytes(digest.getBytes(UTF_8)) + "-";
+            handle.create(
+                    votePrefix + settings.advertisedAddress(),
+                    new byte[0],
+                    ZooDefs.Ids.CREATOR_ALL_ACL,
+                    CreateMode.EPHEMERAL);
+            while (!mayMigrate(settings, paths, votePrefix)) {
+                if (handle.getACL(ROOT_PATH, null).equals(acl)) {
+                    return true;
+                }
                 LOGGER.error(
-                        "the cluster secret has changed; waiting until every coordinator with the former one has stopped");
-                return false;
+                        "the cluster secret has changed; waiting until most coordinators have the new one, and those with the former one have stopped");
+                Thread.sleep(RETRY_INTERVAL);
+                paths = ZKUtil.listSubTreeBFS(handle, ROOT_PATH);
             }
             // The root is last, so its ACL shows that the migration is complete.
             for (String path : paths.reversed()) {
@@ -86,5 +99,12 @@ final class AclMigration {
             LOGGER.warn("cannot check the ACL of path={}: {}", ROOT_PATH, e.getMessage());
             return false;
         }
+    }
+
+    /** One coordinator's mistyped secret must not lock out the others while they have no session. */
+    private static boolean mayMigrate(ZooKeeperSettings settings, List<String> paths, String votePrefix) {
+        return paths.stream().filter(path -> path.startsWith(votePrefix)).count()
+                        > settings.coordinatorAddresses().size() / 2
+                && paths.stream().noneMatch(path -> path.startsWith(ZooKeeperMetadataStore.ELECTION_PATH + "/"));
     }
 }

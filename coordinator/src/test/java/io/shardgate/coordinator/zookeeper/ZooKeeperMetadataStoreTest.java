@@ -170,13 +170,22 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
                 createAwait().during(Duration.ofSeconds(2)).until(() -> tenant.writeEntries(Map.of("b", "2")));
             }
         }
-        try (TestCandidate tenant = new TestCandidate(replaceSecret(former, "new secret"));
+        try (TestCandidate lone = new TestCandidate(replaceSecret(former, "mistyped secret"))) {
+            createAwait()
+                    .alias("no election with a lone secret")
+                    .atMost(Duration.ofSeconds(20))
+                    .during(Duration.ofSeconds(5))
+                    .until(() -> lone.contentsAtElection == null);
+        }
+        try (TestCandidate first = new TestCandidate(replaceSecret(former, "new secret"));
+                TestCandidate second = new TestCandidate(replaceSecret(other, "new secret"));
                 CuratorFramework formerClient = ZooKeeperClients.createClient(former)) {
             createAwait()
                     .alias("election with the new secret")
                     .atMost(Duration.ofSeconds(10))
-                    .until(() -> tenant.contentsAtElection != null);
-            assertThat(tenant.contentsAtElection).containsKeys("a", "b");
+                    .until(() -> first.contentsAtElection != null || second.contentsAtElection != null);
+            assertThat((first.contentsAtElection != null ? first : second).contentsAtElection)
+                    .containsKeys("a", "b");
             formerClient.start();
             assertThatThrownBy(() -> formerClient.getData().forPath(FencedSession.METADATA_PATH + "/a"))
                     .isInstanceOf(KeeperException.NoAuthException.class);
