@@ -10,6 +10,7 @@ import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.message.ReplicationMessage.Append;
@@ -147,6 +148,29 @@ class DisputedShardTest {
         damage.copyAlteredStore();
 
         assertThat(scenario.awaitMove(scenario.startMove(0, 1)).toString()).contains("no majority decides");
+        assertThat(scenario.fetchShard(0).groupId()).isZero();
+    }
+
+    @Test
+    void moveAbortsIfAScrubOutvotesTheSourceOfItsCheckpoint() {
+        StorageHost source = scenario.getAsyncFollower(0);
+        scenario.runUntilSent(hasType(ControlEntry.ScrubEnd.class).and(Scenario.hasReceiver(source)));
+        source.alterStore(findStoreId(source, 0), 0);
+        scenario.runUntilSent(hasType(ScrubBegin.class)
+                .and(envelope -> ((Append) envelope.message())
+                        .entries().stream()
+                                .anyMatch(entry -> ControlEntry.decodePayload(entry.payload())
+                                        .equals(new ScrubBegin(0)))));
+        Fault statusLoss = scenario.network.dropMessages(
+                envelope -> envelope.message() instanceof ImportStatus status && status.committedSequence() >= 0);
+        long moveId = scenario.startMove(0, 1);
+        scenario.runUntil(
+                () -> !scenario.getPrimary(1).getImage().listAlteredStores().isEmpty());
+        scenario.runUntil(() -> !source.getImage().listQuarantines().isEmpty());
+
+        statusLoss.endFault();
+
+        assertThat(scenario.awaitMove(moveId).toString()).contains("a scrub has outvoted");
         assertThat(scenario.fetchShard(0).groupId()).isZero();
     }
 

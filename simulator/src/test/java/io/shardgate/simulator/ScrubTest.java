@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scrub finds the damage that no request meets, and replicas whose content differs. */
@@ -157,13 +158,15 @@ class ScrubTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void rebuildCopiesTheStoreOfTheOtherFollower(boolean isAsyncFollower) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void rebuildCopiesTheStoreOfTheOtherFollower(boolean isAsyncFollower, boolean dropsReports) {
         StorageHost target = isAsyncFollower ? follower : scenario.getSyncFollower(0);
         scenario.runUntilSent(hasType(ControlEntry.ScrubEnd.class));
         primary.alterStore(findStoreId(primary, 0), 0);
-        // Without reports, the snapshot copies the store itself.
-        scenario.network.dropMessages(hasType(StoreReport.class).and(Scenario.hasReceiver(target)));
+        if (dropsReports) {
+            // Without reports, the snapshot copies the store itself.
+            scenario.network.dropMessages(hasType(StoreReport.class).and(Scenario.hasReceiver(target)));
+        }
 
         damage.rebuildMember(target);
 

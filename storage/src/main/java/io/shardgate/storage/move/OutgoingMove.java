@@ -285,10 +285,15 @@ final class OutgoingMove {
                 importedSequence < 0 ? MoveProgress.Phase.COPYING : MoveProgress.Phase.CATCHING_UP, describeBlocker());
     }
 
-    /** Does nothing if the remaining writes are too large. */
+    /** Returns whether a scrub has found different digests since the move began. */
+    private boolean mayHaveWrongCheckpoint() {
+        return shard.getScrubResult().differenceIndex() > shard.getPinIndex();
+    }
+
+    /** Does nothing if the remaining writes are too large, or if the next tick aborts the move because of a scrub. */
     private void appendHandoff(ChangeStream currentStream, String reason) {
         List<byte[]> finalWrites = currentStream.listFinalWrites(importedSequence);
-        if (finalWrites != null) {
+        if (finalWrites != null && !mayHaveWrongCheckpoint()) {
             steps.transitionTo(Step.SWITCHING, reason);
             gate.beginSwitch();
             context.primary()
@@ -343,6 +348,8 @@ final class OutgoingMove {
                     + budget.space().freeBytes() + " bytes free";
         } else if (shard.isDisputed()) {
             return "the shard has different content on its members, and no majority decides";
+        } else if (mayHaveWrongCheckpoint()) {
+            return "a scrub has outvoted a store from which the target may have copied the shard";
         } else if (stream != null && stream.isLogMissing()) {
             return "the source's new primary lacks the start of the change log";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {

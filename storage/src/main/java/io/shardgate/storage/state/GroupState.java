@@ -287,7 +287,7 @@ public final class GroupState {
     private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
         ShardState shard = getShard(entry.shardId());
         if (entry instanceof ScrubEnd end && shard.phase.isOwner()) {
-            shard.scrubResult = shard.scrubResult.applyEntry(end);
+            shard.scrubResult = shard.scrubResult.applyEntry(end, commitIndex);
         }
         listener.handleScrubEntry(shard, entry);
     }
