@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
@@ -46,11 +47,25 @@ class RecoveryOnEmptyCoordinatorsTest extends RecoveryFixture {
         scenario.cluster.getGroupHosts(0).forEach(StorageHost::startProcess);
         rebuildCoordinators();
 
-        RecoveryPreview preview = fetchPreview(0);
+        RecoveryPreview preview = scenario.cluster
+                .runCommand(new PreviewRecovery(0, true), AdminResult.Recovery.class)
+                .preview();
 
         assertThat(preview.waitReasons()).isEmpty();
         assertThat(preview.candidates()).hasSize(3);
         assertThat(preview.shards()).map(RecoveryPreview.ShardOutcome::sequence).containsExactly(getSequence(token));
+    }
+
+    @Test
+    void dryRunAdoptsNoCluster() {
+        List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0)).forEach(StorageHost::killProcess);
+        rebuildCoordinators();
+
+        AdminResult.Failed result = scenario.cluster.runCommand(new PreviewRecovery(0), AdminResult.Failed.class);
+        scenario.runForMillis(5_000);
+
+        assertThat(result.reason()).contains("the coordinators know no cluster");
+        assertThat(scenario.cluster.fetchStatus().groups()).isEmpty();
     }
 
     @Test

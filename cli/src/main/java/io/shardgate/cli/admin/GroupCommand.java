@@ -100,7 +100,7 @@ public final class GroupCommand {
                     + "--dry-run shows what would be kept");
         }
         RecoveryPreview preview = admin.executeCommand(
-                        new AdminCommand.PreviewRecovery(group.id), AdminResult.Recovery.class)
+                        new AdminCommand.PreviewRecovery(group.id, !isDryRun), AdminResult.Recovery.class)
                 .preview();
         if (isDryRun) {
             admin.printResult(RecoveryReport.formatJson(preview), RecoveryReport.formatText(preview));

@@ -52,7 +52,7 @@ public final class RecoveryCommands {
     }
 
     AdminResult previewRecovery(PreviewRecovery command) throws AdminCommandException {
-        if (discoverGroup(command.groupId())) {
+        if (discoverGroup(command.groupId(), command.mayAdoptCluster())) {
             return SURVEY_PENDING;
         }
         GroupRecovery recovery = recoveries.getRecovery(requireGroup(command.groupId()));
@@ -62,7 +62,7 @@ public final class RecoveryCommands {
     }
 
     AdminResult recoverGroup(long requestId, RecoverGroup command) throws AdminCommandException {
-        if (discoverGroup(command.groupId())) {
+        if (discoverGroup(command.groupId(), true)) {
             return SURVEY_PENDING;
         }
         Group group = requireGroup(command.groupId());
@@ -140,7 +140,7 @@ public final class RecoveryCommands {
      * Makes empty coordinators adopt the cluster of a group's only surviving disk, which by itself could be a disk of another
      * cluster. Returns whether the next heartbeat of that disk will add the group.
      */
-    private boolean discoverGroup(int groupId) throws AdminCommandException {
+    private boolean discoverGroup(int groupId, boolean mayAdoptCluster) throws AdminCommandException {
         if (state.getGroups().containsKey(groupId)) {
             return false;
         }
@@ -156,6 +156,11 @@ public final class RecoveryCommands {
             if (clusterIds.size() > 1) {
                 throw new AdminCommandException("the data directories of groupId=" + groupId + " have clusterIds="
                         + clusterIds + "; stop the nodes of the other clusters");
+            } else if (!mayAdoptCluster) {
+                throw new AdminCommandException(
+                        "the coordinators know no cluster, so there is no preview; start the other members of groupId="
+                                + groupId + ". If their disks are lost, --accept-data-loss adopts clusterId="
+                                + clusterIds.getFirst() + " of the running member");
             }
             state.adoptClusterId(clusterIds.getFirst());
             discoveryDeadlineMillis = context.getMillis() + DISCOVERY_TIMEOUT_MILLIS;

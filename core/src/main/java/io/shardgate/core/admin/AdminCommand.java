@@ -108,9 +108,13 @@ public sealed interface AdminCommand {
     @Tag(31)
     record RestoreCluster() implements AdminCommand {}
 
-    /** Returns {@link AdminResult.Recovery}, and changes nothing. */
+    /** Returns {@link AdminResult.Recovery}. It changes nothing, except that {@code mayAdoptCluster} lets empty coordinators adopt a cluster ID. */
     @Tag(30)
-    record PreviewRecovery(@Tag(1) int groupId) implements AdminCommand {}
+    record PreviewRecovery(@Tag(1) int groupId, @Tag(2) boolean mayAdoptCluster) implements AdminCommand {
+        public PreviewRecovery(int groupId) {
+            this(groupId, false);
+        }
+    }
 
     /** Replaces a member with a node that has an empty disk. Pending until that node is verified. */
     @Tag(9)
