@@ -6,6 +6,6 @@
 
 **Cause.** An empty election counted as the consent of all.
 
-**Fix.** Each coordinator with a changed secret creates an ephemeral node that names it. The ACL changes only when a majority agrees.
+**Fix.** Each coordinator with a changed secret creates an ephemeral node that names it. The ACL changes only when a majority agrees, or while the cluster has no metadata: another tester showed that a new cluster's first coordinator could otherwise never correct its secret.
 
-**Test.** `ZooKeeperMetadataStoreTest.existingEnsembleSurvivesAChangeOfTheClusterSecret`.
+**Test.** `ZooKeeperMetadataStoreTest.existingEnsembleSurvivesAChangeOfTheClusterSecret` and `firstCoordinatorOfANewClusterCorrectsItsSecretAlone`.

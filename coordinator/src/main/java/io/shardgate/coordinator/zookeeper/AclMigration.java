@@ -103,8 +103,14 @@ final class AclMigration {
 
     /** One coordinator's mistyped secret must not lock out the others while they have no session. */
     private static boolean mayMigrate(ZooKeeperSettings settings, List<String> paths, String votePrefix) {
-        return paths.stream().filter(path -> path.startsWith(votePrefix)).count()
-                        > settings.coordinatorAddresses().size() / 2
+        boolean hasMajority =
+                paths.stream().filter(path -> path.startsWith(votePrefix)).count()
+                        > settings.coordinatorAddresses().size() / 2;
+        // The first coordinator of a new cluster may be the only one that has ever had access.
+        boolean isNewCluster = paths.stream()
+                .noneMatch(path -> path.startsWith(FencedSession.METADATA_PATH + "/")
+                        && !path.equals(ZooKeeperMetadataStore.FORMAT_PATH));
+        return (hasMajority || isNewCluster)
                 && paths.stream().noneMatch(path -> path.startsWith(ZooKeeperMetadataStore.ELECTION_PATH + "/"));
     }
 }

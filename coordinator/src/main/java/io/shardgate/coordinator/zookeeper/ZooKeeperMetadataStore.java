@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperMetadataStore.class);
     static final String ELECTION_PATH = "/shardgate/election";
-    private static final String FORMAT_PATH = FencedSession.METADATA_PATH + "/" + FORMAT_KEY;
+    static final String FORMAT_PATH = FencedSession.METADATA_PATH + "/" + FORMAT_KEY;
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final int MAX_MISSING_NODE_SECONDS = 3;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);

@@ -192,6 +192,25 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
         }
     }
 
+    @Test
+    void firstCoordinatorOfANewClusterCorrectsItsSecretAlone() throws Exception {
+        TestCandidate host = startMember(0, 1, null, null);
+        awaitElected(1);
+        try (CuratorFramework client = ZooKeeperClients.createClient(host.settings)) {
+            client.start();
+            client.create().forPath("/tenant");
+        }
+        ZooKeeperSettings mistyped =
+                createSettings(1, 3, HOST + ":" + (basePort + 2) + "/tenant", "mistyped secret", null);
+        for (ZooKeeperSettings settings : List.of(mistyped, replaceSecret(mistyped, "correct secret"))) {
+            try (TestCandidate tenant = new TestCandidate(settings)) {
+                createAwait()
+                        .untilAsserted(
+                                () -> assertThat(tenant.contentsAtElection).isNotNull());
+            }
+        }
+    }
+
     private static ZooKeeperSettings replaceSecret(ZooKeeperSettings former, String clusterSecret) {
         return new ZooKeeperSettings(
                 former.dataDirectory(),
