@@ -1,15 +1,19 @@
 package io.shardgate.simulator;
 
+import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -42,5 +46,51 @@ class ReplacementOnOldMetadataTest {
 
         scenario.runUntil(newHost::isVerified);
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    @Test
+    @ExpectedFailure("the commits of the deposed primary")
+    void supersededSpareDoesNotLetADeposedPrimaryCommit() {
+        StorageHost primary = scenario.getPrimary(0);
+        StorageHost follower = scenario.getSyncFollower(0);
+        StorageHost replaced = scenario.getAsyncFollower(0);
+        StorageHost spare = scenario.cluster.addStorageHost(0);
+        Fault copyLoss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(spare)));
+        spare.startProcess();
+        replaced.killProcess();
+        replaceNode(replaced, spare);
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        List<Host> isolatedHosts = List.of(primary, spare);
+        Fault partition = scenario.network.dropMessages(
+                envelope -> isolatedHosts.contains(envelope.sender()) || isolatedHosts.contains(envelope.receiver()));
+        replaced.startProcess();
+        scenario.runForMillis(4_000);
+        replaceNode(spare, replaced);
+        scenario.submitDeposit();
+        long commitIndex = primary.getStatus().commitIndex();
+
+        List.of(follower, replaced).forEach(Host::killProcess);
+        scenario.cluster.getRouters().forEach(Host::killProcess);
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        scenario.cluster.getMetadata().restoreContents(oldMetadata);
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
+        scenario.cluster.getRouters().forEach(Host::startProcess);
+        List.of(partition, copyLoss).forEach(Fault::endFault);
+        scenario.runForMillis(15_000);
+        scenario.runCommand("SET", "other", "1");
+
+        assertThat(primary.getStatus().commitIndex())
+                .as("the commits of the deposed primary")
+                .isEqualTo(commitIndex);
+    }
+
+    private void replaceNode(StorageHost oldHost, StorageHost newHost) {
+        scenario.cluster
+                .getAdmin()
+                .sendCommand(
+                        new ReplaceNode(oldHost.getNodeId(), newHost.getNodeId(), false),
+                        2 * Durations.SECOND,
+                        _ -> {});
+        scenario.runForMillis(4_000);
     }
 }
