@@ -49,7 +49,7 @@ class ReplacementOnOldMetadataTest {
     }
 
     @Test
-    @ExpectedFailure("the commits of the deposed primary")
+    @ExpectedFailure("SinglePrimaryPerTerm")
     void supersededSpareDoesNotLetADeposedPrimaryCommit() {
         StorageHost primary = scenario.getPrimary(0);
         StorageHost follower = scenario.getSyncFollower(0);

@@ -11,6 +11,6 @@ public record CoordinatorNamesRecord(@Tag(1) List<CoordinatorName> names) implem
 
     @Override
     public String getKey() {
-        return "coordinators";
+        return MetadataStore.COORDINATORS_KEY;
     }
 }

@@ -9,6 +9,9 @@ public interface MetadataStore {
     /** The key of the format level. */
     String FORMAT_KEY = "format";
 
+    /** The only other entry of a cluster that has no group yet. */
+    String COORDINATORS_KEY = "coordinators";
+
     /** Receives the changes of this process's election state. */
     interface Listener {
         /** {@code contents} includes every durable write of earlier coordinators, none of which can write again. */

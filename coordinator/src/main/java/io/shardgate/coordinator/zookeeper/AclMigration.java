@@ -2,6 +2,7 @@ package io.shardgate.coordinator.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.core.file.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,7 +110,8 @@ final class AclMigration {
         // The first coordinator of a new cluster may be the only one that has ever had access.
         boolean isNewCluster = paths.stream()
                 .noneMatch(path -> path.startsWith(FencedSession.METADATA_PATH + "/")
-                        && !path.equals(ZooKeeperMetadataStore.FORMAT_PATH));
+                        && !path.equals(ZooKeeperMetadataStore.FORMAT_PATH)
+                        && !path.endsWith("/" + MetadataStore.COORDINATORS_KEY));
         return (hasMajority || isNewCluster)
                 && paths.stream().noneMatch(path -> path.startsWith(ZooKeeperMetadataStore.ELECTION_PATH + "/"));
     }

@@ -204,6 +204,7 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
                 createSettings(1, 3, HOST + ":" + (basePort + 2) + "/tenant", "mistyped secret", null);
         for (ZooKeeperSettings settings : List.of(mistyped, replaceSecret(mistyped, "correct secret"))) {
             try (TestCandidate tenant = new TestCandidate(settings)) {
+                createAwait().until(() -> tenant.writeEntries(Map.of("coordinators", "1")));
                 createAwait()
                         .untilAsserted(
                                 () -> assertThat(tenant.contentsAtElection).isNotNull());
