@@ -100,3 +100,12 @@ Three alternating runs of `bench --players 20000` on a new local cluster of thre
 
 The host withheld 200 to 690 CPU-seconds in each run of about a minute, and less in each later one, so these runs show no gain and cannot resolve a
 small loss. Only the last row differs consistently, by about 4%.
+
+The same series on a later commit, with at most 27 CPU-seconds withheld in a run, and again without an error or a violation:
+
+| | 48bf49c7 | dbdafe8b |
+|---|---|---|
+| Operations/s at saturation | 434,300; 454,600; 487,400 | 425,200; 478,900; 452,100 |
+| The same per server core-second | 24,400; 24,500; 25,500 | 23,200; 24,700; 23,500 |
+| Write p50 at 20,000/s, in ms | 2.06; 1.95; 1.93 | 2.23; 2.21; 2.14 |
+| Operations per server core-second at 20,000/s | 5,010; 5,340; 5,520 | 4,910; 5,010; 5,270 |

@@ -4,6 +4,7 @@ import static io.shardgate.simulator.DamageScenario.findStoreId;
 import static io.shardgate.simulator.Scenario.hasType;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
@@ -23,6 +24,7 @@ import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.ScrubBegin;
 import io.shardgate.storage.runtime.ScrubSettings;
 import io.shardgate.storage.state.GroupSnapshot;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -113,6 +115,25 @@ class DisputedShardTest {
                 .findFirst()
                 .orElseThrow());
         scenario.checkRecovery();
+    }
+
+    @Test
+    @ExpectedFailure("the refusal of the disputed shard")
+    void lossOfOneStoreDirectoryDoesNotEndTheDispute() {
+        StorageHost correctHost = damage.copyAlteredStore();
+        scenario.runForMillis(30_000);
+        assertShardIsRefused();
+
+        correctHost.killProcess();
+        correctHost.getImage().deleteStore(new StoreId(0, 0));
+        correctHost.startProcess();
+
+        assertThatCode(() -> {
+                    scenario.runForMillis(30_000);
+                    assertShardIsRefused();
+                })
+                .as("the refusal of the disputed shard")
+                .doesNotThrowAnyException();
     }
 
     @Test
