@@ -25,13 +25,17 @@ import java.util.TreeSet;
 public final class PoolChecker implements NetworkObserver, DiskObserver {
     private final List<PoolDefinition> pools = new ArrayList<>();
 
+    private record GroupPool(int groupId, long poolIdentity) {}
+
+    private final Map<GroupPool, Long> initialSequences = new HashMap<>();
+
     /** An empty region permits all. */
     private final Map<String, Set<String>> regionsByPoolName = new HashMap<>();
 
     @Override
     public void handleSend(Envelope envelope) {
         switch (envelope.message()) {
-            case Heartbeat heartbeat -> checkCatalog(Objects.requireNonNullElse(heartbeat.pools(), PoolCatalog.EMPTY));
+            case Heartbeat heartbeat -> checkHeartbeat(heartbeat);
             case Appoint appointment -> checkCatalog(appointment.pools());
             case PoolNotice notice -> checkCatalog(notice.pools());
             case MapUpdate update -> checkCatalog(update.pools());
@@ -68,6 +72,20 @@ public final class PoolChecker implements NetworkObserver, DiskObserver {
 
     private void permitRegion(String poolName, String region) {
         regionsByPoolName.computeIfAbsent(poolName, _ -> new TreeSet<>()).add(region);
+    }
+
+    private void checkHeartbeat(Heartbeat heartbeat) {
+        PoolCatalog catalog = Objects.requireNonNullElse(heartbeat.pools(), PoolCatalog.EMPTY);
+        checkCatalog(catalog);
+        for (PoolDefinition pool : catalog.pools()) {
+            long expected = initialSequences.computeIfAbsent(
+                    new GroupPool(heartbeat.groupId(), pool.identity()), _ -> pool.initialSequence());
+            if (pool.initialSequence() != expected) {
+                throw new InvariantViolation(
+                        "SinglePoolPerIndex",
+                        heartbeat.nodeId() + " has " + pool + ", but its group has initialSequence=" + expected);
+            }
+        }
     }
 
     private void checkCatalog(PoolCatalog catalog) {
