@@ -12,12 +12,7 @@ appointments required a second member to confirm the term.
 every commit, so the new disk must also reach the more advanced of their logs. The first version omitted that, and the run still failed: the
 blank member had joined just before the second report.
 
-An independent model tester then stopped a group by crashing one host during `node replace`: it ran the other follower and the elected coordinator. The
-coordinator therefore stores which blank process it has confirmed. That stays true in old metadata, because no later term can omit the primary while
-that process holds the position.
-
-**Cost.** `GroupRecord` has a new, skippable field. If a blank member starts while the other follower has been down since the coordinator's election,
-the group's writes wait
+**Cost.** If one follower is down or blank, the other loses its disk, and a coordinator is elected before either is listed, the group's writes wait
 for a listed disk or for `group recover`.
 
 **Test.** `LostDiskTest.oldMetadataListsNoDiskThatADeposedPrimaryHasVerified`, and the mutant `ListDiskInUnconfirmedTerm`.

@@ -19,4 +19,4 @@ The recovery also waits for a follower of a serving group whose log has more of 
 join. Both were ignored too.
 
 The cost is that such a node delays the recovery until it catches up or is stopped. `SurvivingCopyTest` shows the cases, and
-`AbandonedHistoryTest.forcedRecoveryTakesNoCopyFromALaterMember` the exception.
+`AbandonedHistoryCases.forcedRecoveryTakesNoCopyFromALaterMember` the exception.

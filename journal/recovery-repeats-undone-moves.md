@@ -17,4 +17,4 @@ reported owner must then not contradict the route.
 None in speed or format. Such a group still ignores a move of that shard below the generation that it remembers, until its directories are
 emptied. The source keeps serving.
 
-`AbandonedHistoryTest.forcedRecoveryDoesNotRepeatTheUndoneMovesOfAnEmptyLaterGroup` shows the fix.
+`AbandonedHistoryCases.forcedRecoveryDoesNotRepeatTheUndoneMovesOfAnEmptyLaterGroup` shows the fix.

@@ -7,4 +7,4 @@ An independent model tester of the operator's tools left it out of a declared re
 **Fix.** A log after the backup's term is abandoned, without an upper bound, if its member list is older than the restore's. Only a listed member counts
 as a blank peer.
 
-**Cost.** One skippable field. **Test.** `AbandonedHistoryTest.absentDirectoryWithTheTermOfAFastClockIsRefusedAfterADeclaredRestore`.
+**Cost.** One skippable field. **Test.** `AbandonedHistoryCases.absentDirectoryWithTheTermOfAFastClockIsRefusedAfterADeclaredRestore`.

@@ -7,4 +7,4 @@ The restored group waited for it, and after the advised recovery served its undo
 
 **Fix.** Such a group is not admitted while any group is recovering.
 
-**Cost.** An empty, unknown group waits for that recovery. **Test.** `AbandonedHistoryTest.declaredRestoreIgnoresTheStoreOfADrainedLaterGroup`.
+**Cost.** An empty, unknown group waits for that recovery. **Test.** `AbandonedHistoryCases.declaredRestoreIgnoresTheStoreOfADrainedLaterGroup`.

@@ -4,6 +4,7 @@ import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
@@ -339,6 +340,7 @@ class LostDiskTest extends RecoveryFixture {
     }
 
     @Test
+    @ExpectedFailure("the write after the crash")
     void rebuildEndsAfterTheOtherFollowerFailsTogetherWithTheElectedCoordinator() {
         scenario.submitDeposit();
         restartCoordinators(scenario.cluster.getMetadata().copyContents());
@@ -351,7 +353,7 @@ class LostDiskTest extends RecoveryFixture {
         syncFollower.killProcess();
         scenario.getElectedCoordinator().killProcess();
         loss.endFault();
-        scenario.submitDeposit();
+        assertThatCode(scenario::submitDeposit).as("the write after the crash").doesNotThrowAnyException();
 
         assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
     }

@@ -1,6 +1,7 @@
 package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
@@ -9,6 +10,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +68,17 @@ class RecoveryOnEmptyCoordinatorsTest extends RecoveryFixture {
 
         assertThat(result.reason()).contains("the coordinators know no cluster");
         assertThat(scenario.cluster.fetchStatus().groups()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("the dry run")
+    void dryRunShowsTheOnlySurvivingDisk() {
+        List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0)).forEach(StorageHost::killProcess);
+        rebuildCoordinators();
+
+        assertThatCode(() -> scenario.cluster.runCommand(new PreviewRecovery(0), AdminResult.Recovery.class))
+                .as("the dry run")
+                .doesNotThrowAnyException();
     }
 
     @Test

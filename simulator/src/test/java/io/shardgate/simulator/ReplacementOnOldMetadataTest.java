@@ -12,7 +12,6 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -49,7 +48,6 @@ class ReplacementOnOldMetadataTest {
     }
 
     @Test
-    @ExpectedFailure("SinglePrimaryPerTerm")
     void supersededSpareDoesNotLetADeposedPrimaryCommit() {
         StorageHost primary = scenario.getPrimary(0);
         StorageHost follower = scenario.getSyncFollower(0);

@@ -46,16 +46,12 @@ final class MemberListManager {
         if (confirmedLogEnd == null) {
             confirmedLogEnd = findConfirmedLogEnd();
         }
-        if (isConfirmedBlankProcess(heartbeat, listed)) {
-            // The next coordinator may not reach two listed disks.
-            group.updateRecord(stored -> stored.withConfirmedIncarnation(heartbeat.incarnation()));
-        }
         if (!heartbeat.hasJoined()) {
             handleJoinRequest(node, listed);
         } else if (heartbeat.isVerified()
                 && heartbeat.incarnation() == listed.incarnation()
                 && heartbeat.diskId() != listed.diskId()
-                && heartbeat.incarnation() == group.getConfirmedIncarnation()) {
+                && hasConfirmedLog(heartbeat)) {
             LOGGER.info(
                     "groupId={}: {} is verified on diskId={}, which replaces diskId={}",
                     group.id,
@@ -118,23 +114,6 @@ final class MemberListManager {
                         node.getHeartbeat().lastTerm(), node.getHeartbeat().durableIndex()))
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
-    }
-
-    /** An unverified process does not displace another, so two blank members cause no write at each heartbeat. */
-    private boolean isConfirmedBlankProcess(Heartbeat heartbeat, Member listed) {
-        if (!heartbeat.hasJoined() || heartbeat.diskId() == listed.diskId()) {
-            return false;
-        }
-        boolean awaitsCurrentPrimary = confirmedLogEnd != null
-                && !heartbeat.isVerified()
-                && !heartbeat.isLogVerified()
-                && heartbeat.term() == group.getAllocatedTerm();
-        return (awaitsCurrentPrimary || hasConfirmedLog(heartbeat))
-                && (heartbeat.isVerified()
-                        || group.listNodes(node -> node.isActive()
-                                        && node.getHeartbeat().isBlank()
-                                        && node.getHeartbeat().incarnation() == group.getConfirmedIncarnation())
-                                .isEmpty());
     }
 
     private boolean hasConfirmedLog(Heartbeat heartbeat) {

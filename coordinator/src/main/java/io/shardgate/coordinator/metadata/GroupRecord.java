@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param appointeeIncarnation the process that was chosen for {@code appointedTerm}, or 0 if that is unknown
  * @param excludesBlankFollowers no member ran an earlier release when the group last had a primary
  * @param initialExclusion the exclusion with which {@code appointedTerm} begins, if one is known
- * @param confirmedIncarnation the last blank process that was known not to depend on a deposed primary, or 0
  */
 @Tag(2)
 public record GroupRecord(
@@ -38,15 +37,14 @@ public record GroupRecord(
         @Tag(20) @Nullable LogPosition commitFloor,
         @Tag(21) long appointeeIncarnation,
         @Tag(22) boolean excludesBlankFollowers,
-        @Tag(23) @Nullable InitialExclusion initialExclusion,
-        @Tag(24) long confirmedIncarnation)
+        @Tag(23) @Nullable InitialExclusion initialExclusion)
         implements StoredMetadata.Entry {
     /** The appointee, whose log ended at {@code logEnd}, logs the exclusion of {@code position} as the second entry of its term. */
     public record InitialExclusion(
             @Tag(1) int position, @Tag(2) LogPosition logEnd) {}
 
     public static GroupRecord createInitial(int groupId, Membership membership) {
-        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null, 0);
+        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null);
     }
 
     @Override
@@ -69,8 +67,7 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion,
-                confirmedIncarnation);
+                initialExclusion);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -88,8 +85,7 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion,
-                confirmedIncarnation);
+                initialExclusion);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -107,8 +103,7 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion,
-                confirmedIncarnation);
+                initialExclusion);
     }
 
     public GroupRecord withCreated(boolean isNowCreated) {
@@ -126,8 +121,7 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion,
-                confirmedIncarnation);
+                initialExclusion);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -145,8 +139,7 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion,
-                confirmedIncarnation);
+                initialExclusion);
     }
 
     public GroupRecord withRecovering(boolean isNowRecovering) {
@@ -164,8 +157,7 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion,
-                confirmedIncarnation);
+                initialExclusion);
     }
 
     public GroupRecord withAppointedTerm(
@@ -184,8 +176,7 @@ public record GroupRecord(
                 commitFloor,
                 newAppointeeIncarnation,
                 excludesBlankFollowers,
-                newInitialExclusion,
-                confirmedIncarnation);
+                newInitialExclusion);
     }
 
     public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
@@ -203,8 +194,7 @@ public record GroupRecord(
                 newCommitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion,
-                confirmedIncarnation);
+                initialExclusion);
     }
 
     public GroupRecord withBlankFollowerExclusion(boolean isSupported) {
@@ -222,27 +212,7 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 isSupported,
-                initialExclusion,
-                confirmedIncarnation);
-    }
-
-    public GroupRecord withConfirmedIncarnation(long newIncarnation) {
-        return new GroupRecord(
-                groupId,
-                membership,
-                allocatedTerm,
-                route,
-                isCreated,
-                isDraining,
-                isRecovering,
-                lastRequestId,
-                appointedTerm,
-                isRebuilding,
-                commitFloor,
-                appointeeIncarnation,
-                excludesBlankFollowers,
-                initialExclusion,
-                newIncarnation);
+                initialExclusion);
     }
 
     public GroupRecord withRebuilding(boolean isNowRebuilding) {
@@ -260,7 +230,6 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion,
-                confirmedIncarnation);
+                initialExclusion);
     }
 }

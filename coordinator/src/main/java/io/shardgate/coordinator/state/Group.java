@@ -158,10 +158,6 @@ public final class Group {
         return stored.appointedTerm();
     }
 
-    public long getConfirmedIncarnation() {
-        return stored.confirmedIncarnation();
-    }
-
     public boolean isRebuilding() {
         return stored.isRebuilding();
     }

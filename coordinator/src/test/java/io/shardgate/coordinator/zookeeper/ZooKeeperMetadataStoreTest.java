@@ -1,9 +1,11 @@
 package io.shardgate.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings.TlsKeys;
+import io.shardgate.testing.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -194,14 +196,7 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
 
     @Test
     void firstCoordinatorOfANewClusterCorrectsItsSecretAlone() throws Exception {
-        TestCandidate host = startMember(0, 1, null, null);
-        awaitElected(1);
-        try (CuratorFramework client = ZooKeeperClients.createClient(host.settings)) {
-            client.start();
-            client.create().forPath("/tenant");
-        }
-        ZooKeeperSettings mistyped =
-                createSettings(1, 3, HOST + ":" + (basePort + 2) + "/tenant", "mistyped secret", null);
+        ZooKeeperSettings mistyped = createSettings(1, 3, startExternalEnsemble(), "mistyped secret", null);
         for (ZooKeeperSettings settings : List.of(mistyped, replaceSecret(mistyped, "correct secret"))) {
             try (TestCandidate tenant = new TestCandidate(settings)) {
                 createAwait().until(() -> tenant.writeEntries(Map.of("coordinators", "1")));
@@ -210,6 +205,35 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
                                 () -> assertThat(tenant.contentsAtElection).isNotNull());
             }
         }
+    }
+
+    @Test
+    @ExpectedFailure("the election with the new secret")
+    void secretChangesBesideAnEmptiedCoordinator() throws Exception {
+        ZooKeeperSettings former = createSettings(1, 3, startExternalEnsemble(), "former secret", null);
+        try (TestCandidate tenant = new TestCandidate(former)) {
+            createAwait().until(() -> tenant.writeEntries(Map.of("a", "1")));
+        }
+        try (TestCandidate kept = new TestCandidate(replaceSecret(former, "new secret"));
+                TestCandidate emptied =
+                        new TestCandidate(createSettings(2, 3, former.externalConnectString(), "new secret", null))) {
+            assertThatCode(() -> createAwait()
+                            .atMost(Duration.ofSeconds(10))
+                            .until(() -> kept.contentsAtElection != null || emptied.contentsAtElection != null))
+                    .as("the election with the new secret")
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    /** Returns its connect string. */
+    private String startExternalEnsemble() throws Exception {
+        TestCandidate host = startMember(0, 1, null, null);
+        awaitElected(1);
+        try (CuratorFramework client = ZooKeeperClients.createClient(host.settings)) {
+            client.start();
+            client.create().forPath("/tenant");
+        }
+        return HOST + ":" + (basePort + 2) + "/tenant";
     }
 
     private static ZooKeeperSettings replaceSecret(ZooKeeperSettings former, String clusterSecret) {
