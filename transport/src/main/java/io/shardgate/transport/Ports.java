@@ -33,7 +33,7 @@ public final class Ports {
 
     /**
      * Returns the first of {@code portCount} consecutive free ports. No other call, in any process, returns one of them
-     * until this process exits.
+     * until this process exits or calls {@link #releaseRange}.
      */
     public static synchronized int reserveRange(int portCount) {
         if (portCount >= BLOCK_PORT_COUNT) {
@@ -53,6 +53,20 @@ public final class Ports {
         String message =
                 "found no %d consecutive free ports between %d and %d".formatted(portCount, startPort, endPort);
         throw new UncheckedIOException(message, new BindException(message));
+    }
+
+    /** Does nothing unless {@code firstPort} is a result of {@link #reserveRange}. */
+    public static synchronized void releaseRange(int firstPort) {
+        for (ServerSocket lock : List.copyOf(BLOCK_LOCKS)) {
+            if (lock.getLocalPort() == firstPort + BLOCK_PORT_COUNT - 1) {
+                BLOCK_LOCKS.remove(lock);
+                try {
+                    lock.close();
+                } catch (IOException exception) {
+                    throw new UncheckedIOException("cannot release firstPort=" + firstPort, exception);
+                }
+            }
+        }
     }
 
     /** An outgoing connection could take an ephemeral port before a server binds it, so the search stays below them. */
