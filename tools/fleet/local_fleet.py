@@ -73,7 +73,7 @@ def run_load(directory: Path, options: argparse.Namespace) -> bool:
     terms_before = [group["term"] for group in list_groups(directory)]
     progress_path, report_path = directory / "bench.log", directory / "bench.json"
     arguments = f"--rate {options.rate} --duration {options.load_seconds}s --connections {options.routers}"
-    arguments += " --warm-up 30s --players 100000 --threads 2 --moves --json"
+    arguments += f" --lag {options.lag_seconds}s --warm-up 30s --players 100000 --threads 2 --moves --json"
     with progress_path.open("w") as progress, report_path.open("w") as output:
         bench = subprocess.Popen(
             [LAUNCHER, "bench", "--dir", directory, *arguments.split()], stdout=output, stderr=progress
@@ -125,12 +125,13 @@ def print_report(report: dict[str, Any], faults: dict[int, str]) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--dir", type=Path, required=True, help="directory of a new cluster")
-    defaults = {"groups": 64, "routers": 200, "shards": 512, "base-port": 7400, "rate": 10_000, "load-seconds": 60}
+    defaults = {"groups": 64, "routers": 200, "shards": 512, "base-port": 7400}
+    defaults |= {"rate": 10_000, "load-seconds": 60, "lag-seconds": 0}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     options = parser.parse_args()
     directory: Path = options.dir
-    layout = f"--groups {options.groups} --routers {options.routers} --shards {options.shards}"
+    layout = f"--groups {options.groups} --routers {options.routers} --shards {options.shards} --enable-fault-injection"
     subprocess.run([LAUNCHER, "--version"], check=True)
     start_seconds = time.monotonic()
     try:
