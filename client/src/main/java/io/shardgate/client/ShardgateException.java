@@ -3,7 +3,7 @@ package io.shardgate.client;
 /** A call failed. The subclass says whether a write may have been applied. */
 public abstract sealed class ShardgateException extends RuntimeException
         permits NotAppliedException, OutcomeUnknownException {
-    /** The client's error code when no router answered in time. */
+    /** The client's error code when no router accepted the call or the connection in time. */
     public static final String UNAVAILABLE = "UNAVAILABLE";
 
     /** The client's error code at its limit of in-flight calls. */

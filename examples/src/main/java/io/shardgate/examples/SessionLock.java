@@ -16,8 +16,9 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * Lets one game server at a time hold a player's profile in memory. Every save requires the owner's ID, so a server
- * that lost the lock cannot overwrite its successor's data. Clocks only decide when a lock may be taken over.
+ * Lets one game server at a time hold a player's profile in memory. Every save requires the version at which the lock
+ * had this owner's ID, so a server that lost the lock cannot overwrite its successor's data. Clocks only decide when a
+ * lock may be taken over.
  *
  * <p>Receipts, trades and purchases change the stored gold without the lock. A save therefore adds the change of the gold in
  * memory, and never sets it. Do not apply their results to the profile in memory as well. Not thread-safe.
