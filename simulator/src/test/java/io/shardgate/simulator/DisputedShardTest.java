@@ -165,6 +165,32 @@ class DisputedShardTest {
     }
 
     @Test
+    void twoDisputedShardsDoNotStopTheScrubsOfOtherShards() {
+        Scenario singleGroup = DamageScenario.createScenario(1, 3, new ScrubSettings(200, 1_000));
+        DamageScenario groupDamage = new DamageScenario(singleGroup);
+        for (int shardId = 0; shardId < 3; shardId++) {
+            for (int index = 0; index < 10; index++) {
+                singleGroup.completeWrite(singleGroup.createDeposit(
+                        singleGroup.players.getShardPlayers(shardId).getFirst()));
+            }
+        }
+        StorageHost follower = singleGroup.getAsyncFollower(0);
+        for (int shardId = 0; shardId < 2; shardId++) {
+            singleGroup.getPrimary(0).alterStore(findStoreId(follower, shardId), 0);
+            follower.alterStore(findStoreId(follower, shardId), 1);
+            groupDamage.waitForProblem("shard " + shardId + " has different content");
+        }
+        singleGroup.runForMillis(10_000);
+
+        follower.alterStore(findStoreId(follower, 2), 0);
+        singleGroup.runForMillis(60_000);
+
+        assertThat(follower.getImage().listAlteredStores())
+                .extracting(StoreId::shardId)
+                .containsExactly(0, 1);
+    }
+
+    @Test
     void shardDoesNotMove() {
         damage.copyAlteredStore();
 

@@ -26,6 +26,7 @@ final class ScrubSchedule {
     private final NodeContext context;
     private final GroupState state;
     private final Map<Integer, ShardTimes> timesByShardId = new HashMap<>();
+    private boolean wasLastShardDisputed;
 
     ScrubSchedule(NodeContext context, GroupState state) {
         this.context = context;
@@ -44,17 +45,19 @@ final class ScrubSchedule {
     }
 
     void recordAttempt(ShardState shard) {
+        wasLastShardDisputed = shard.isDisputed();
         timesByShardId.put(shard.getShardId(), new ShardTimes(getTimes(shard).ownedNanos(), context.getNanoTime()));
     }
 
     /**
-     * A disputed shard goes first, and then the oldest attempt, so that a shard whose scrubs fail does not delay the others.
+     * Disputed and other shards alternate. Within each kind the oldest attempt goes first, so that a shard whose scrubs fail does not delay the others.
      * A shard that matches {@code hasUnconfirmedCopy} does not wait for the interval.
      */
     Optional<ShardState> findDueShard(Predicate<ShardState> hasUnconfirmedCopy) {
         return state.listShards().stream()
                 .filter(shard -> isDue(shard, hasUnconfirmedCopy))
-                .max(Comparator.comparing(ShardState::isDisputed).thenComparingLong(this::getAttemptAgeMillis));
+                .max(Comparator.comparing((ShardState shard) -> shard.isDisputed() != wasLastShardDisputed)
+                        .thenComparingLong(this::getAttemptAgeMillis));
     }
 
     /** Returns the longest time for which an owned shard has had no successful scrub. */
