@@ -3,8 +3,11 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.topology.StoreHealth;
@@ -24,11 +27,16 @@ import java.util.Optional;
 record DamageScenario(Scenario scenario) {
     /** Creates a cluster whose members keep the log of about ten writes. */
     static Scenario createScenario(int groupCount, int shardCount, ScrubSettings scrub) {
+        return createScenario(groupCount, shardCount, scrub, FormatLevels.MAX_SUPPORTED);
+    }
+
+    static Scenario createScenario(int groupCount, int shardCount, ScrubSettings scrub, int formatLevel) {
         StorageLimits limits = new StorageLimits(3_600_000, 1 << 24, 1 << 20, 1_000, 2_000, 4_000, scrub);
         return new Scenario(
                 1,
                 ClusterSettings.createDefault(groupCount, 2, shardCount)
-                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits));
+                        .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits),
+                cluster -> cluster.getHosts().forEach(host -> host.setMaxFormatLevel(formatLevel)));
     }
 
     static StoreId findStoreId(StorageHost host, int shardId) {
@@ -78,6 +86,15 @@ record DamageScenario(Scenario scenario) {
         scenario.runForMillis(1_500);
     }
 
+    /** Like {@link #submitDeposits(int)}, for a player of {@code shardId}. */
+    void submitDeposits(int shardId, int count) {
+        for (int index = 0; index < count; index++) {
+            scenario.completeWrite(scenario.createDeposit(
+                    scenario.players.getShardPlayers(shardId).getFirst()));
+        }
+        scenario.runForMillis(1_500);
+    }
+
     /** Like {@link #repairFromAlteredStore}, and runs until scrubs have disputed the shard. */
     StorageHost copyAlteredStore() {
         StorageHost correctHost = repairFromAlteredStore();
@@ -118,6 +135,16 @@ record DamageScenario(Scenario scenario) {
             }
         }
         requestLoss.endFault();
+    }
+
+    void assertShardIsRefused() {
+        for (StorageHost member : scenario.cluster.getGroupHosts(0)) {
+            assertThat(scenario.awaitFirst(scenario.probeFreshRead(member))).isNotInstanceOf(DataReply.class);
+        }
+        StorageHost primary = scenario.getPrimary(0);
+        assertThat(scenario.awaitFirst(
+                        scenario.probeWrite(primary, 1, primary.getStatus().term())))
+                .isNotInstanceOf(DataReply.class);
     }
 
     List<String> listProblems() {

@@ -10,7 +10,6 @@ import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.disk.StoreId;
-import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
@@ -24,7 +23,6 @@ import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.ScrubBegin;
 import io.shardgate.storage.runtime.ScrubSettings;
 import io.shardgate.storage.state.GroupSnapshot;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -46,8 +44,8 @@ class DisputedShardTest {
     @Test
     void shardIsRefusedUntilTheUntrustedMembersAreRebuilt() {
         StorageHost correctHost = damage.copyAlteredStore();
-        assertShardIsRefused();
-        submitDepositsToOtherShard(1);
+        damage.assertShardIsRefused();
+        damage.submitDeposits(2, 1);
 
         damage.rebuildPeersFrom(correctHost);
 
@@ -68,7 +66,7 @@ class DisputedShardTest {
         damage.waitForProblem("waits: " + correctHost.getNodeId() + " may have the only correct store");
         correctHost.startProcess();
         scenario.runForMillis(30_000);
-        assertShardIsRefused();
+        damage.assertShardIsRefused();
     }
 
     @Test
@@ -85,7 +83,7 @@ class DisputedShardTest {
         scenario.runForMillis(30_000);
 
         assertThat(results).isEmpty();
-        assertShardIsRefused();
+        damage.assertShardIsRefused();
         Fault sourceSelection = scenario.network.dropMessages(hasType(StoreRequest.class)
                 .and(Scenario.hasReceiver(correctHost).negate()));
         for (StorageHost host : scenario.cluster.getGroupHosts(0)) {
@@ -109,7 +107,7 @@ class DisputedShardTest {
         scenario.cluster.getGroupHosts(0).forEach(StorageHost::startProcess);
         scenario.runForMillis(30_000);
 
-        assertShardIsRefused();
+        damage.assertShardIsRefused();
         damage.rebuildMember(scenario.cluster.getGroupHosts(0).stream()
                 .filter(host -> !host.equals(correctHost))
                 .findFirst()
@@ -118,11 +116,10 @@ class DisputedShardTest {
     }
 
     @Test
-    @ExpectedFailure("the refusal of the disputed shard")
     void lossOfOneStoreDirectoryDoesNotEndTheDispute() {
         StorageHost correctHost = damage.copyAlteredStore();
         scenario.runForMillis(30_000);
-        assertShardIsRefused();
+        damage.assertShardIsRefused();
 
         correctHost.killProcess();
         correctHost.getImage().deleteStore(new StoreId(0, 0));
@@ -130,7 +127,7 @@ class DisputedShardTest {
 
         assertThatCode(() -> {
                     scenario.runForMillis(30_000);
-                    assertShardIsRefused();
+                    damage.assertShardIsRefused();
                 })
                 .as("the refusal of the disputed shard")
                 .doesNotThrowAnyException();
@@ -234,13 +231,13 @@ class DisputedShardTest {
         StateFileEditor.updateStateFile(correctHost.getImage(), GroupSnapshot.FILE_NAME, _ -> savedState);
         assertThat(correctHost.getImage().getStoreSequence(findStoreId(correctHost, 0)))
                 .isLessThan(scenario.getTokenSequence());
-        submitDepositsToOtherShard(60);
+        damage.submitDeposits(2, 60);
 
         correctHost.startProcess();
         scenario.runForMillis(60_000);
 
         assertThat(correctHost.getImage().listAlteredStores()).isEmpty();
-        assertShardIsRefused();
+        damage.assertShardIsRefused();
     }
 
     @Test
@@ -248,12 +245,42 @@ class DisputedShardTest {
         StorageHost correctHost = damage.copyAlteredStore();
         damage.damageShard(correctHost, 0);
         scenario.runForMillis(60_000);
-        assertShardIsRefused();
+        damage.assertShardIsRefused();
+
+        damage.rebuildPeersFrom(correctHost);
+        scenario.runForMillis(30_000);
+        damage.assertShardIsRefused();
 
         DiskImage image = correctHost.getImage();
         image.deleteQuarantine(image.listQuarantines().getFirst().name());
 
         scenario.checkRecovery();
+    }
+
+    @Test
+    void archivedQuarantineAloneDoesNotEndTheDispute() {
+        StorageHost correctHost = damage.copyAlteredStore();
+        damage.damageShard(correctHost, 0);
+
+        DiskImage image = correctHost.getImage();
+        image.deleteQuarantine(image.listQuarantines().getFirst().name());
+        scenario.runForMillis(60_000);
+
+        damage.assertShardIsRefused();
+    }
+
+    @Test
+    void oldDiskOfTheCorrectMemberDoesNotEndTheDispute() {
+        DiskImage oldImage = scenario.getPrimary(0).getImage().createCopy();
+        damage.submitDeposits(60);
+        StorageHost correctHost = damage.copyAlteredStore();
+
+        correctHost.replaceImage(oldImage);
+        correctHost.startProcess();
+        scenario.runForMillis(30_000);
+
+        assertThat(correctHost.getImage().listAlteredStores()).isNotEmpty();
+        damage.assertShardIsRefused();
     }
 
     @Test
@@ -315,23 +342,5 @@ class DisputedShardTest {
     private List<Integer> listCopiedShardIds(StorageHost host) {
         Envelope envelope = scenario.runUntilSent(hasType(StoreReport.class).and(Scenario.hasSender(host)));
         return ((StoreReport) envelope.message()).copiedShardIds();
-    }
-
-    private void assertShardIsRefused() {
-        for (StorageHost member : scenario.cluster.getGroupHosts(0)) {
-            assertThat(scenario.awaitFirst(scenario.probeFreshRead(member))).isNotInstanceOf(DataReply.class);
-        }
-        StorageHost primary = scenario.getPrimary(0);
-        assertThat(scenario.awaitFirst(
-                        scenario.probeWrite(primary, 1, primary.getStatus().term())))
-                .isNotInstanceOf(DataReply.class);
-    }
-
-    private void submitDepositsToOtherShard(int count) {
-        for (int index = 0; index < count; index++) {
-            scenario.completeWrite(
-                    scenario.createDeposit(scenario.players.getShardPlayers(2).getFirst()));
-        }
-        scenario.runForMillis(1_500);
     }
 }

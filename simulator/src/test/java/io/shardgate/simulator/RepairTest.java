@@ -1,10 +1,12 @@
 package io.shardgate.simulator;
 
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static io.shardgate.simulator.DamageScenario.findStoreId;
 import static io.shardgate.simulator.DamageScenario.isDamaged;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
@@ -12,6 +14,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
+import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.RepairMessage.StoreReply;
@@ -114,7 +117,7 @@ class RepairTest {
         image.deleteStore(findStoreId(syncFollower, 0));
         Fault repairHold = damage.holdCopies(syncFollower, 0);
         syncFollower.startProcess();
-        scenario.runUntil(() -> syncFollower.getStatus().isLogVerified());
+        waitUntilOnlyTheStoreIsMissing(syncFollower);
         scenario.runForMillis(1_000);
 
         assertRefusedAsDamaged(
@@ -131,7 +134,7 @@ class RepairTest {
 
         asyncFollower.killProcess();
         asyncFollower.startProcess();
-        scenario.runUntil(() -> asyncFollower.getStatus().isLogVerified());
+        waitUntilOnlyTheStoreIsMissing(asyncFollower);
 
         assertRefusedAsDamaged(scenario.probeRead(asyncFollower, 1));
         repairHold.endFault();
@@ -354,7 +357,7 @@ class RepairTest {
         asyncFollower.killProcess();
         asyncFollower.getImage().restoreStore(oldImage, findStoreId(asyncFollower, 0));
         asyncFollower.startProcess();
-        scenario.runUntil(() -> asyncFollower.getStatus().isLogVerified());
+        waitUntilOnlyTheStoreIsMissing(asyncFollower);
 
         assertRefusedAsDamaged(scenario.probeRead(asyncFollower, 1));
         assertThat(isDamaged(asyncFollower, 1)).isFalse();
@@ -371,6 +374,34 @@ class RepairTest {
 
         assertThat(scenario.awaitFirst(scenario.sendProbe(primary, request)))
                 .isEqualTo(new StoreReply(1, isRefused, null));
+    }
+
+    /** A member without the store of shard 0 is unverified, and must serve its other shard like a verified one. */
+    private void waitUntilOnlyTheStoreIsMissing(StorageHost host) {
+        scenario.runUntil(() -> host.getStatus().isLogVerified());
+        byte[][] command = {
+            "HGETALL".getBytes(UTF_8), getPlayerOfOtherShard().getProfileKey().getBytes(UTF_8)
+        };
+        DataRequest freshRead = new DataRequest(
+                1,
+                host.getStatus().clusterId(),
+                1,
+                1,
+                1,
+                NO_SEQUENCE,
+                false,
+                null,
+                command,
+                NO_SEQUENCE,
+                0,
+                false,
+                0,
+                0);
+
+        assertThat(scenario.awaitFirst(scenario.sendProbe(host, freshRead))).isInstanceOf(DataReply.class);
+        assertThat(isDamaged(host, 0)).isTrue();
+        assertThat(host.getStatus().isBlank()).isFalse();
+        assertThat(host.isVerified()).isFalse();
     }
 
     private Player getPlayerOfOtherShard() {

@@ -169,6 +169,10 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                 requests.handleRequest(sender, request);
             }
             case ReplicationMessage replication -> {
+                if (replication instanceof ReplicationMessage.FollowRequest
+                        || replication instanceof ReplicationMessage.PrimaryAnnouncement) {
+                    repairs.getPeerReports().announceDisputes();
+                }
                 roles.handleMessage(sender, replication);
                 continueSwitchover();
             }

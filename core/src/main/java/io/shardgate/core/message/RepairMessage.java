@@ -41,8 +41,20 @@ public sealed interface RepairMessage extends Message {
             @Tag(40) long storeBytes,
             @Tag(41) List<Integer> copiedShardIds,
             @Tag(42) List<CopyOrigin> copyOrigins,
-            @Tag(43) long diskId)
+            @Tag(43) long diskId,
+            @Tag(44) List<ShardDispute> disputes)
             implements RepairMessage {}
+
+    /**
+     * A dispute that was open after the ScrubEnd at {@code verdictIndex}. A member that has run an earlier release lacks it in its group state.
+     *
+     * @param diskIds the members' disks when the dispute began
+     */
+    record ShardDispute(
+            @Tag(1) int shardId,
+            @Tag(2) long storeMoveId,
+            @Tag(3) long verdictIndex,
+            @Tag(4) List<Long> diskIds) {}
 
     record CopyOrigin(@Tag(1) long moveId, @Tag(2) String checkpointId) {}
 

@@ -20,6 +20,9 @@ public record Checkers(ReplicationChecker replication, ShardChecker shards, Move
         PoolChecker pools = new PoolChecker();
         network.addObserver(pools);
         cluster.addDiskObserver(pools);
+        DisputeChecker disputes = new DisputeChecker();
+        network.addObserver(disputes);
+        cluster.addDiskObserver(disputes);
         return checkers;
     }
 }

@@ -1,28 +1,88 @@
 package io.shardgate.simulator.check;
 
-import io.shardgate.core.message.DataMessage;
+import io.shardgate.core.message.DataMessage.DataRefusal;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.RepairMessage.StoreReport;
+import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Envelope;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.NetworkObserver;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
-/** Checks that only a group in which a volume has been limited refuses a write for lack of space. */
+/**
+ * Checks that a member reports a lack of space only while its volume is limited, and refuses a write only then or while a peer's last
+ * report shows such a lack.
+ */
 final class SpaceChecker implements NetworkObserver {
+    /** A member measures its volume at each tick. Between two ticks it reports only after an event such as damage, to both peers. */
+    private static final int MAX_OUTDATED_REPORTS = 8;
 
-    private final Set<Integer> limitedGroupIds = new HashSet<>();
+    private static final class MemberSpace {
+        final Set<String> lowSpacePeerIds = new HashSet<>();
+
+        /** The number of volume limits after whose removal the member has reported enough space. */
+        int endedLimitCount;
+
+        int observedLimitCount;
+        int outdatedReportCount;
+    }
+
+    private final Map<Host, MemberSpace> spacesByHost = new HashMap<>();
+
+    @Override
+    public void handleDelivery(Envelope envelope) {
+        if (envelope.message() instanceof StoreReport report) {
+            Set<String> peerIds = getSpace(envelope.receiver()).lowSpacePeerIds;
+            if (report.spaceLevel() == SpaceLevel.NORMAL) {
+                peerIds.remove(report.nodeId());
+            } else {
+                peerIds.add(report.nodeId());
+            }
+        }
+    }
 
     @Override
     public void handleSend(Envelope envelope) {
-        if (!(envelope.sender() instanceof StorageHost host) || limitedGroupIds.contains(host.getGroupId())) {
+        if (!(envelope.sender() instanceof StorageHost host)) {
             return;
         }
-        if (host.hasHadVolumeLimit()) {
-            limitedGroupIds.add(host.getGroupId());
-        } else if (envelope.message() instanceof DataMessage.DataRefusal refusal
-                && refusal.reason() == DataMessage.RefusalReason.NO_SPACE) {
-            throw new InvariantViolation("NoSpaceOnlyOnFullVolumes", host + " sent " + refusal);
+        boolean isJustified = switch (envelope.message()) {
+            case StoreReport report -> recordReport(host, report);
+            case DataRefusal refusal
+            when refusal.reason() == RefusalReason.NO_SPACE ->
+                mayLackSpace(host) || !getSpace(host).lowSpacePeerIds.isEmpty();
+            default -> true;
+        };
+        if (!isJustified) {
+            throw new InvariantViolation("NoSpaceOnlyOnFullVolumes", host + " sent " + envelope.message());
         }
+    }
+
+    /** Returns whether the volume of {@code host} justifies {@code report}. */
+    private boolean recordReport(StorageHost host, StoreReport report) {
+        MemberSpace space = getSpace(host);
+        if (host.hasVolumeLimit()) {
+            return true;
+        } else if (report.spaceLevel() == SpaceLevel.NORMAL) {
+            space.endedLimitCount = host.getVolumeLimitCount();
+            return true;
+        } else if (space.observedLimitCount != host.getVolumeLimitCount()) {
+            space.observedLimitCount = host.getVolumeLimitCount();
+            space.outdatedReportCount = 0;
+        }
+        return mayLackSpace(host) && ++space.outdatedReportCount <= MAX_OUTDATED_REPORTS;
+    }
+
+    private boolean mayLackSpace(StorageHost host) {
+        return host.getVolumeLimitCount() > getSpace(host).endedLimitCount;
+    }
+
+    private MemberSpace getSpace(Host host) {
+        return spacesByHost.computeIfAbsent(host, _ -> new MemberSpace());
     }
 }

@@ -34,7 +34,7 @@ public abstract class DiskHost extends Host {
     private @Nullable SimulatedDisk disk;
     private int imageVersion;
     private long volumeBytes;
-    private boolean hasHadVolumeLimit;
+    private int volumeLimitCount;
     private long foreignBytes;
     private long reserveBytes;
     private long descriptorLimit = 1 << 20;
@@ -96,11 +96,16 @@ public abstract class DiskHost extends Host {
     /** Limits the size of the volume; 0 removes the limit. Once it is full, every write that needs space throws. */
     public final void setVolumeBytes(long byteCount) {
         volumeBytes = byteCount;
-        hasHadVolumeLimit |= byteCount > 0;
+        volumeLimitCount += byteCount > 0 ? 1 : 0;
     }
 
-    public final boolean hasHadVolumeLimit() {
-        return hasHadVolumeLimit;
+    public final boolean hasVolumeLimit() {
+        return volumeBytes > 0;
+    }
+
+    /** Returns how often a limit has been set. */
+    public final int getVolumeLimitCount() {
+        return volumeLimitCount;
     }
 
     /** Sets the space that the files of other programs take on a limited volume. */
@@ -171,6 +176,7 @@ public abstract class DiskHost extends Host {
 
     /** Changes the content of a store, and leaves its checksums valid. Each {@code variant} gives another content. */
     public final void alterStore(StoreId storeId, int variant) {
+        diskObservers.forEach(observer -> observer.handleAlteration(storeId));
         requireNonNull(image.stores.get(storeId)).putExtraRow((byte) variant);
         SimulatedShardStore store = disk == null ? null : disk.openStores.get(storeId);
         if (store != null) {

@@ -121,6 +121,11 @@ public final class DiskImage {
                 .toList();
     }
 
+    /** Includes the stores that were deleted since their installation. */
+    public List<StoreId> listCopiedStores() {
+        return List.copyOf(copiedStoreIds);
+    }
+
     public boolean isCopy(StoreId storeId) {
         return copiedStoreIds.contains(storeId);
     }

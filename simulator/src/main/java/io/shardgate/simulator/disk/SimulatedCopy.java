@@ -76,6 +76,10 @@ final class SimulatedCopy implements CheckpointCopy {
         state = State.FAILED;
     }
 
+    String getCheckpointId() {
+        return checkpoint.checkpointId();
+    }
+
     Rows getCopiedRows() {
         disk.checkUsage(state == State.COMPLETED, "installCopy got a copy in state=" + state);
         return new Rows(requireNonNull(copiedRows));

@@ -176,7 +176,10 @@ public final class SimulatedDisk implements Disk {
             image.damagedStoreIds.remove(storeId);
             checkUsage(copies.remove(copy), "installCopy got a copy that is cancelled or already installed");
             image.copiedStoreIds.add(storeId);
-            image.stores.put(storeId, ((SimulatedCopy) copy).getCopiedRows());
+            SimulatedCopy installed = (SimulatedCopy) copy;
+            image.stores.put(storeId, installed.getCopiedRows());
+            host.diskObservers.forEach(
+                    observer -> observer.handleInstallation(host, storeId, installed.getCheckpointId()));
         });
         return openStore(storeId);
     }

@@ -34,6 +34,7 @@ final class DiskLosses implements NetworkObserver {
     private final SeededRandom random;
     private final ActiveFaults activeFaults;
     private final BlockedGroups blockedGroups;
+    private final DisputedShards disputedShards;
     /** A new member is blank, and therefore counts as one that lost its disk. */
     private final Set<String> recoveringNodeIds = new HashSet<>();
 
@@ -57,7 +58,12 @@ final class DiskLosses implements NetworkObserver {
     /** The hosts that stay down until their spare has joined. */
     private final Map<String, StorageHost> lostHostsBySpareId = new HashMap<>();
 
-    DiskLosses(SimulatedCluster cluster, ActiveFaults activeFaults, BlockedGroups blockedGroups) {
+    DiskLosses(
+            SimulatedCluster cluster,
+            ActiveFaults activeFaults,
+            BlockedGroups blockedGroups,
+            DisputedShards disputedShards) {
+        this.disputedShards = disputedShards;
         this.blockedGroups = blockedGroups;
         this.cluster = cluster;
         this.random = cluster.getContext().random();
@@ -218,8 +224,7 @@ final class DiskLosses implements NetworkObserver {
     private void scheduleLostHostCheck(StorageHost lostHost, StorageHost spare) {
         cluster.getContext().scheduler().scheduleAction(20 * SECOND, () -> {
             // No spare replaces a member during a dispute.
-            if (blockedGroups.isBlockedWithout(lostHost)
-                    || new DisputedShards(cluster).hasDispute(lostHost.getGroupId())) {
+            if (blockedGroups.isBlockedWithout(lostHost) || disputedShards.hasOpenDispute(lostHost.getGroupId())) {
                 restartLostHost(spare.getNodeId());
             }
         });

@@ -5,26 +5,42 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.RepairMessage.ShardDispute;
+import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.storage.state.GroupSnapshot;
+import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.runtime.NetworkObserver;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
- * Acts as the operator of a shard whose stores cannot decide which of them is correct. It changes no store of a shard that has a
- * majority of independent stores, so such a shard fails the run unless its members repair it.
+ * Follows the runbook for a disputed shard: it rebuilds the members with an altered store, and then further ones until two of the dispute's disks
+ * are replaced. DisputeChecker has failed the run before if the faults do not justify the dispute.
  */
-record DisputedShards(SimulatedCluster cluster) {
+final class DisputedShards implements NetworkObserver {
     private static final long CHECK_INTERVAL_NANOS = 5 * SECOND;
+
+    private final SimulatedCluster cluster;
+    private final Map<Host, List<ShardDispute>> disputesByHost = new HashMap<>();
+
+    DisputedShards(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Override
+    public void handleSend(Envelope envelope) {
+        if (envelope.message() instanceof StoreReport report) {
+            disputesByHost.put(envelope.sender(), report.disputes());
+        }
+    }
 
     void scheduleResolutions() {
         cluster.getContext().scheduler().scheduleAction(CHECK_INTERVAL_NANOS, () -> {
@@ -50,26 +66,20 @@ record DisputedShards(SimulatedCluster cluster) {
                     .allMatch(host -> getHealth(host).mismatchedShardIds().contains(storeId.shardId()))) {
                 members.forEach(host -> archiveQuarantines(host.getImage()));
                 if (members.stream().allMatch(DisputedShards::isIntact)
-                        && (rebuildAlteredMember(members, storeId) || rebuildSecondMember(members, storeId))) {
+                        && (rebuildAlteredMember(members, storeId) || rebuildRemainingMember(members, storeId))) {
                     return;
                 }
             }
         }
     }
 
-    /** Returns whether a rebuild has begun, which requires exactly two equal stores of which one is a copy. */
+    /** Returns whether a rebuild has begun, which requires different stores. */
     private boolean rebuildAlteredMember(List<StorageHost> members, StoreId storeId) {
-        Map<Boolean, List<StorageHost>> membersByAlteration =
-                members.stream().collect(Collectors.partitioningBy(host -> hasAlteredStore(host, storeId)));
-        if (membersByAlteration.values().stream()
-                .noneMatch(hosts -> hosts.size() == 2
-                        && hosts.stream().anyMatch(host -> host.getImage().isCopy(storeId)))) {
+        List<StorageHost> alteredMembers =
+                members.stream().filter(host -> hasAlteredStore(host, storeId)).toList();
+        if (alteredMembers.isEmpty() || alteredMembers.equals(members)) {
             return false;
         }
-        StorageHost member = members.stream()
-                .filter(host -> hasAlteredStore(host, storeId))
-                .findFirst()
-                .orElseThrow();
         // This stands for the switchover with which an operator selects the source of the copy.
         Fault sourceSelection = cluster.getNetwork()
                 .dropMessages(envelope -> envelope.message() instanceof StoreRequest request
@@ -77,29 +87,24 @@ record DisputedShards(SimulatedCluster cluster) {
                         && envelope.receiver() instanceof StorageHost source
                         && hasAlteredStore(source, storeId));
         cluster.getContext().scheduler().scheduleAction(CHECK_INTERVAL_NANOS, sourceSelection::endFault);
-        rebuildMember(member);
+        rebuildMember(alteredMembers.getFirst());
         return true;
     }
 
-    /** Returns whether a rebuild has begun, which requires three equal stores of which exactly one was rebuilt during the dispute. */
-    private boolean rebuildSecondMember(List<StorageHost> members, StoreId storeId) {
-        List<Long> diskIds =
-                members.stream().map(host -> host.getStatus().diskId()).toList();
-        boolean areEqual = members.stream()
-                        .map(host -> hasAlteredStore(host, storeId))
-                        .distinct()
-                        .count()
-                == 1;
-        Optional<StorageHost> member = streamSavedShards(members.getFirst())
-                .filter(shard -> areEqual && shard.getStoreId().equals(storeId))
-                .flatMap(shard -> Stream.ofNullable(shard.scrubResult()))
-                .filter(result -> result.needsSecondRebuild(diskIds))
-                .flatMap(result -> members.stream()
-                        .filter(host -> result.disputedDiskIds()
-                                .contains(host.getStatus().diskId())))
-                .findFirst();
-        member.ifPresent(this::rebuildMember);
-        return member.isPresent();
+    /** Returns whether a rebuild has begun, which requires two members on the disks with which the dispute began. */
+    private boolean rebuildRemainingMember(List<StorageHost> members, StoreId storeId) {
+        List<Long> diskIds = disputesByHost.getOrDefault(members.getFirst(), List.of()).stream()
+                .filter(dispute -> dispute.shardId() == storeId.shardId())
+                .flatMap(dispute -> dispute.diskIds().stream())
+                .toList();
+        List<StorageHost> remainingMembers = members.stream()
+                .filter(host -> diskIds.contains(host.getStatus().diskId()))
+                .toList();
+        if (remainingMembers.size() < 2) {
+            return false;
+        }
+        rebuildMember(remainingMembers.getFirst());
+        return true;
     }
 
     private void rebuildMember(StorageHost member) {
@@ -108,17 +113,10 @@ record DisputedShards(SimulatedCluster cluster) {
         member.startProcess();
     }
 
-    /** Returns whether the saved state of any host of {@code groupId} has a disputed shard. */
-    boolean hasDispute(int groupId) {
-        return cluster.getGroupHosts(groupId).stream()
-                .flatMap(DisputedShards::streamSavedShards)
-                .anyMatch(shard ->
-                        shard.scrubResult() != null && shard.scrubResult().isMismatched());
-    }
-
-    private static Stream<GroupSnapshot.Shard> streamSavedShards(StorageHost host) {
-        return Stream.ofNullable(host.getImage().readStateFile(GroupSnapshot.FILE_NAME))
-                .flatMap(content -> GroupSnapshot.decodeSnapshot(content, Integer.MAX_VALUE).shards().stream());
+    /** Returns whether the primary of {@code groupId} reports a disputed shard now. */
+    boolean hasOpenDispute(int groupId) {
+        StorageHost primary = cluster.findPrimary(groupId);
+        return primary != null && !getHealth(primary).mismatchedShardIds().isEmpty();
     }
 
     private static void archiveQuarantines(DiskImage image) {

@@ -31,6 +31,7 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
     private final ActiveFaults activeFaults;
     private final DiskLosses diskLosses;
     private final BlockedGroups blockedGroups;
+    private final DisputedShards disputedShards;
     private final Faults faults;
     private final FaultProfile profile;
     private final List<Class<?>> armedMessageTypes = new ArrayList<>();
@@ -53,7 +54,8 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
         this.faultListener = faultListener;
         activeFaults = new ActiveFaults(context, random.nextLogUniform(400 * MILLISECOND, 6 * SECOND));
         blockedGroups = new BlockedGroups(cluster);
-        diskLosses = new DiskLosses(cluster, activeFaults, blockedGroups);
+        disputedShards = new DisputedShards(cluster);
+        diskLosses = new DiskLosses(cluster, activeFaults, blockedGroups, disputedShards);
         faults = new Faults(cluster, activeFaults, diskLosses);
         meanIntervalNanos = random.nextLogUniform(60 * MILLISECOND, 600 * MILLISECOND);
         followUpProbability = random.nextDouble(0.6);
@@ -61,6 +63,7 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
         cluster.getHosts().forEach(activeFaults::superviseHost);
         cluster.getNetwork().addObserver(diskLosses);
         cluster.getNetwork().addObserver(blockedGroups);
+        cluster.getNetwork().addObserver(disputedShards);
     }
 
     public static FaultInjector createWithoutDataLoss(SimulatedCluster cluster) {
@@ -86,7 +89,7 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
     /** Call it after {@link #stopInjection}. */
     public void recoverBlockedGroups() {
         blockedGroups.scheduleRecoveries();
-        new DisputedShards(cluster).scheduleResolutions();
+        disputedShards.scheduleResolutions();
     }
 
     @Override

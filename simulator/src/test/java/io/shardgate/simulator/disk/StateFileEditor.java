@@ -9,4 +9,8 @@ public final class StateFileEditor {
     public static void updateStateFile(DiskImage image, String name, UnaryOperator<byte[]> update) {
         image.stateFiles.computeIfPresent(name, (_, content) -> update.apply(content));
     }
+
+    public static void deleteStateFile(DiskImage image, String name) {
+        image.stateFiles.remove(name);
+    }
 }

@@ -115,6 +115,7 @@ public sealed interface ControlEntry {
      *
      * @param hasCopiedMajority exactly two digests are equal, and one of those stores may be a copy of the other
      * @param diskIds the disks of the members that took part, except those of an earlier release
+     * @param disputedDiskIds the disks with which the open dispute began; empty if the shard was not disputed before this entry
      */
     @Tag(21)
     record ScrubEnd(
@@ -123,7 +124,8 @@ public sealed interface ControlEntry {
             @Tag(3) long timeMillis,
             @Tag(4) List<Long> digests,
             @Tag(5) boolean hasCopiedMajority,
-            @Tag(6) List<Long> diskIds)
+            @Tag(6) List<Long> diskIds,
+            @Tag(7) List<Long> disputedDiskIds)
             implements ScrubEntry {}
 
     /** A step of one shard's move. */

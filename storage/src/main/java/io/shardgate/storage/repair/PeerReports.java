@@ -3,6 +3,7 @@ package io.shardgate.storage.repair;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.RepairMessage.ShardDispute;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreSize;
 import io.shardgate.core.runtime.Peer;
@@ -186,6 +187,13 @@ public final class PeerReports {
         }
     }
 
+    /** Precedes a replication session, so that a peer that has run an earlier release learns the disputes before it is verified. */
+    public void announceDisputes() {
+        if (data.state().listShards().stream().anyMatch(ShardState::isDisputed)) {
+            sendReports();
+        }
+    }
+
     void sendReports() {
         if (!data.member().hasJoined()) {
             return;
@@ -220,7 +228,11 @@ public final class PeerReports {
                 copies.stream()
                         .flatMap(storeId -> Stream.ofNullable(lineage.findOrigin(storeId)))
                         .toList(),
-                data.member().getDiskId());
+                data.member().getDiskId(),
+                data.state().listShards().stream()
+                        .filter(ShardState::isDisputed)
+                        .map(ShardState::describeDispute)
+                        .toList());
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());
             if (peer.isWritable()) {
@@ -248,9 +260,20 @@ public final class PeerReports {
         List<StoreReport> reports = listReports(Long.MAX_VALUE).stream()
                 .filter(report -> !report.isBlank())
                 .toList();
+        mergeDisputes(data.replicas().getLineage().listDisputes());
+        reports.forEach(report -> mergeDisputes(report.disputes()));
         List<StoreReport> recentReports = listRecentReports();
         for (ShardState shard : data.state().listShards()) {
             shard.setPeerDamage(classifyDamage(shard.getShardId(), reports, recentReports));
+        }
+    }
+
+    private void mergeDisputes(List<ShardDispute> disputes) {
+        for (ShardDispute dispute : disputes) {
+            ShardState shard = data.state().findShardOf(new StoreId(dispute.shardId(), dispute.storeMoveId()));
+            if (shard != null) {
+                shard.mergeDispute(dispute);
+            }
         }
     }
 

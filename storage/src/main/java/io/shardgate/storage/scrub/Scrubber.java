@@ -77,7 +77,7 @@ public final class Scrubber {
                     shard.getShardId(),
                     end.digests().stream().map(Long::toHexString).toList());
             scrubCounter.accept(1);
-            running.scrub().applyResult(end, shard.isDisputed());
+            running.scrub().applyResult(end, shard);
         }
         stopScrub();
         if (shard.isDisputed()) {
@@ -154,7 +154,9 @@ public final class Scrubber {
                 && reports.stream().allMatch(report -> report.copyOrigins().contains(origin));
         boolean hasCopiedMajority = !hasCommonOrigin
                 && copiedDigests.stream().anyMatch(digest -> Collections.frequency(digests, digest) == 2);
-        return digests.contains(0L)
+        ShardState scrubbedShard = data.state().findShard(current.shardId());
+        List<Long> diskIds = listDiskIds(reports);
+        return digests.contains(0L) || scrubbedShard == null
                 ? Optional.empty()
                 : Optional.of(new ScrubEnd(
                         current.shardId(),
@@ -162,7 +164,8 @@ public final class Scrubber {
                         context.environment().getWallClockMillis(),
                         digests,
                         hasCopiedMajority,
-                        listDiskIds(reports)));
+                        diskIds,
+                        scrubbedShard.getScrubResult().selectDisputedDiskIds(diskIds)));
     }
 
     private List<Long> listDiskIds(List<StoreReport> reports) {

@@ -12,6 +12,7 @@ import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreHandle;
+import io.shardgate.storage.state.ShardState;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -74,13 +75,13 @@ final class ShardScrub {
         return replicas.getLineage().isCopy(replica.getStoreId());
     }
 
-    /** {@code isMismatched} means that the digests of {@code end} differ, and that none is outvoted. */
-    void applyResult(ScrubEnd end, boolean isMismatched) {
+    /** Runs after {@code end} has taken effect on {@code shard}. */
+    void applyResult(ScrubEnd end, ShardState shard) {
         if (isAbandoned()) {
             return;
         }
-        if (isMismatched) {
-            replicas.getLineage().recordDispute(replica.getStoreId());
+        if (shard.isDisputed()) {
+            replicas.getLineage().recordDispute(replica.getStoreId(), shard.describeDispute());
         } else if (end.digests().stream().allMatch(other -> other == digest)) {
             replicas.getLineage().forgetStore(replica.getStoreId());
         } else {

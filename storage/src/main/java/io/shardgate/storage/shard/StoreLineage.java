@@ -6,6 +6,7 @@ import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.CopyOrigin;
+import io.shardgate.core.message.RepairMessage.ShardDispute;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.storage.runtime.NodeContext;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,8 @@ public final class StoreLineage {
             @Tag(3) boolean isCopy,
             @Tag(4) boolean isDisputed,
             @Tag(5) String checkpointId,
-            @Tag(6) long minSequence) {}
+            @Tag(6) long minSequence,
+            @Tag(7) @Nullable ShardDispute dispute) {}
 
     private record SavedLineage(@Tag(1) List<UnconfirmedStore> stores) {}
 
@@ -78,6 +81,13 @@ public final class StoreLineage {
                 .toList();
     }
 
+    /** An earlier release removes the disputes from the group state, but leaves this file unchanged. */
+    public List<ShardDispute> listDisputes() {
+        return storesById.values().stream()
+                .flatMap(store -> Stream.ofNullable(store.dispute()))
+                .toList();
+    }
+
     public boolean isCopy(StoreId storeId) {
         UnconfirmedStore store = storesById.get(storeId);
         return store != null && store.isCopy();
@@ -92,16 +102,16 @@ public final class StoreLineage {
 
     /** Notes the checkpoint from which a move has installed {@code storeId}. */
     public void recordOrigin(StoreId storeId, String checkpointId) {
-        updateStore(storeId, true, false, checkpointId, 0);
+        updateStore(storeId, true, null, checkpointId, 0);
     }
 
-    public void recordDispute(StoreId storeId) {
-        updateStore(storeId, isCopy(storeId), true, "", 0);
+    public void recordDispute(StoreId storeId, ShardDispute dispute) {
+        updateStore(storeId, isCopy(storeId), dispute, "", 0);
     }
 
     /** Runs when a scrub has found three equal digests, or the store is gone. */
     public void forgetStore(StoreId storeId) {
-        updateStore(storeId, false, false, "", 0);
+        updateStore(storeId, false, null, "", 0);
     }
 
     boolean isDisputed(StoreId storeId) {
@@ -114,7 +124,7 @@ public final class StoreLineage {
      * replaces, or 0.
      */
     void recordCopy(StoreId storeId, long minSequence) {
-        updateStore(storeId, true, false, "", storesById.containsKey(storeId) ? 0 : minSequence);
+        updateStore(storeId, true, null, "", storesById.containsKey(storeId) ? 0 : minSequence);
     }
 
     /** Runs at the start. A store whose {@code sequence} is below that of its recorded copy was not replaced before the crash. */
@@ -126,10 +136,16 @@ public final class StoreLineage {
     }
 
     private void updateStore(
-            StoreId storeId, boolean isCopy, boolean isDisputed, String checkpointId, long minSequence) {
-        UnconfirmedStore store = isCopy || isDisputed
+            StoreId storeId, boolean isCopy, @Nullable ShardDispute dispute, String checkpointId, long minSequence) {
+        UnconfirmedStore store = isCopy || dispute != null
                 ? new UnconfirmedStore(
-                        storeId.shardId(), storeId.moveId(), isCopy, isDisputed, checkpointId, minSequence)
+                        storeId.shardId(),
+                        storeId.moveId(),
+                        isCopy,
+                        dispute != null,
+                        checkpointId,
+                        minSequence,
+                        dispute)
                 : null;
         if (!Objects.equals(store, store == null ? storesById.remove(storeId) : storesById.put(storeId, store))) {
             saveStores();

@@ -84,7 +84,8 @@ class RebuildTrackerTest {
                     0,
                     List.of(),
                     List.of(),
-                    0);
+                    0,
+                    List.of());
             tracker.updateRates(elapsedSeconds * SECOND, report, elapsedSeconds - lagSeconds);
         }
     }
