@@ -15,7 +15,7 @@ consists of two CRCs (`doesNotTakeASimilarWriteForARetry`).
 
 **What remains.** While input is always unparsed, a slot stays refused if its client repeats no failed write, or has over 16 failed plain writes on it.
 The first input equals one long pipeline, whose later commands must not run. A refused write is also a failed one, so it refuses those received before its
-own error. With 20,000 writes outstanding, a model tester's load therefore kept 1 to 2% of errors. It kept 50 to 66% while a slot had only one error offset,
-instead of one for each write (`runsARetryThatWasReceivedBeforeTheErrorOfALaterWrite`).
+own error. Judging a retry only by its own error left 1 to 2% of errors with 20,000 writes outstanding, but it
+[let an unlock overtake a save](retry-overtakes-refused-save.md), and was removed. No rule can tell the two inputs apart, so the client must pause its input once.
 
 **Tests.** `RefusalTest.runsARetryOnAConnectionThatAlwaysHasUnparsedInput`, `runsPlainRetriesOnlyInTheirOrderWhileInputIsUnparsed`.

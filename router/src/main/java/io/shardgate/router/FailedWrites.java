@@ -25,6 +25,12 @@ public final class FailedWrites {
         private final List<Long> errorOffsets = new ArrayList<>(1);
 
         private boolean isTruncated;
+        /** Whether the first write was refused by the hold, so that it may have begun a new pipeline. */
+        private boolean isRestarted;
+        /** The end of the last failed write in the input. */
+        private long lastInputOffset;
+        /** The same for the last one that repeats none of {@link #writeHashes}. */
+        private long lastNewInputOffset;
 
         /** The end of the input that was received before the last error was written. */
         public long errorOffset;
@@ -36,10 +42,12 @@ public final class FailedWrites {
         public int priorRefusalCount;
 
         /** A write that {@code wasStarted} precedes those that are still refused. */
-        public void addWrite(WriteHash writeHash, boolean wasStarted) {
+        public void addWrite(WriteHash writeHash, long inputOffset, boolean wasStarted) {
+            lastInputOffset = Math.max(lastInputOffset, inputOffset);
             if (writeHashes.contains(writeHash)) {
                 return;
             }
+            lastNewInputOffset = lastInputOffset;
             if (writeHashes.size() == MAX_WRITES_PER_SLOT) {
                 isTruncated = true;
                 writeHashes.removeLast();
@@ -58,14 +66,32 @@ public final class FailedWrites {
             }
         }
 
-        public boolean containsKeyOf(WriteHash writeHash) {
-            return writeHashes.stream().anyMatch(failed -> failed.keyHash() == writeHash.keyHash());
+        /**
+         * Returns whether a write that follows a gap in the input ends the hold. If not, its own pipeline may continue with any
+         * key, and with retries of the earlier writes, so only its exact repetition does.
+         */
+        public boolean admitAfterGap(WriteHash writeHash) {
+            if (isRestarted) {
+                return writeHashes.indexOf(writeHash) == 0;
+            } else if (writeHashes.stream().anyMatch(failed -> failed.keyHash() == writeHash.keyHash())) {
+                return true;
+            }
+            isRestarted = true;
+            isTruncated = false;
+            writeHashes.clear();
+            errorOffsets.clear();
+            return false;
         }
 
-        /** Removes the write and returns true, if its repetition at {@code inputOffset} was received after its error. */
+        /**
+         * Removes the write and returns true, if its repetition at {@code inputOffset} was received after every error. The pipeline of a
+         * retry begins after that write's error, so no write that was refused since may precede it.
+         */
         public boolean removeRetriedWrite(WriteHash writeHash, long inputOffset, boolean mustBeOldest) {
             int index = writeHashes.indexOf(writeHash);
-            if (index < 0 || (mustBeOldest && index > 0) || inputOffset <= errorOffsets.get(index)) {
+            if (index < 0 || (mustBeOldest && index > 0) || inputOffset <= errorOffset) {
+                return false;
+            } else if ((index == 0 ? lastNewInputOffset : lastInputOffset) > errorOffsets.get(index)) {
                 return false;
             }
             writeHashes.remove(index);

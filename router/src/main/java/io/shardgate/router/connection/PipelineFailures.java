@@ -141,7 +141,7 @@ final class PipelineFailures {
         }
         WriteHash writeHash = write.computeWriteHash();
         write.failedWriteHash = writeHash;
-        writes.addWrite(writeHash, write.isFailureCause);
+        writes.addWrite(writeHash, write.inputOffset, write.isFailureCause);
         writes.setErrorOffset(writeHash, Long.MAX_VALUE);
     }
 
@@ -179,17 +179,14 @@ final class PipelineFailures {
         return isCurrent ? writes : null;
     }
 
-    /** Returns whether {@code command} reacts to the error of one of {@code writes}. After a gap in the input, an equal key suffices. */
+    /** Returns whether {@code command} reacts to the error of one of {@code writes}. */
     private boolean admitRetry(PendingCommand command, SlotWrites writes) {
         int slot = command.slots[0];
         WriteHash writeHash = command.computeWriteHash();
-        if (!writes.containsKeyOf(writeHash)) {
-            return false;
-        }
         if (isSlotRefused(slot)) {
             // A long pipeline may contain a plain write twice, so it counts as a retry only in the order of the
             // failures.
-            boolean endsRefusal = !command.isPlainWrite() && command.inputOffset > writes.errorOffset;
+            boolean endsRefusal = !command.isPlainWrite();
             if (!writes.removeRetriedWrite(writeHash, command.inputOffset, !endsRefusal)) {
                 return false;
             } else if (!endsRefusal && !writes.isEmpty()) {
@@ -199,6 +196,8 @@ final class PipelineFailures {
                 areUnsafeWritesRefused = false;
             }
             getRefusedSlots().clear(slot);
+        } else if (!writes.admitAfterGap(writeHash)) {
+            return false;
         }
         failedWrites.removeWrites(connectionId, slot);
         return true;

@@ -15,6 +15,7 @@ import io.shardgate.router.RouterFixture;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** After an error in a pipeline, a client's repetition must neither reorder writes nor apply one twice. */
 class PipelineFailureTest {
+    private enum Arrival {
+        TOGETHER,
+        WITH_GAPS,
+        WITHOUT_GAPS
+    }
+
     private final RouterFixture fixture = new RouterFixture();
     private final RecordingClient client = new RecordingClient(fixture.router);
 
@@ -197,6 +204,56 @@ class PipelineFailureTest {
         fixture.environment.advanceMillis(100);
         client.sendCommands("SET {b}:save 2");
         assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET {b}:save 2");
+    }
+
+    /** The retry begins with a further save, which the router takes for the delayed rest of the failed pipeline. */
+    @ParameterizedTest
+    @CsvSource({
+        "false, TOGETHER",
+        "true, TOGETHER",
+        "false, WITH_GAPS",
+        "true, WITH_GAPS",
+        "false, WITHOUT_GAPS",
+        "true, WITHOUT_GAPS"
+    })
+    void doesNotRunARetryBehindARefusedSaveOfItsOwnPipeline(boolean usesRequestIds, Arrival arrival) {
+        String[] commands = Stream.of(
+                        "HSET {b}:items sword 1", "HSET {b}:items shield 1", "SET {b}:save 1", "DEL {b}:lock")
+                .map(command -> usesRequestIds ? "SESSION NEW REQID id" + command.hashCode() + " " + command : command)
+                .toArray(String[]::new);
+        client.sendCommands(commands[2], commands[3]);
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+
+        client.hasIncompleteRequest = arrival == Arrival.WITHOUT_GAPS;
+        if (arrival == Arrival.TOGETHER) {
+            client.sendCommands(commands);
+        } else {
+            Stream.of(commands).forEach(client::sendCommands);
+        }
+        assertThat(fixture.takeRequests()).isEmpty();
+
+        client.hasIncompleteRequest = false;
+        client.sendCommands(commands);
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("HSET {b}:items sword 1");
+    }
+
+    /** The router remembers only 16 failed writes of a slot, so it refuses the retries of the further saves. */
+    @Test
+    void doesNotUnlockBehindTheRefusedRetriesOfALongPipeline() {
+        String[] saves = IntStream.range(0, 20)
+                .mapToObj(index -> "SET {b}:" + index + " 1")
+                .toArray(String[]::new);
+        client.queueCommands(saves);
+        client.sendCommands("DEL {b}:lock");
+        client.hasIncompleteRequest = true;
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+
+        for (String save : saves) {
+            client.sendCommands(save);
+            fixture.takeRequests().forEach(request -> fixture.sendReply(request, "+OK\r\n", 1));
+        }
+
+        assertThat(client.sendCommands("DEL {b}:lock")).startsWith("-TRYAGAIN");
     }
 
     /** RESP does not mark the end of a pipeline, so this input equals an unlock that the client sends after the error. */

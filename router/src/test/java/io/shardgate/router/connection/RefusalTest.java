@@ -128,12 +128,12 @@ class RefusalTest {
     }
 
     @Test
-    void runsARetryThatWasReceivedBeforeTheErrorOfALaterWrite() {
+    void refusesARetryThatWasReceivedBeforeTheErrorOfALaterWrite() {
         client.sendCommands("SET b 1");
         client.queueCommands("SET b 2");
         fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
         client.sendCommands("SET b 1");
-        assertThat(RouterFixture.formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET b 1");
+        assertThat(fixture.takeRequests()).isEmpty();
     }
 
     @Test

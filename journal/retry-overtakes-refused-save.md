@@ -1,0 +1,17 @@
+# A retried unlock overtook a refused save
+
+**Found by** an independent model tester of the clients. `[save, unlock]` failed in a pause of the group. Within a second the client sent
+`[another save, save, unlock]`. The router refused the first and ran the other two. Commit 48bf49c7 did not have this bug.
+
+**Cause.** The [hold of the slot](delayed-rest-of-pipeline.md) refused the new key, and listed it behind the earlier failures. Their retries were
+judged only by their own errors. The same happened without a hold on a [connection without gaps](busy-connection-stays-refused.md), and behind the
+16th failed write of a slot.
+
+**Fix.** A retry must be received after the slot's last error, and no new write may have been refused since the retry's own error. A write that the hold refuses
+replaces the earlier failures, and only its exact repetition ends the hold. The first rule alone fails if the pipeline arrives in several segments.
+
+**Cost.** A client that changes the first write of its retry twice gets `TRYAGAIN` for the rest of the second. A connection without gaps that mixes new writes
+and retries on one slot stays refused for longer.
+
+**Tests.** `PipelineFailureTest.doesNotRunARetryBehindARefusedSaveOfItsOwnPipeline`, `doesNotUnlockBehindTheRefusedRetriesOfALongPipeline`, and
+`RefusalTest.refusesARetryThatWasReceivedBeforeTheErrorOfALaterWrite`, which had demanded the opposite.
