@@ -16,6 +16,10 @@ consists of two CRCs (`doesNotTakeASimilarWriteForARetry`).
 **What remains.** While input is always unparsed, a slot stays refused if its client repeats no failed write, or has over 16 failed plain writes on it.
 The first input equals one long pipeline, whose later commands must not run. A refused write is also a failed one, so it refuses those received before its
 own error. Judging a retry only by its own error left 1 to 2% of errors with 20,000 writes outstanding, but it
-[let an unlock overtake a save](retry-overtakes-refused-save.md), and was removed. No rule can tell the two inputs apart, so the client must pause its input once.
+[let an unlock overtake a save](retry-overtakes-refused-save.md), and was removed. That load now keeps 16% of errors until its input has one gap.
+
+No safe rule ends them. A client that always has commands outstanding sends each write before it has read the latest errors, so any write may be the unlock
+behind a refused save. The router could force a gap by withholding its replies until the input is drained. That was rejected: the first writes after the gap would
+overtake the last refused ones.
 
 **Tests.** `RefusalTest.runsARetryOnAConnectionThatAlwaysHasUnparsedInput`, `runsPlainRetriesOnlyInTheirOrderWhileInputIsUnparsed`.

@@ -10,6 +10,8 @@ judged only by their own errors. The same happened without a hold on a [connecti
 **Fix.** A retry must be received after the slot's last error, and no new write may have been refused since the retry's own error. A write that the hold refuses
 replaces the earlier failures, and only its exact repetition ends the hold. The first rule alone fails if the pipeline arrives in several segments.
 
+A migration to another event loop also lost the hold, and the fact that the connection pipelines. It now waits for the first and keeps the second.
+
 **Cost.** A client that changes the first write of its retry twice gets `TRYAGAIN` for the rest of the second. A connection without gaps that mixes new writes
 and retries on one slot stays refused for longer.
 

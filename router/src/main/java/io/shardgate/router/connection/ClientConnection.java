@@ -63,8 +63,14 @@ public final class ClientConnection {
         return (newRouter, newChannel) -> {
             ClientConnection successor = new ClientConnection(newRouter, newChannel, state);
             successor.transaction.inheritTransaction(transaction);
+            successor.pipeline.getFailures().inheritHistory(pipeline.getFailures());
             return successor;
         };
+    }
+
+    /** Returns whether the connection still refuses the delayed rest of a failed pipeline, which a successor would run. */
+    public boolean isHoldingSlots() {
+        return pipeline.getFailures().isHoldingSlots();
     }
 
     public boolean isAuthenticated() {

@@ -83,6 +83,10 @@ final class CommandPipeline {
         return stallGuard;
     }
 
+    PipelineFailures getFailures() {
+        return failures;
+    }
+
     RequestOrigin createOrigin(PendingCommand command) {
         return new RequestOrigin(stallGuard, command.isPlainWrite(), command.inputOffset, command.watchStartNanos);
     }

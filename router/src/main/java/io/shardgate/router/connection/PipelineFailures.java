@@ -50,6 +50,7 @@ final class PipelineFailures {
     /** How often all slots, or all unsafe writes, have been refused. */
     private int generalRefusalCount;
 
+    private long lastHoldEndNanos;
     private long groupRefusalEndNanos;
     private @Nullable BitSet refusedSlots;
     private boolean areAllSlotsRefused;
@@ -60,6 +61,15 @@ final class PipelineFailures {
         this.channel = channel;
         failedWrites = router.getFailedWrites();
         connectionId = failedWrites.generateConnectionId();
+        lastHoldEndNanos = router.getEnvironment().getNanoTime();
+    }
+
+    void inheritHistory(PipelineFailures predecessor) {
+        hasPipelined = predecessor.hasPipelined;
+    }
+
+    boolean isHoldingSlots() {
+        return hasFailedWrite && router.getEnvironment().getNanoTime() - lastHoldEndNanos < 0;
     }
 
     static boolean isRetryableError(byte[] reply) {
@@ -151,6 +161,7 @@ final class PipelineFailures {
             writes.setErrorOffset(write.failedWriteHash, channel.getReceivedBytes());
             if (write.isFailureCause && hasPipelined) {
                 writes.holdEndNanos = router.getEnvironment().getNanoTime() + SLOT_HOLD_NANOS;
+                lastHoldEndNanos = writes.holdEndNanos;
             }
         }
     }

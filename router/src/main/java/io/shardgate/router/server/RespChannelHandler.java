@@ -388,6 +388,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
                 && !connection.isMultiplexed()
                 && !connection.hasOpenTransaction()
                 && !connection.isCheckingForClose()
+                && !connection.isHoldingSlots()
                 && !isOutputClosed;
     }
 

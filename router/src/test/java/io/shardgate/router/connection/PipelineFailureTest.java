@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** After an error in a pipeline, a client's repetition must neither reorder writes nor apply one twice. */
 class PipelineFailureTest {
-    private enum Arrival {
+    enum Arrival {
         TOGETHER,
         WITH_GAPS,
         WITHOUT_GAPS
@@ -254,6 +254,23 @@ class PipelineFailureTest {
         }
 
         assertThat(client.sendCommands("DEL {b}:lock")).startsWith("-TRYAGAIN");
+    }
+
+    @Test
+    void keepsRefusingDelayedUnlocksAcrossAMigration() {
+        client.sendCommands("SET {b}:save 1", "SET {b}:log 1");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+        assertThat(client.connection.isHoldingSlots()).isTrue();
+        fixture.environment.advanceMillis(1_000);
+        assertThat(client.connection.isHoldingSlots()).isFalse();
+        ClientConnection successor = client.connection.prepareSuccessor().apply(fixture.router, client);
+
+        successor.handleCommand(RouterFixture.splitArguments("SET {b}:save 2"));
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+        successor.handleInputArrival();
+        successor.handleCommand(RouterFixture.splitArguments("DEL {b}:lock"));
+
+        assertThat(client.takeOutput()).matches("(-TRYAGAIN .*\r\n){4}");
     }
 
     /** RESP does not mark the end of a pipeline, so this input equals an unlock that the client sends after the error. */
