@@ -7,10 +7,8 @@ stopped, and the coordinators returned to disks from the time of the replacement
 
 **Cause.** Commit edcdc399 stored the confirmation of a blank process for later coordinators. It holds only while that process keeps its position, and old metadata does not show that it has lost it.
 
-**Fix.** That commit is reverted.
+**Fix.** That commit was reverted, which brought its outage back. [A witness](host-crash-during-a-rebuild.md) now avoids both.
 
-**Cost.** Its outage returns: one host's crash during a rebuild stops the group's writes, if it ran the other follower and the elected coordinator.
-`LostDiskTest.rebuildEndsAfterTheOtherFollowerFailsTogetherWithTheElectedCoordinator` is expected to fail. One rule is left to try: store the confirmation, and take the position from that process only if it
-or the primary has acknowledged that, or in a forced recovery.
+**Cost.** The returned member takes no writes while both the primary and the spare are cut off, so the first schedule no longer has a write to lose.
 
-**Test.** `ReplacementOnOldMetadataTest.supersededSpareDoesNotLetADeposedPrimaryCommit`.
+**Test.** `ReplacementOnOldMetadataTest`. It asserts that refusal, and repeats the schedule with only the primary cut off, and with only the spare and the follower.

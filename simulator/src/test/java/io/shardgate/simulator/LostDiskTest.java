@@ -340,7 +340,6 @@ class LostDiskTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the write after the crash")
     void rebuildEndsAfterTheOtherFollowerFailsTogetherWithTheElectedCoordinator() {
         scenario.submitDeposit();
         restartCoordinators(scenario.cluster.getMetadata().copyContents());

@@ -5,19 +5,34 @@ import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.ControlMessage.Appoint;
+import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.MembershipUpdate;
+import io.shardgate.core.message.MapMessage.MapSubscribe;
+import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.simulator.workload.SessionWrite;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacementOnOldMetadataTest {
     private final Scenario scenario = new Scenario(1, 1);
+    private final StorageHost primary = scenario.getPrimary(0);
+    private final StorageHost follower = scenario.getSyncFollower(0);
+    private final StorageHost replaced = scenario.getAsyncFollower(0);
+    private final StorageHost spare = scenario.cluster.addStorageHost(0);
 
     @Test
     void replacementWhileNoMemberReportsDoesNotRefuseTheirTerm() {
@@ -49,31 +64,196 @@ class ReplacementOnOldMetadataTest {
 
     @Test
     void supersededSpareDoesNotLetADeposedPrimaryCommit() {
-        StorageHost primary = scenario.getPrimary(0);
-        StorageHost follower = scenario.getSyncFollower(0);
-        StorageHost replaced = scenario.getAsyncFollower(0);
-        StorageHost spare = scenario.cluster.addStorageHost(0);
+        Fault copyLoss = startBlockedRebuild();
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        Fault partition = isolateHosts(primary);
+        returnReplacedMember();
+        scenario.submitDeposit();
+
+        List.of(follower, replaced).forEach(Host::killProcess);
+        restoreMetadataWithoutRouters(oldMetadata);
+        List.of(partition, copyLoss).forEach(Fault::endFault);
+
+        assertPrimaryCommitsNothing();
+    }
+
+    @Test
+    void supersededSpareDoesNotLetAFollowerOfItsTermResume() {
+        Fault copyLoss = startBlockedRebuild();
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        Fault heartbeatLoss = scenario.cutFromCoordinators(spare);
+        copyLoss.endFault();
+        scenario.runUntil(() -> spare.getStatus().isVerified());
+        Fault partition = isolateHosts(follower, spare);
+        returnReplacedMember();
+        scenario.submitDeposit();
+
+        List.of(primary, replaced).forEach(Host::killProcess);
+        restoreMetadataWithoutRouters(oldMetadata);
+        List.of(heartbeatLoss, partition).forEach(Fault::endFault);
+        scenario.runForMillis(15_000);
+
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+    }
+
+    @Test
+    void blankProcessThatThePrimaryHasUnlistedDoesNotConfirmItsTerm() {
+        Fault copyLoss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(replaced)));
+        DiskImage formerImage = replaced.getImage();
+        replaced.replaceImage(new DiskImage());
+        replaced.startProcess();
+        scenario.runForMillis(1_000);
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        Fault blankPartition = isolateHosts(replaced);
+        StorageHost returned = scenario.startDuplicate(replaced, formerImage, false);
+        scenario.runUntil(returned::isVerified);
+        Fault primaryPartition = isolateHosts(primary);
+        scenario.submitDeposit();
+
+        List.of(follower, returned).forEach(Host::killProcess);
+        restoreMetadataWithoutRouters(oldMetadata);
+        List.of(blankPartition, copyLoss).forEach(Fault::endFault);
+        scenario.runForMillis(10_000);
+        primaryPartition.endFault();
+        scenario.runUntil(() -> !replaced.isRunning());
+        returned.replaceImage(new DiskImage());
+        returned.startProcess();
+
+        assertPrimaryCommitsNothing();
+    }
+
+    /** The primary and the spare may resume without the other two, so those two must not resume without them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnedMemberCommitsNothingWhileThePrimaryAndTheSpareAreUnreachable(boolean isMetadataRestored) {
+        Fault copyLoss = startBlockedRebuild();
+        scenario.submitDeposit();
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        Fault partition = isolateHosts(primary, spare);
+        returnReplacedMember();
+        scenario.runForMillis(15_000);
+        SessionWrite deposit = scenario.createDeposit(scenario.player);
+        assertThat(scenario.awaitFirst(scenario.startWrite(deposit)).isError()).isTrue();
+
+        if (isMetadataRestored) {
+            List.of(follower, replaced).forEach(Host::killProcess);
+            restoreMetadataWithoutRouters(oldMetadata);
+        }
+        List.of(partition, copyLoss).forEach(Fault::endFault);
+
+        scenario.completeWrite(deposit);
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
+    }
+
+    @Test
+    void restartOfTheSpareLetsTheReturnedMemberCommit() {
+        startBlockedRebuild();
+        List.of(primary, spare).forEach(Host::cutPower);
+        returnReplacedMember();
+
+        spare.startProcess();
+
+        scenario.submitDeposit();
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
+    @Test
+    void routerThatKnowsOfAForcedRecoveryKeepsTheSpareUnlisted() {
+        Fault copyLoss = startBlockedRebuild();
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        Fault partition = isolateHosts(primary, spare);
+        returnReplacedMember();
+        scenario.cluster.runCommand(
+                new RecoverGroup(0, List.of(primary.getNodeId()), List.of()), AdminResult.Done.class);
+        scenario.submitDeposit();
+
+        List.of(follower, replaced).forEach(Host::killProcess);
+        Fault subscriptionDelay = scenario.network.holdMessages(hasType(MapSubscribe.class));
+        restoreMetadata(oldMetadata);
+        List.of(partition, copyLoss).forEach(Fault::endFault);
+        scenario.context.scheduler().scheduleAction(5 * Durations.SECOND, subscriptionDelay::endFault);
+
+        assertPrimaryCommitsNothing();
+    }
+
+    @Test
+    void routerThatKnowsOfALaterTermEndsTheVerificationOfAReturningMember() {
+        Fault partition = isolateHosts(replaced);
+        Fault appendLoss = scenario.network.dropMessages(hasType(ReplicationMessage.class)
+                .or(hasType(MembershipUpdate.class))
+                .and(hasReceiver(follower)));
+        spare.startProcess();
+        sendReplacement(replaced, spare);
+        scenario.runUntilSent(hasType(Fence.class));
+        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
+        scenario.runUntilSent(hasType(Appoint.class));
+        Fault followerPartition = isolateHosts(follower);
+        scenario.submitDeposit();
+
+        List.of(primary, spare).forEach(Host::killProcess);
+        restoreMetadata(oldMetadata);
+        List.of(partition, appendLoss, followerPartition).forEach(Fault::endFault);
+
+        assertGroupIsStoppedAfterReturn();
+    }
+
+    @Test
+    void returningProcessThatACloneHadSupersededIsNotVerified() {
+        scenario.cluster.dropCommitReports();
+        Fault partition = isolateHosts(replaced);
+        StorageHost clone =
+                scenario.startDuplicate(replaced, replaced.getImage().createCopy(), false);
+        spare.startProcess();
+        scenario.runUntil(clone::isVerified);
+        scenario.cluster.waitUntilHealthy();
+        scenario.runForMillis(100);
+        Fault appendLoss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(follower)));
+        scenario.cutFromCoordinators(primary);
+        scenario.cutFromCoordinators(clone);
+        scenario.submitDeposit();
+        sendReplacement(clone, spare);
+        scenario.runUntilSent(hasType(Fence.class));
+
+        List.of(primary, clone).forEach(Host::killProcess);
+        List.of(partition, appendLoss).forEach(Fault::endFault);
+
+        assertGroupIsStoppedAfterReturn();
+    }
+
+    private Fault startBlockedRebuild() {
         Fault copyLoss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(spare)));
         spare.startProcess();
         replaced.killProcess();
         replaceNode(replaced, spare);
-        Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
-        List<Host> isolatedHosts = List.of(primary, spare);
-        Fault partition = scenario.network.dropMessages(
+        return copyLoss;
+    }
+
+    private Fault isolateHosts(Host... hosts) {
+        List<Host> isolatedHosts = List.of(hosts);
+        return scenario.network.dropMessages(
                 envelope -> isolatedHosts.contains(envelope.sender()) || isolatedHosts.contains(envelope.receiver()));
+    }
+
+    private void returnReplacedMember() {
         replaced.startProcess();
         scenario.runForMillis(4_000);
         replaceNode(spare, replaced);
-        scenario.submitDeposit();
-        long commitIndex = primary.getStatus().commitIndex();
+    }
 
-        List.of(follower, replaced).forEach(Host::killProcess);
-        scenario.cluster.getRouters().forEach(Host::killProcess);
+    private void restoreMetadata(Map<String, byte[]> metadata) {
         scenario.cluster.getCoordinators().forEach(Host::killProcess);
-        scenario.cluster.getMetadata().restoreContents(oldMetadata);
+        scenario.cluster.getMetadata().restoreContents(metadata);
         scenario.cluster.getCoordinators().forEach(Host::startProcess);
+    }
+
+    private void restoreMetadataWithoutRouters(Map<String, byte[]> metadata) {
+        scenario.cluster.getRouters().forEach(Host::killProcess);
+        restoreMetadata(metadata);
         scenario.cluster.getRouters().forEach(Host::startProcess);
-        List.of(partition, copyLoss).forEach(Fault::endFault);
+    }
+
+    private void assertPrimaryCommitsNothing() {
+        long commitIndex = primary.getStatus().commitIndex();
         scenario.runForMillis(15_000);
         scenario.runCommand("SET", "other", "1");
 
@@ -82,13 +262,23 @@ class ReplacementOnOldMetadataTest {
                 .isEqualTo(commitIndex);
     }
 
+    private void assertGroupIsStoppedAfterReturn() {
+        scenario.runForMillis(45_000);
+        assertThat(scenario.fetchGroup(0).memberIds()).contains(replaced.getNodeId());
+        assertThat(scenario.cluster.findPrimary(0)).isNull();
+    }
+
     private void replaceNode(StorageHost oldHost, StorageHost newHost) {
+        sendReplacement(oldHost, newHost);
+        scenario.runForMillis(4_000);
+    }
+
+    private void sendReplacement(StorageHost oldHost, StorageHost newHost) {
         scenario.cluster
                 .getAdmin()
                 .sendCommand(
                         new ReplaceNode(oldHost.getNodeId(), newHost.getNodeId(), false),
                         2 * Durations.SECOND,
                         _ -> {});
-        scenario.runForMillis(4_000);
     }
 }

@@ -219,6 +219,7 @@ final class FenceAttempt {
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);
         group.recordMemberReleases();
+        group.chooseWitness(appointeeId);
         group.updateRecord(stored -> stored.withAppointedTerm(fence.term(), appointee.incarnation(), exclusion));
         awaitMetadata();
         LOGGER.info(
@@ -261,8 +262,7 @@ final class FenceAttempt {
 
     private boolean isBlank(String nodeId) {
         Node node = state.getNodes().get(nodeId);
-        return node != null
-                && !group.getMembership().hasDisk(nodeId, node.getHeartbeat().diskId());
+        return node != null && !group.hasListedDisk(node);
     }
 
     private @Nullable FenceReply findReply(Node node) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param appointeeIncarnation the process that was chosen for {@code appointedTerm}, or 0 if that is unknown
  * @param excludesBlankFollowers no member ran an earlier release when the group last had a primary
  * @param initialExclusion the exclusion with which {@code appointedTerm} begins, if one is known
+ * @param witness the blank process that can confirm the current term to the next coordinator, if there is one
  */
 @Tag(2)
 public record GroupRecord(
@@ -37,14 +38,27 @@ public record GroupRecord(
         @Tag(20) @Nullable LogPosition commitFloor,
         @Tag(21) long appointeeIncarnation,
         @Tag(22) boolean excludesBlankFollowers,
-        @Tag(23) @Nullable InitialExclusion initialExclusion)
+        @Tag(23) @Nullable InitialExclusion initialExclusion,
+        @Tag(25) @Nullable TermWitness witness)
         implements StoredMetadata.Entry {
     /** The appointee, whose log ended at {@code logEnd}, logs the exclusion of {@code position} as the second entry of its term. */
     public record InitialExclusion(
             @Tag(1) int position, @Tag(2) LogPosition logEnd) {}
 
+    /**
+     * A blank process that was listed while {@code primaryId} was the primary of the last term. While it is stored, an appointment
+     * needs that primary's fence reply. If both are still in {@code term}, no later term has begun, even if this record is old.
+     */
+    public record TermWitness(
+            @Tag(1) String nodeId,
+            @Tag(2) long incarnation,
+            @Tag(3) long diskId,
+            @Tag(4) String primaryId,
+            @Tag(5) long term) {}
+
     public static GroupRecord createInitial(int groupId, Membership membership) {
-        return new GroupRecord(groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null);
+        return new GroupRecord(
+                groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null, null);
     }
 
     @Override
@@ -67,7 +81,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                witness);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -85,7 +100,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                witness);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -103,7 +119,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                witness);
     }
 
     public GroupRecord withCreated(boolean isNowCreated) {
@@ -121,7 +138,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                witness);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -139,7 +157,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                witness);
     }
 
     public GroupRecord withRecovering(boolean isNowRecovering) {
@@ -157,7 +176,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                witness);
     }
 
     public GroupRecord withAppointedTerm(
@@ -176,7 +196,8 @@ public record GroupRecord(
                 commitFloor,
                 newAppointeeIncarnation,
                 excludesBlankFollowers,
-                newInitialExclusion);
+                newInitialExclusion,
+                witness);
     }
 
     public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
@@ -194,7 +215,8 @@ public record GroupRecord(
                 newCommitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                witness);
     }
 
     public GroupRecord withBlankFollowerExclusion(boolean isSupported) {
@@ -212,7 +234,8 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 isSupported,
-                initialExclusion);
+                initialExclusion,
+                witness);
     }
 
     public GroupRecord withRebuilding(boolean isNowRebuilding) {
@@ -230,6 +253,26 @@ public record GroupRecord(
                 commitFloor,
                 appointeeIncarnation,
                 excludesBlankFollowers,
-                initialExclusion);
+                initialExclusion,
+                witness);
+    }
+
+    public GroupRecord withWitness(@Nullable TermWitness newWitness) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding,
+                commitFloor,
+                appointeeIncarnation,
+                excludesBlankFollowers,
+                initialExclusion,
+                newWitness);
     }
 }

@@ -137,8 +137,8 @@ final class SpareReplacer {
 
     /**
      * Gives a position back to its former member, whose disk is listed until the spare is verified, if the spare has
-     * failed or no primary can be appointed. A group that has a primary also needs its other follower, because the return
-     * needs a new term.
+     * failed, cannot be listed, or no primary can be appointed. After a failure of the spare, a group that has a primary also needs
+     * its other follower, because the return needs a new term.
      */
     private void returnFormerMembers() {
         Map<String, Long> neededSinceMillis = new HashMap<>();
@@ -157,7 +157,7 @@ final class SpareReplacer {
                                     former,
                                     (outages.isDown(successorId)
                                                     ? "it failed during its rebuild"
-                                                    : "its rebuild has no primary")
+                                                    : "its rebuild cannot finish")
                                             + ", and the former member is running")
                             .ifPresent(reason -> waitReasons.add(
                                     "group " + group.id + ": the return of " + former.getId() + " waits: " + reason));
@@ -171,7 +171,7 @@ final class SpareReplacer {
         return group.getMembership().members().stream()
                 .filter(member -> member.diskId() == former.getHeartbeat().diskId())
                 .map(Member::nodeId)
-                .filter(nodeId -> group.isAppointmentBlocked()
+                .filter(nodeId -> group.isAppointmentBlocked() || group.isListingBlocked()
                         ? group.countActivePeers(nodeId) > 0
                         : outages.isDown(nodeId) && group.countActivePeers(nodeId) == 2)
                 .filter(nodeId -> group.isExcluded(nodeId) || !group.isServing())

@@ -1,6 +1,7 @@
 package io.shardgate.coordinator.state;
 
 import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.GroupRecord.TermWitness;
 import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ShardReport;
@@ -154,12 +155,44 @@ public final class Group {
         return stored.isRecovering();
     }
 
-    long getAppointedTerm() {
+    public long getAppointedTerm() {
         return stored.appointedTerm();
     }
 
     public boolean isRebuilding() {
         return stored.isRebuilding();
+    }
+
+    public @Nullable TermWitness getWitness() {
+        return stored.witness();
+    }
+
+    public boolean hasListedWitness() {
+        TermWitness witness = stored.witness();
+        return witness != null && getMembership().hasIncarnation(witness.nodeId(), witness.incarnation());
+    }
+
+    /** Replaces the witness with a joined blank process, or with none. The caller has confirmed that the allocated term is the last. */
+    public void chooseWitness(String primaryId) {
+        TermWitness witness = listNodes(node -> node.isActive() && !hasListedDisk(node)).stream()
+                .map(Node::getHeartbeat)
+                .map(blank -> new TermWitness(
+                        blank.nodeId(), blank.incarnation(), blank.diskId(), primaryId, getAllocatedTerm()))
+                .findFirst()
+                .orElse(null);
+        updateRecord(current -> current.withWitness(witness));
+    }
+
+    public boolean hasListedDisk(Node node) {
+        return getMembership().hasDisk(node.getId(), node.getHeartbeat().diskId());
+    }
+
+    /** Returns whether a blank member cannot be listed, because it is no witness and only one listed disk runs. */
+    public boolean isListingBlocked() {
+        List<Node> activeNodes = listNodes(Node::isActive);
+        return !hasListedWitness()
+                && activeNodes.size() >= 2
+                && activeNodes.stream().filter(this::hasListedDisk).count() == 1;
     }
 
     public List<String> listMemberIds() {
