@@ -1,6 +1,7 @@
 package io.shardgate.simulator.check;
 
 import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.HeartbeatAck;
@@ -75,8 +76,10 @@ final class ExclusionChecker implements NetworkObserver {
                 && sender != null
                 && message.term() == history.term) {
             history.contactNanosByFollowerId.put(sender.nodeId(), scheduler.getNowNanos());
-            if (message instanceof Ack ack && (sender.isBlank() || ack.isVerified())) {
-                (sender.isBlank()
+            // A follower reports that it is blank until it has stored the list that the primary may have already.
+            boolean isBlank = sender.isBlank() && !isListedBy(envelope.receiver(), sender);
+            if (message instanceof Ack ack && (isBlank || ack.isVerified())) {
+                (isBlank
                                 ? history.blankAcksBySessionId.computeIfAbsent(ack.sessionId(), _ -> new EventSeries())
                                 : history.verifiedAcks)
                         .recordEvent();
@@ -99,6 +102,11 @@ final class ExclusionChecker implements NetworkObserver {
             history.term = heartbeat.term();
             checkPrimary(envelope.sender(), history);
         }
+    }
+
+    private boolean isListedBy(Host primary, Heartbeat follower) {
+        Membership membership = requireNonNull(heartbeatsByHost.get(primary)).membership();
+        return membership != null && membership.hasDisk(follower.nodeId(), follower.diskId());
     }
 
     private void checkPrimary(Host primary, PrimaryHistory history) {

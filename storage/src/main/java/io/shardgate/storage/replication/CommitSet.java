@@ -72,7 +72,8 @@ final class CommitSet {
                 && other.isStreaming()
                 && other.isVerified()
                 // Without a coordinator, nothing could undo the exclusion if the other follower failed next.
-                && isCoordinatorReachable) {
+                // A blank follower needs a coordinator in any case.
+                && (isCoordinatorReachable || link.isBlank())) {
             excludeFollower(link, reason);
         }
     }
