@@ -13,3 +13,23 @@
 | `MoveCopyTest` | Had a constant sync delay | `MoveCopyRateTest` has the former set-up. Random disk outliers failed 1 of 60 seeds, so it runs 20: all must slow down, and 16 must keep their rate before that. |
 
 The second needed a fix of the system: `exclusion-across-terms.md`. Mutants in `exclusion.toml` show the first.
+
+## A second review
+
+| Check | Had become | Is now |
+|---|---|---|
+| `CommitWithBlankMember` | Removed two guards | Two mutants, each caught alone. The first guard keeps a blank member from committing the start of a term, the second from being readmitted (`ReadmitBlankMember`). |
+| `IgnoreLaterAppointment` | Was caught only by a unit test, because the commit floor hid it | Is caught by `CommitSetTest` again, which withholds the floor |
+| `AppointUnverifiedMember` | Covered a rule with a new exception | Has two more mutants for that exception |
+| `RebuildTest` | Did not commit through an unfinished rebuild | Runs both former schedules. Every write must fail while the copy is stalled, and take effect once when it is retried after the primary's fault. |
+| `RecoveryWithSnapshotTest` | Forced a recovery in its two former schedules | That recovery must be advised by the status, and keep the longest log whole |
+
+The last two former expectations cannot be met safely.
+
+**No write may commit through a member without its stores.** Let the other follower's host be destroyed just after its last message. The primary has then received
+exactly what it receives from one that is slow or will restart, so it acknowledges the same writes. The loss of the primary alone now leaves a log without the store that it
+continues, which breaks P1. [Real processes showed that loss](commits-without-a-store.md).
+
+**No primary may be appointed after a disk is lost and the primary restarts before the exclusion.** Let a write commit on the primary and on the disk that is then lost,
+and let the primary return without its last batch. All three members and the coordinators are in the same state as in a schedule without that write. A rule that resumes
+there loses it here, silently. `LostDiskTest.blankFollowerDoesNotConfirmThePrimarysOldDisk` holds such a write.

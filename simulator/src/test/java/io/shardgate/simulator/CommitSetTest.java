@@ -192,9 +192,15 @@ class CommitSetTest {
         excludeAsyncFollower();
         Fault loss = network.dropMessages(hasSender(syncFollower).or(hasReceiver(syncFollower)));
         DiskImage oldImage = asyncFollower.getImage().createCopy();
+        long term = primary.getStatus().term();
+        // The commit floor would otherwise refuse the appointment too.
+        Fault commitFloorDelay = network.dropMessages(
+                envelope -> envelope.message() instanceof Heartbeat status && status.lastTerm() > term);
         asyncFollower.startProcess();
         scenario.submitDeposit();
         primary.killProcess();
+        asyncFollower.killProcess();
+        commitFloorDelay.endFault();
         asyncFollower.replaceImage(oldImage);
         asyncFollower.startProcess();
         loss.endFault();

@@ -238,7 +238,6 @@ class RebuildTest {
     void writesThatOnlyTheRebuiltMemberAcknowledgedSurviveThePrimary() {
         startRebuild(false);
         scenario.runUntil(() -> member.isVerified() && primary.getStatus().excludedPosition() < 0);
-        scenario.runForMillis(100);
         Fault lag = scenario.network.holdMessages(hasSender(primary).and(hasReceiver(follower)));
         submitDeposits(100);
 
@@ -294,13 +293,16 @@ class RebuildTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void unfinishedRebuildConfirmsNoWriteThatAFaultOfThePrimaryLoses(boolean isDiskLost) {
+    @CsvSource({"false,false", "true,false", "false,true"})
+    void unfinishedRebuildConfirmsNoWriteThatAFaultOfThePrimaryLoses(boolean isDiskLost, boolean isFollowerKilled) {
         Fault copyStall = member.stallCopies();
         startRebuild(false);
         scenario.runUntil(() -> isDamaged(member, 2));
         scenario.runForMillis(3_000);
         Fault lag = scenario.network.holdMessages(hasSender(primary).and(hasReceiver(follower)));
+        if (isFollowerKilled) {
+            follower.killProcess();
+        }
         Player player = scenario.players.getShardPlayers(2).getFirst();
         List<SessionWrite> deposits =
                 Stream.generate(() -> scenario.createDeposit(player)).limit(100).toList();
@@ -314,6 +316,7 @@ class RebuildTest {
         }
         lag.endFault();
         copyStall.endFault();
+        follower.startProcess();
 
         deposits.forEach(scenario::completeWrite);
         assertThat(scenario.readGold(player)).isEqualTo(20_100);

@@ -7,6 +7,7 @@ import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
 import io.shardgate.core.message.ReplicationMessage.Append;
@@ -237,7 +238,16 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
         assertThat(statuses).as("a restarted member").anyMatch(status -> !status.isBlank() && !status.isLogVerified());
         assertThat(statuses).map(Heartbeat::excludedPosition).containsOnly(Membership.NO_POSITION);
         assertThat(scenario.cluster.findPrimary(groupId)).isNull();
+        assertThat(scenario.fetchGroup(groupId).problem()).contains("group recover");
+        List<Envelope> appointments = scenario.recordMessages(Scenario.hasType(Appoint.class));
         runRecovery(new RecoverGroup(groupId));
+        assertThat(((Appoint) appointments.getFirst().message())
+                        .recovery()
+                        .keptEnd()
+                        .index())
+                .as("the end of the kept log")
+                .isEqualTo(
+                        statuses.stream().mapToLong(Heartbeat::lastIndex).max().orElseThrow());
     }
 
     /** A member that restarts then has the write in its log, and does not know that it has committed. */
