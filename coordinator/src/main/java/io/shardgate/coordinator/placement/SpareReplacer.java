@@ -171,7 +171,7 @@ final class SpareReplacer {
         return group.getMembership().members().stream()
                 .filter(member -> member.diskId() == former.getHeartbeat().diskId())
                 .map(Member::nodeId)
-                .filter(nodeId -> group.isAppointmentBlocked() || group.isListingBlocked()
+                .filter(nodeId -> (group.isAppointmentBlocked() || group.isListingBlocked())
                         ? group.countActivePeers(nodeId) > 0
                         : outages.isDown(nodeId) && group.countActivePeers(nodeId) == 2)
                 .filter(nodeId -> group.isExcluded(nodeId) || !group.isServing())
