@@ -33,4 +33,10 @@ is filled before the next measurement still leaves the smaller reserve.
 ## Flushes
 
 A flush can still give away that part, as `FlushReserveTest` shows. Each batch releases the space of all memtables, because RocksDB may start a flush at any write, and its event
-listener is not usable. Keeping the part for deletions would pass that test, but a flush without space restarts the node, which is worse than a refused deletion. It was therefore not built.
+listener is not usable. It is not fixed, because deletions need flushes too:
+
+- Keeping the part for deletions was tried on a full tmpfs of 256 MiB with a reserve of 6 MiB. The flush of 1,000 deletions then failed with `No space left on device`, which restarts
+  the node. Without that change it succeeded, and took 308 KiB of the reserve.
+- Releasing that part only if the flush then fits was rejected. The test's deficit exceeds the volume, but real ones are small, so the other program would still get the reserve in steps.
+
+A fix needs table files in space that the node has already allocated, which RocksDB's Java binding does not offer.

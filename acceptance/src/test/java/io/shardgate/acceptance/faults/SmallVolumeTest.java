@@ -96,6 +96,9 @@ class SmallVolumeTest {
 
         assertThat(jedis.get("{b}:item")).isEqualTo("sword");
         assertThat(countLibraries(mountPoints.getFirst())).isEqualTo(isReserveLarge ? 2 : 0);
+        assertThat(Files.readAllLines(Path.of("/proc/" + cluster.getPid(MEMBER_IDS.getFirst()) + "/maps")))
+                .as("the mappings of a node, whose /dev/shm may allow no execution")
+                .noneMatch(mapping -> mapping.matches(".* /dev/shm/shardgate-.*\\.so"));
     }
 
     private static long countLibraries(Path mountPoint) throws IOException {

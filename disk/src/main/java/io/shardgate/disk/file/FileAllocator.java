@@ -36,7 +36,7 @@ public final class FileAllocator {
     }
 
     @SuppressWarnings("restricted")
-    private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
+    static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(
                 linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));

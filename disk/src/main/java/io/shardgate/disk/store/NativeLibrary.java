@@ -3,6 +3,7 @@ package io.shardgate.disk.store;
 import com.github.luben.zstd.util.Native;
 import com.github.luben.zstd.util.ZstdVersion;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.disk.file.MemoryFiles;
 import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,6 +51,10 @@ public enum NativeLibrary {
     private static final long MIN_TEMPORARY_FREE_BYTES = 64 << 20;
     private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
 
+    private interface Loader {
+        void loadLibrary(NativeLibrary library) throws IOException;
+    }
+
     private static boolean isLoaded;
 
     private final String resourceName;
@@ -62,7 +67,7 @@ public enum NativeLibrary {
 
     /**
      * Loads the libraries of a node, which must be able to start on a full volume. If java.io.tmpdir is on that volume, {@code
-     * dataDirectory} keeps a copy of them, because the temporary directory may be emptied between two starts. If that copy does not fit either, they are loaded from shared memory.
+     * dataDirectory} keeps a copy of them, because the temporary directory may be emptied between two starts. If that copy does not fit either, they are loaded from memory.
      */
     public static void loadForNode(Path dataDirectory) {
         Path parent = getTemporaryDirectory();
@@ -84,31 +89,70 @@ public enum NativeLibrary {
             parent = isSpaceLow ? keptParent : parent;
         } catch (IOException e) {
             LOGGER.warn("cannot keep native libraries in directory={}: {}", keptParent, e.toString());
-            parent = isSpaceLow ? SHARED_MEMORY_DIRECTORY : parent;
+            if (isSpaceLow) {
+                loadLibraries(NativeLibrary::loadFromMemory);
+            }
         }
-        loadLibraries(parent);
+        loadFromDirectory(parent);
     }
 
     static void loadLibrary() {
-        loadLibraries(getTemporaryDirectory());
+        loadFromDirectory(getTemporaryDirectory());
     }
 
-    @SuppressWarnings("restricted")
-    private static synchronized void loadLibraries(Path parent) {
+    private static void loadFromDirectory(Path parent) {
+        loadLibraries(library -> library.loadFile(library.extractLibrary(parent)));
+    }
+
+    private static synchronized void loadLibraries(Loader loader) {
         if (isLoaded) {
             return;
         }
         try {
-            RocksDB.loadLibrary(List.of(ROCKSDB.extractLibrary(parent).toString()));
+            loader.loadLibrary(ROCKSDB);
             if (!Native.isLoaded()) {
-                System.load(ZSTD.extractLibrary(parent).resolve(ZSTD.fileName).toString());
-                Native.assumeLoaded();
+                loader.loadLibrary(ZSTD);
             }
         } catch (IOException | UnsatisfiedLinkError | UnsupportedOperationException e) {
             LOGGER.warn("cannot share a native library between processes, extracting a private copy: {}", e.toString());
             RocksDB.loadLibrary();
         }
         isLoaded = true;
+    }
+
+    @SuppressWarnings("restricted")
+    private void loadFile(Path directory) {
+        if (this == ROCKSDB) {
+            RocksDB.loadLibrary(List.of(directory.toString()));
+        } else {
+            System.load(directory.resolve(fileName).toString());
+            Native.assumeLoaded();
+        }
+    }
+
+    /** RocksDB loads only a fixed file name, which a symbolic link provides. The link's file system need not allow execution. */
+    private void loadFromMemory() throws IOException {
+        Path memoryFile = MemoryFiles.createFile(fileName);
+        try (InputStream input = openResource().getInputStream();
+                OutputStream output = Files.newOutputStream(memoryFile)) {
+            input.transferTo(output);
+        }
+        Path directory = Files.createTempDirectory(SHARED_MEMORY_DIRECTORY, getDirectoryPrefix());
+        try {
+            Files.createSymbolicLink(directory.resolve(fileName), memoryFile);
+            loadFile(directory);
+        } finally {
+            Files.deleteIfExists(directory.resolve(fileName));
+            Files.delete(directory);
+        }
+    }
+
+    private JarURLConnection openResource() throws IOException {
+        URL resource = RocksDB.class.getResource("/" + resourceName);
+        if (resource != null && resource.openConnection() instanceof JarURLConnection connection) {
+            return connection;
+        }
+        throw new IOException("resource=" + resourceName + " is not in a jar file");
     }
 
     private static Path getTemporaryDirectory() {
@@ -134,10 +178,7 @@ public enum NativeLibrary {
 
     /** Takes the space for the library from {@code reserve}, but only if that suffices. */
     private Path extractLibrary(Path parent, @Nullable SpaceReserve reserve) throws IOException {
-        URL resource = RocksDB.class.getResource("/" + resourceName);
-        if (resource == null || !(resource.openConnection() instanceof JarURLConnection connection)) {
-            throw new IOException("resource=" + resourceName + " is not in a jar file");
-        }
+        JarURLConnection connection = openResource();
         long checksum = connection.getJarEntry().getCrc();
         Path directory = createPrivateDirectory(parent, getDirectoryPrefix() + Long.toHexString(checksum));
         Path library = directory.resolve(fileName);
