@@ -40,6 +40,10 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
 
         /** A snapshot can skip a ScrubEnd. */
         boolean hasReceivedSnapshot;
+
+        boolean isInstalledBefore(int shardId, long index) {
+            return installationIndexesByShardId.getOrDefault(shardId, 0L) < index;
+        }
     }
 
     private record VoteId(long diskId, long beginIndex) {}
@@ -117,9 +121,10 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
                     .map(StoreId::shardId)
                     .filter(shardId -> !copies.confirmedShardIds.contains(shardId))
                     .toList();
-            votes.put(
-                    new VoteId(report.diskId(), report.scrubIndex()),
-                    new Vote(copiedShardIds, Map.copyOf(copies.checkpointIdsByShardId)));
+            // A shard can move away and back during its scrub, which then reads the former store.
+            Map<Integer, String> checkpointIds = new HashMap<>(copies.checkpointIdsByShardId);
+            checkpointIds.keySet().removeIf(shardId -> !copies.isInstalledBefore(shardId, report.scrubIndex()));
+            votes.put(new VoteId(report.diskId(), report.scrubIndex()), new Vote(copiedShardIds, checkpointIds));
         }
         if (report.digest() != 0) {
             copies.lastDigestIndex = report.scrubIndex();
@@ -139,8 +144,7 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
                 && entry.term() == scrub.term()
                 && !copies.hasReceivedSnapshot
                 && copies.lastDigestIndex == scrub.end().beginIndex()
-                && copies.installationIndexesByShardId.getOrDefault(scrub.end().shardId(), 0L)
-                        < scrub.end().beginIndex();
+                && copies.isInstalledBefore(scrub.end().shardId(), scrub.end().beginIndex());
     }
 
     private void checkScrubEnd(StorageHost primary, long index, long term, ScrubEnd end) {
