@@ -122,7 +122,7 @@ public final class Keyspace {
     /** Never misses a write after {@code sequence}. For an absent key it may report one that did not happen. */
     public boolean isChangedAfter(byte[] key, long sequence) {
         // The client may have read a later write of the key, which has left no version behind.
-        if (rows.getLostHistory().hasLossAfter(sequence)) {
+        if (sequence > rows.getSequence() || rows.getLostHistory().hasLossAfter(sequence)) {
             return true;
         }
         KeyEntry entry = loadKey(key);

@@ -1,9 +1,13 @@
 package io.shardgate.storage.replication;
 
+import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.ClockSequences;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.state.ShardState;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Keeps a restarted group, whose disks may be restored copies, from reusing the sequences of writes that they lack. */
 public final class RestartSkips {
@@ -12,8 +16,11 @@ public final class RestartSkips {
     /** Must precede each client's write to {@code shard}, and each move of it. */
     public static void appendSkipIfDue(Primary primary, ShardState shard) {
         long restartSequence = shard.getRestartSequence();
-        if (restartSequence != 0 && shard.recordSkipTerm(primary.getRoute().term())) {
-            ShardReplica replica = shard.getReplica();
+        if (restartSequence == 0) {
+            return;
+        }
+        ShardReplica replica = shard.getReplica();
+        if (shard.recordSkipTerm(primary.getRoute().term())) {
             long lastSequence = replica.getAppendedSequence();
             byte[] payload = ShardWrite.encodeRestartSkip(
                     shard.getShardId(),
@@ -21,5 +28,9 @@ public final class RestartSkips {
                     ClockSequences.computeNextSequence(lastSequence + 2, restartSequence));
             replica.appendWrite(ShardWrite.decodePayload(payload), primary.appendEntry(payload));
         }
+        // A write executes before the skip commits, and its watches must fail already.
+        List<SequenceRange> ranges = new ArrayList<>(shard.getLostRanges());
+        ranges.add(SequenceRange.createRestartRange(shard.getSequence(), replica.getAppendedSequence()));
+        replica.setLostHistory(new LostRanges(ranges));
     }
 }

@@ -254,6 +254,10 @@ public final class GroupState {
         ShardState shard = getShard(ShardWrite.readShardId(payload));
         ShardTransitions.applyWrite(shard, payload, index);
         shard.getReplica().commitWrite(payload, index);
+        // While a skip is due, the replica may have the range of an earlier term's skip that never committed.
+        if (ShardWrite.isRestartSkip(payload) || shard.restartSequence != 0) {
+            shard.getReplica().setLostHistory(new LostRanges(shard.lostRanges));
+        }
     }
 
     private void commitControlEntry(ControlEntry control, long term) {
