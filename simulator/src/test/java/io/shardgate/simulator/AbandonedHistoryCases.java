@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.SimulatedCluster;
@@ -17,7 +18,6 @@ import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.log.ControlEntry.MoveInPrepare;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +118,6 @@ abstract class AbandonedHistoryCases extends BackupFixture {
 
     /** No running server has any record of the restore. */
     @Test
-    @ExpectedFailure("the value while only the later group runs")
     void laterGroupThatStartsAloneWithEmptyCoordinatorsServesNothing() {
         List<StorageHost> laterHosts = addGroup();
         moveShard(3);
@@ -132,6 +131,103 @@ abstract class AbandonedHistoryCases extends BackupFixture {
         assertThat(runCommand("GET", KEY))
                 .as("the value while only the later group runs")
                 .isNotEqualTo("undone");
+    }
+
+    /** The restored owner starts last, and has not written to the shard since the restore. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterGroupTakesNoWriteFromRebuiltCoordinators(boolean hasCoordinatorFailover) {
+        cluster.runCommand(new AdminCommand.MoveShard(2, 0), AdminResult.Move.class);
+        cluster.waitUntilHealthy();
+        writeValue("saved");
+        Backup laterBackup = takeBackup();
+        startServers();
+        addGroup();
+        moveShard(3);
+        writeValue("undone");
+        stopServers();
+        restoreFiles(laterBackup);
+        startServers();
+        assertThat(runCommand("GET", KEY)).isEqualTo("saved");
+        rebuildCoordinatorsWithout(cluster.getGroupHosts(0));
+        if (hasCoordinatorFailover) {
+            cluster.getCoordinators().forEach(Host::killProcess);
+            cluster.getCoordinators().forEach(Host::startProcess);
+            runForSeconds(15);
+        }
+
+        assertThat(runCommand("SET", "{" + KEY + "}other", "lost")).isNotEqualTo("OK");
+        assertThat(cluster.fetchStatus().problems()).anyMatch(problem -> problem.contains("until the groups [0, 2]"));
+
+        cluster.getGroupHosts(0).forEach(Host::startProcess);
+        runForSeconds(10);
+        assertThat(runCommand("GET", KEY)).isEqualTo("saved");
+    }
+
+    @Test
+    void restoredOwnerThatStartsLastTakesItsOnlyShardBack() {
+        rebuildWithoutDrainedOwner();
+
+        cluster.getGroupHosts(0).forEach(Host::startProcess);
+        runForSeconds(10);
+
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    /** The later group claims every shard of the absent group 0, as it would if that group had been drained and removed. */
+    final void rebuildWithoutDrainedOwner() {
+        addGroup();
+        moveShard(3);
+        runDeclaredRestore(backup);
+        writeValue("new");
+        rebuildCoordinatorsWithout(cluster.getGroupHosts(0));
+    }
+
+    @Test
+    void recoveryOfAnotherGroupGivesNoShardToALaterGroupAfterARebuild() {
+        addGroup();
+        moveShard(3);
+        runUndeclaredRestore();
+        rebuildCoordinatorsWithout(List.of());
+
+        recoverFromFirstMember(1);
+
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isZero();
+        assertThat(cluster.fetchStatus().problems()).anyMatch(problem -> problem.contains("remove it"));
+        cluster.runCommand(new AdminCommand.RemoveGroup(3), AdminResult.Done.class);
+        assertThat(runCommand("GET", KEY)).isEqualTo("saved");
+    }
+
+    /** Without a restore, the absent source is the only group that can confirm the move. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addedGroupGetsItsShardOnceTheAbsentSourceStartsOrIsAbandoned(boolean isAbandoned) {
+        cluster.runCommand(new AdminCommand.MoveShard(2, 0), AdminResult.Move.class);
+        addGroup();
+        moveShard(3);
+        writeValue("new");
+        rebuildCoordinatorsWithout(cluster.getGroupHosts(0));
+        assertThat(cluster.fetchStatus().problems())
+                .anyMatch(problem -> problem.startsWith("no known group owns the shards [2]"));
+
+        if (isAbandoned) {
+            cluster.runCommand(new AdminCommand.RecoverGroup(2, List.of(), List.of(2)), AdminResult.Done.class);
+        } else {
+            cluster.getGroupHosts(0).forEach(Host::startProcess);
+        }
+        runForSeconds(10);
+
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isEqualTo(3);
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    @Test
+    void rebuildKeepsTheOwnerOfAnAbandonedShardAlthoughItsFormerGroupReturns() {
+        addedGroupGetsItsShardOnceTheAbsentSourceStartsOrIsAbandoned(true);
+
+        rebuildCoordinatorsWithout(List.of());
+
+        assertThat(cluster.fetchStatus().shards()).map(ShardStatus::groupId).containsExactly(3, 1, 2);
     }
 
     @Test
@@ -372,6 +468,24 @@ abstract class AbandonedHistoryCases extends BackupFixture {
                 .as("the owner after the rebuild")
                 .isZero();
         assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    /** Restarts every server except {@code absentHosts}, with empty coordinators. */
+    final void rebuildCoordinatorsWithout(List<StorageHost> absentHosts) {
+        stopServers();
+        cluster.getMetadata().restoreContents(Map.of());
+        cluster.getHosts().stream().filter(host -> !absentHosts.contains(host)).forEach(Host::startProcess);
+        runForSeconds(20);
+    }
+
+    final void recoverFromFirstMember(int groupId) {
+        List<StorageHost> members = cluster.getGroupHosts(groupId);
+        members.getFirst().killProcess();
+        members.subList(1, 3).forEach(host -> host.replaceImage(new DiskImage()));
+        members.forEach(Host::startProcess);
+        runForSeconds(6);
+        cluster.runCommand(new AdminCommand.RecoverGroup(groupId), AdminResult.Done.class);
+        runForSeconds(3);
     }
 
     final void runUndeclaredRestore() {

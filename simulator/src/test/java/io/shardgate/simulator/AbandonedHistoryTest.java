@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
+import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Adds the cases that need restart skips. */
 class AbandonedHistoryTest extends AbandonedHistoryCases {
@@ -60,7 +65,6 @@ class AbandonedHistoryTest extends AbandonedHistoryCases {
 
     /** The two owners' ranges equal those after one restore of the earlier backup, with their roles exchanged. */
     @Test
-    @ExpectedFailure("the owner after the rebuild")
     void rebuiltCoordinatorsChooseTheOwnerOfTheLastOfTwoRestores() {
         Backup laterBackup = takeBackup();
         runUndeclaredRestore();
@@ -71,6 +75,50 @@ class AbandonedHistoryTest extends AbandonedHistoryCases {
         startServers();
 
         assertRebuildKeepsNewWrite();
+    }
+
+    @Test
+    @ExpectedFailure("the value while the restored owner is absent")
+    void laterGroupWithEveryShardOfAnAbsentGroupServesNothing() {
+        rebuildWithoutDrainedOwner();
+
+        assertThat(runCommand("GET", KEY))
+                .as("the value while the restored owner is absent")
+                .isNotEqualTo("undone");
+    }
+
+    /** Groups that keep running through a rebuild report in any order. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void secondRebuildKeepsTheOwnerOfTheLastOfTwoRestores(int delayedGroupId) {
+        rebuiltCoordinatorsChooseTheOwnerOfTheLastOfTwoRestores();
+        cluster.getCoordinators().forEach(Host::killProcess);
+        cluster.getMetadata().restoreContents(Map.of());
+        Fault reportLoss = cluster.getNetwork()
+                .dropMessages(envelope -> envelope.message() instanceof Heartbeat heartbeat
+                        && heartbeat.groupId() == delayedGroupId
+                        && heartbeat.isServing());
+        cluster.getCoordinators().forEach(Host::startProcess);
+        runForSeconds(10);
+
+        reportLoss.endFault();
+        runForSeconds(10);
+
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    @Test
+    void restoredOwnerThatNeedsARecoveryKeepsItsShardAfterARebuild() {
+        addGroup();
+        moveShard(3);
+        runUndeclaredRestore();
+        writeValue("new");
+        runForSeconds(1);
+        rebuildCoordinatorsWithout(cluster.getGroupHosts(0).subList(1, 3));
+
+        recoverFromFirstMember(0);
+
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.MapPublisher;
 import io.shardgate.coordinator.state.Move;
 import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.OwnershipClaims;
 import io.shardgate.coordinator.state.ReportedHealth;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.admin.ClusterStatus;
@@ -100,6 +101,7 @@ public final class StatusBuilder {
             if (state.isInitialized() && !ReportedHealth.isHealthy(group)) {
                 problems.add("group " + group.id + ": " + ReportedHealth.describeProblem(group));
             }
+            OwnershipClaims.findProblem(state, group).ifPresent(problems::add);
         }
         UnownedShards.findProblem(state).ifPresent(problems::add);
         problems.addAll(new StoreProblems(state).listProblems());

@@ -4,6 +4,7 @@ import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.OwnershipClaims;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.PoolCatalog;
@@ -91,6 +92,10 @@ final class GroupDiscovery {
         boolean isRecoveryRunning = state.getGroups().values().stream().anyMatch(Group::isRecovering);
         return isOwnerUnconfirmed
                 || isInMove
+                || reporters.stream()
+                                .filter(node -> OwnershipClaims.mayDisproveOwner(state, node))
+                                .count()
+                        == 3
                 || (reporters.stream().filter(this::claimsNothing).count() >= 2 && !isRecoveryRunning);
     }
 

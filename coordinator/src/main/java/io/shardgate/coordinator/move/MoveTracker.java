@@ -9,6 +9,7 @@ import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
+import io.shardgate.coordinator.state.OwnershipClaims;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
 import io.shardgate.core.admin.AdminResult;
@@ -178,7 +179,10 @@ public final class MoveTracker {
         List<ShardReport> reports = heartbeat.shards();
         if (reports != null) {
             group.setShardReports(reports);
-            reports.forEach(report -> handleReport(group, heartbeat.term(), report));
+            reports.forEach(report -> highestMoveId = Math.max(highestMoveId, report.highestMoveId()));
+            if (OwnershipClaims.isAdmitted(state, group)) {
+                reports.forEach(report -> handleReport(group, heartbeat.term(), report));
+            }
             endMovesOfDroppedShards(group, reports);
         }
         for (Move move : group.listOutgoingMoves()) {
@@ -209,7 +213,6 @@ public final class MoveTracker {
         if (shard == null) {
             return;
         }
-        highestMoveId = Math.max(highestMoveId, report.highestMoveId());
         if (!ownerConflicts.admitReport(shard, report)) {
             return;
         }

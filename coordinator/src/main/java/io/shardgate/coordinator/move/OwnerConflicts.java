@@ -30,7 +30,8 @@ final class OwnerConflicts {
         }
         ShardHistory known = state.getHistory(shard);
         ShardHistory reported = new ShardHistory(report.lostRanges(), report.sequence());
-        if (unprovenRoutes.contains(shard.getRoute()) && known.isAbandonedBy(reported)) {
+        boolean hasHigherGroupId = shard.getRoute().groupId() > report.route().groupId();
+        if (unprovenRoutes.contains(shard.getRoute()) && known.isAbandonedBy(reported, hasHigherGroupId)) {
             logAbandonedRoute(shard.getRoute());
             state.replaceShardRoute(report.route());
             state.recoveryRecords.recordLostRanges(shard.id, report.lostRanges());

@@ -77,6 +77,13 @@ public final class AppointmentHistory {
         }
     }
 
+    /** Returns whether {@code group} had a log but no primary when the metadata first knew it, and no operator recovered it then. */
+    boolean hasRestartedWithoutMetadata(Group group) {
+        return listStoredAppointments(group.id, group.getMembership()).stream()
+                .limit(1)
+                .anyMatch(first -> !first.isForced() && first.logEnd().index() > 0);
+    }
+
     /** Returns an empty list if a primary of a later term is known, which shows that metadata was lost. */
     public List<Appointment> listAppointments(Group group) {
         GroupRoute route = group.getRoute();

@@ -17,9 +17,22 @@ public record ShardHistory(List<SequenceRange> lostRanges, long sequence) {
                 && listRangesAbsentFrom(other).stream().allMatch(SequenceRange::isRestart);
     }
 
-    /** Returns whether the two histories have diverged, and by the clocks {@code other} began later. */
-    public boolean isAbandonedBy(ShardHistory other) {
-        return hasDivergedFrom(other) && findContinuation(other) < other.findContinuation(this);
+    /**
+     * Returns whether the two histories have diverged, and by the clocks {@code other} began later. If the earlier one was used again
+     * after that, a second restore may have brought it back. The group that was added last then loses, because a backup may lack it.
+     */
+    public boolean isAbandonedBy(ShardHistory other, boolean hasHigherGroupId) {
+        return hasDivergedFrom(other)
+                && (hasResumedAfter(other) || other.hasResumedAfter(this)
+                        ? hasHigherGroupId
+                        : findContinuation(other) < other.findContinuation(this));
+    }
+
+    private boolean hasResumedAfter(ShardHistory other) {
+        long otherContinuation = other.findContinuation(this);
+        return listRangesAbsentFrom(other).stream()
+                .skip(1)
+                .anyMatch(range -> range.first() <= otherContinuation && otherContinuation <= range.last());
     }
 
     private long findContinuation(ShardHistory other) {
