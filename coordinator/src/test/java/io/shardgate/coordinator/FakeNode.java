@@ -211,7 +211,18 @@ final class FakeNode extends RecordingPeer {
                         new StoreView(report.route().shardId(), 0, report.sequence(), report.sequence(), true, 0))
                 .toList();
         sendToCoordinator(new Holdings(
-                request.surveyId(), id, incarnation, term, isServing, 1, logEnd, logEnd, true, List.of(), stores));
+                request.surveyId(),
+                id,
+                incarnation,
+                term,
+                isServing,
+                1,
+                logEnd,
+                logEnd,
+                true,
+                List.of(),
+                stores,
+                List.of()));
     }
 
     private void handleFence(Fence fence) {

@@ -281,6 +281,23 @@ abstract class AbandonedHistoryCases extends BackupFixture {
         assertThat(runCommand("GET", KEY)).isEqualTo("new");
     }
 
+    @Test
+    void forcedRecoveryReplaysNoUndoneWriteOfAnEmptyLaterGroup() {
+        runUndeclaredRestore();
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        writeValue("undone");
+        moveShard(1);
+        runForSeconds(3);
+        runUndeclaredRestore();
+        laterHosts.forEach(Host::startProcess);
+        runForSeconds(10);
+
+        recoverFromFirstMember(0);
+
+        assertThat(runCommand("GET", KEY)).isEqualTo("saved");
+    }
+
     final void startDrainedLaterGroup() {
         List<StorageHost> laterHosts = addGroup();
         moveShard(3);

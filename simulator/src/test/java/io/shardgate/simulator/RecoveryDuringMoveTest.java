@@ -27,7 +27,6 @@ import io.shardgate.storage.log.ControlEntry.Activate;
 import io.shardgate.storage.log.ControlEntry.Handoff;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.log.ControlEntry.MoveOutEnd;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -121,9 +120,13 @@ class RecoveryDuringMoveTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the recovered counter")
     void logOfAnAbortedMoveContinuesAStoreOfAThirdGroup() {
         checkRecoveryAfterAbortedMove(2, false);
+    }
+
+    @Test
+    void recoveryEndsIfTheLogOfAnAbortedMoveDoesNotContinueTheStoreOfAThirdGroup() {
+        checkRecoveryAfterAbortedMove(2, true);
     }
 
     /** Group 0 keeps the store of shard 0 after its move to group 1. Group 1 is lost during the next move, and so are the imported stores. */

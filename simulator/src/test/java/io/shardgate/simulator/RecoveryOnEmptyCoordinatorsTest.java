@@ -10,7 +10,6 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,18 +59,21 @@ class RecoveryOnEmptyCoordinatorsTest extends RecoveryFixture {
 
     @Test
     void dryRunAdoptsNoCluster() {
+        String token = incrementCounter();
         List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0)).forEach(StorageHost::killProcess);
         rebuildCoordinators();
 
-        AdminResult.Failed result = scenario.cluster.runCommand(new PreviewRecovery(0), AdminResult.Failed.class);
+        RecoveryPreview preview = fetchPreview(0);
         scenario.runForMillis(5_000);
 
-        assertThat(result.reason()).contains("the coordinators know no cluster");
+        assertThat(preview.waitReasons()).singleElement().asString().contains("the coordinators know no cluster");
+        assertThat(preview.shards()).map(RecoveryPreview.ShardOutcome::sequence).containsExactly(getSequence(token));
+        assertThat(preview.absentMemberIds()).hasSize(2);
+        assertThat(scenario.cluster.fetchStatus().clusterId()).isZero();
         assertThat(scenario.cluster.fetchStatus().groups()).isEmpty();
     }
 
     @Test
-    @ExpectedFailure("the dry run")
     void dryRunShowsTheOnlySurvivingDisk() {
         List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0)).forEach(StorageHost::killProcess);
         rebuildCoordinators();

@@ -23,9 +23,11 @@ import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The commands that preview and start a forced recovery. Each may be executed any number of times. */
 public final class RecoveryCommands {
@@ -52,17 +54,24 @@ public final class RecoveryCommands {
     }
 
     AdminResult previewRecovery(PreviewRecovery command) throws AdminCommandException {
-        if (discoverGroup(command.groupId(), command.mayAdoptCluster())) {
+        List<Node> unknownMembers = listMembersOfUnknownCluster(command.groupId());
+        if (!command.mayAdoptCluster() && !unknownMembers.isEmpty()) {
+            return toResult(recoveries.unknownGroupSurvey.findPreview(unknownMembers));
+        } else if (discoverGroup(command.groupId())) {
             return SURVEY_PENDING;
         }
         GroupRecovery recovery = recoveries.getRecovery(requireGroup(command.groupId()));
         RecoveryPreview preview = recovery.findPreview();
         recovery.discardPreview();
+        return toResult(preview);
+    }
+
+    private static AdminResult toResult(@Nullable RecoveryPreview preview) {
         return preview == null ? SURVEY_PENDING : new AdminResult.Recovery(preview);
     }
 
     AdminResult recoverGroup(long requestId, RecoverGroup command) throws AdminCommandException {
-        if (discoverGroup(command.groupId(), true)) {
+        if (discoverGroup(command.groupId())) {
             return SURVEY_PENDING;
         }
         Group group = requireGroup(command.groupId());
@@ -140,32 +149,37 @@ public final class RecoveryCommands {
      * Makes empty coordinators adopt the cluster of a group's only surviving disk, which by itself could be a disk of another
      * cluster. Returns whether the next heartbeat of that disk will add the group.
      */
-    private boolean discoverGroup(int groupId, boolean mayAdoptCluster) throws AdminCommandException {
-        if (state.getGroups().containsKey(groupId)) {
-            return false;
+    private boolean discoverGroup(int groupId) throws AdminCommandException {
+        List<Node> unknownMembers = listMembersOfUnknownCluster(groupId);
+        if (!unknownMembers.isEmpty()) {
+            state.adoptClusterId(unknownMembers.getFirst().getHeartbeat().clusterId());
+            discoveryDeadlineMillis = context.getMillis() + DISCOVERY_TIMEOUT_MILLIS;
         }
-        List<Long> clusterIds = state.getNodes().values().stream()
-                .filter(Node::isRunning)
+        return !state.getGroups().containsKey(groupId) && context.getMillis() < discoveryDeadlineMillis;
+    }
+
+    /** Lists the running nodes with a directory of {@code groupId} if the coordinators are empty. All must be of one cluster. */
+    private List<Node> listMembersOfUnknownCluster(int groupId) throws AdminCommandException {
+        if (state.isInitialized() || !state.getGroups().isEmpty()) {
+            return List.of();
+        }
+        List<Node> members = state.getNodes().values().stream()
+                .filter(node -> node.isRunning()
+                        && node.getHeartbeat().groupId() == groupId
+                        && node.getHeartbeat().clusterId() != 0)
+                .sorted(Comparator.comparing(Node::getId))
+                .toList();
+        List<Long> clusterIds = members.stream()
                 .map(Node::getHeartbeat)
-                .filter(heartbeat -> heartbeat.groupId() == groupId && heartbeat.clusterId() != 0)
                 .map(Heartbeat::clusterId)
                 .distinct()
                 .sorted()
                 .toList();
-        if (!state.isInitialized() && state.getGroups().isEmpty() && !clusterIds.isEmpty()) {
-            if (clusterIds.size() > 1) {
-                throw new AdminCommandException("the data directories of groupId=" + groupId + " have clusterIds="
-                        + clusterIds + "; stop the nodes of the other clusters");
-            } else if (!mayAdoptCluster) {
-                throw new AdminCommandException(
-                        "the coordinators know no cluster, so there is no preview; start the other members of groupId="
-                                + groupId + ". If their disks are lost, --accept-data-loss adopts clusterId="
-                                + clusterIds.getFirst() + " of the running member");
-            }
-            state.adoptClusterId(clusterIds.getFirst());
-            discoveryDeadlineMillis = context.getMillis() + DISCOVERY_TIMEOUT_MILLIS;
+        if (clusterIds.size() > 1) {
+            throw new AdminCommandException("the data directories of groupId=" + groupId + " have clusterIds="
+                    + clusterIds + "; stop the nodes of the other clusters");
         }
-        return context.getMillis() < discoveryDeadlineMillis;
+        return members;
     }
 
     private Group requireGroup(int groupId) throws AdminCommandException {

@@ -13,12 +13,14 @@ public final class GroupRecoveries {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final MoveTracker tracker;
+    public final UnknownGroupSurvey unknownGroupSurvey;
     private final Map<Group, GroupRecovery> recoveriesByGroup = new LinkedHashMap<>();
 
     public GroupRecoveries(CoordinatorContext context, ClusterState state, MoveTracker tracker) {
         this.context = context;
         this.state = state;
         this.tracker = tracker;
+        this.unknownGroupSurvey = new UnknownGroupSurvey(context, state);
     }
 
     public GroupRecovery getRecovery(Group group) {
@@ -26,6 +28,7 @@ public final class GroupRecoveries {
     }
 
     public void handleHoldings(Holdings holdings) {
+        unknownGroupSurvey.handleHoldings(holdings);
         recoveriesByGroup.values().forEach(recovery -> recovery.handleHoldings(holdings));
     }
 }

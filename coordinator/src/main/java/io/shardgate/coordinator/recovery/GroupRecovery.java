@@ -43,7 +43,7 @@ public final class GroupRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupRecovery.class);
 
     /** Survey results that nobody has asked for during this time are outdated. */
-    private static final long SURVEY_IDLE_TIMEOUT_MILLIS = 1_000;
+    static final long SURVEY_IDLE_TIMEOUT_MILLIS = 1_000;
 
     /** The member to appoint, and what to tell it. */
     public record Decision(String nodeId, ForcedRecovery recovery) {}
@@ -128,6 +128,11 @@ public final class GroupRecovery {
                 || !plan.candidates.stream().allMatch(candidate -> isFenced(candidate.holdings(), replies))) {
             return null;
         }
+        Optional<RecoveryPlan.Replay> replay = plan.findReplay();
+        if (replay.isPresent()) {
+            replay.get().copy().requestReplay(replay.get().logHolder());
+            return null;
+        }
         List<ShardCopy> missingCopies = listMissingCopies(plan);
         if (!missingCopies.isEmpty()) {
             fetchCopy(missingCopies.getFirst(), plan.primary);
@@ -186,7 +191,10 @@ public final class GroupRecovery {
         if (!current.advanceSurvey()) {
             return null;
         }
-        survey = null;
+        survey = current.createFollowUp();
+        if (survey != null) {
+            return null;
+        }
         Map<Integer, Answer> primariesByGroupId = new TreeMap<>();
         for (Group each : state.getGroups().values()) {
             findPrimary(current, each).ifPresent(answer -> primariesByGroupId.put(each.id, answer));
@@ -244,16 +252,8 @@ public final class GroupRecovery {
     }
 
     private RecoveryPreview createPreview(RecoveryPlan plan, List<String> absentMemberIds) {
-        List<RecoveryPreview.Candidate> candidates = new ArrayList<>();
-        for (Answer answer : plan.candidates) {
-            candidates.add(new RecoveryPreview.Candidate(
-                    answer.node().getId(),
-                    answer.node().getHeartbeat().isBlank(),
-                    answer.holdings().logEnd(),
-                    answer.holdings().stores().stream()
-                            .map(store -> new RecoveryPreview.ShardCopy(store.shardId(), store.sequence()))
-                            .toList()));
-        }
+        List<RecoveryPreview.Candidate> candidates =
+                plan.candidates.stream().map(Answer::toCandidate).toList();
         List<RecoveryPreview.ShardOutcome> shards = new ArrayList<>();
         for (KeptShard kept : plan.keptShards) {
             int shardId = kept.route().shardId();
@@ -272,6 +272,9 @@ public final class GroupRecovery {
         listMissingCopies(plan)
                 .forEach(copy -> waitReasons.add("shard " + copy.shardId() + " must be copied from "
                         + copy.holder().node().getId()));
+        plan.findReplay()
+                .ifPresent(replay -> waitReasons.add(replay.logHolder().node().getId() + " may have more of shard "
+                        + replay.copy().shardId() + " in its log, and must copy the shard or be stopped"));
         waitReasons.addAll(plan.nodeWaitReasons);
         waitReasons.addAll(knownCopies.describeUnreachableCopies(plan));
         plan.undecidedMoves.forEach(

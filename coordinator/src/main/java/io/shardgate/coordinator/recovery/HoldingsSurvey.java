@@ -6,6 +6,7 @@ import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.RecoveryMessage.Appointment;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
@@ -14,6 +15,7 @@ import io.shardgate.core.message.RecoveryMessage.ShardView;
 import io.shardgate.core.message.RecoveryMessage.StoreView;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One round of asking every storage node what it holds, for the forced recovery of one group. */
 final class HoldingsSurvey {
-    private static final long RESEND_INTERVAL_MILLIS = 200;
+    static final long RESEND_INTERVAL_MILLIS = 200;
     private static final long OPTIONAL_REPLY_TIMEOUT_MILLIS = 2_000;
 
     /**
@@ -43,6 +45,27 @@ final class HoldingsSurvey {
         static final Comparator<Answer> LOG_ORDER = Comparator.comparing((Answer answer) -> answer.holdings.keptEnd())
                 .thenComparing(answer -> answer.holdings.logEnd())
                 .thenComparingInt(answer -> answer.holdings.stores().size());
+
+        Answer(Node node, @Nullable Group memberGroup, boolean isHistoryProven, Holdings holdings) {
+            this(
+                    node,
+                    memberGroup,
+                    isHistoryProven,
+                    holdings,
+                    holdings.shards().stream()
+                            .collect(Collectors.toMap(view -> view.route().shardId(), view -> view)),
+                    holdings.stores().stream().collect(Collectors.groupingBy(StoreView::shardId)));
+        }
+
+        RecoveryPreview.Candidate toCandidate() {
+            return new RecoveryPreview.Candidate(
+                    node.getId(),
+                    node.getHeartbeat().isBlank(),
+                    holdings.logEnd(),
+                    holdings.stores().stream()
+                            .map(store -> new RecoveryPreview.ShardCopy(store.shardId(), store.sequence()))
+                            .toList());
+        }
 
         Group group() {
             return requireNonNull(memberGroup);
@@ -68,9 +91,21 @@ final class HoldingsSurvey {
     private final long surveyId;
     private final long startedAtMillis;
     private final Map<String, Answer> answersByNodeId = new TreeMap<>();
+    /** Replaces the stored appointments for the members whose logs those do not prove. */
+    private final Map<Long, List<Appointment>> chainsByIncarnation;
+
     private long sentAtMillis = CoordinatorContext.NEVER;
 
     HoldingsSurvey(CoordinatorContext context, ClusterState state, Group group) {
+        this(context, state, group, Map.of());
+    }
+
+    private HoldingsSurvey(
+            CoordinatorContext context,
+            ClusterState state,
+            Group group,
+            Map<Long, List<Appointment>> chainsByIncarnation) {
+        this.chainsByIncarnation = chainsByIncarnation;
         this.context = context;
         this.state = state;
         this.group = group;
@@ -88,11 +123,7 @@ final class HoldingsSurvey {
                             node,
                             isMember ? state.findGroupOf(node.getId()) : null,
                             isMember || (holdings.isKeptLogCertain() && isGroupKnown(node)),
-                            holdings,
-                            holdings.shards().stream()
-                                    .collect(Collectors.toMap(
-                                            view -> view.route().shardId(), view -> view)),
-                            holdings.stores().stream().collect(Collectors.groupingBy(StoreView::shardId))));
+                            holdings));
         }
     }
 
@@ -118,6 +149,19 @@ final class HoldingsSurvey {
             }
         }
         return isComplete;
+    }
+
+    /** Returns the survey that must replace this complete one, if a group's best log proves entries that the appointments do not. */
+    @Nullable
+    HoldingsSurvey createFollowUp() {
+        if (!chainsByIncarnation.isEmpty()) {
+            return null;
+        }
+        Map<Long, List<Appointment>> chains = new HashMap<>();
+        state.getGroups().values().stream()
+                .filter(each -> each.equals(group) || each.isRecovering())
+                .forEach(each -> chains.putAll(MemberLogs.deriveChains(listAnswers(each.listMemberIds()))));
+        return chains.isEmpty() ? null : new HoldingsSurvey(context, state, group, chains);
     }
 
     private List<Node> listSurveyedNodes() {
@@ -162,7 +206,10 @@ final class HoldingsSurvey {
     }
 
     private List<Appointment> listAppointments(Heartbeat heartbeat) {
-        if (heartbeat.clusterId() == 0) {
+        List<Appointment> chain = chainsByIncarnation.get(heartbeat.incarnation());
+        if (chain != null) {
+            return chain;
+        } else if (heartbeat.clusterId() == 0) {
             return List.of();
         }
         Group diskGroup = state.findGroupOfDisk(heartbeat);

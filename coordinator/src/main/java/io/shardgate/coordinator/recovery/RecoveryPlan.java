@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -48,6 +49,9 @@ final class RecoveryPlan {
 
     /** A move that {@code group}, which serves, has yet to decide. */
     record UndecidedMove(MovePlan plan, Group group, ShardView view) {}
+
+    /** A copy that {@code logHolder} must fetch, because its log may have the writes that follow it. */
+    record Replay(ShardCopy copy, Answer logHolder) {}
 
     final List<Answer> candidates;
     final Answer primary;
@@ -84,13 +88,8 @@ final class RecoveryPlan {
         keptShards.stream().filter(kept -> !kept.isUnchanged()).forEach(kept -> findAwaitedNodes(survey, kept));
     }
 
-    /** One of two members with data has taken part in every commit, so their better log has missed no term that committed. */
     boolean isKeptLogCertain() {
-        return primary.holdings().isKeptLogCertain()
-                || candidates.stream()
-                                .filter(answer -> !answer.node().getHeartbeat().isBlank())
-                                .count()
-                        >= 2;
+        return MemberLogs.isBestLogCertain(primary, candidates);
     }
 
     /**
@@ -106,6 +105,24 @@ final class RecoveryPlan {
                 .max(Comparator.comparingLong(
                         ranges -> ranges.isEmpty() ? 0 : ranges.getLast().last()))
                 .orElseThrow();
+    }
+
+    Optional<Replay> findReplay() {
+        return keptShards.stream()
+                .filter(kept -> !kept.isUnchanged())
+                .flatMap(kept -> Stream.ofNullable(kept.copy()))
+                .flatMap(copy -> answers.stream()
+                        .filter(other -> copy.mayBeContinuedBy(other) && hasKnownHistory(other, copy.shardId()))
+                        .map(other -> new Replay(copy, other)))
+                .findFirst();
+    }
+
+    /** The log of an empty group from after a restored backup has undone writes. */
+    private boolean hasKnownHistory(Answer answer, int shardId) {
+        ShardView view = requireNonNull(answer.findView(shardId));
+        return view.route().generation()
+                        <= state.getShards().get(shardId).getRoute().generation()
+                && state.recoveryRecords.listLostRanges(shardId).containsAll(view.lostRanges());
     }
 
     boolean hasAnswer(String nodeId) {

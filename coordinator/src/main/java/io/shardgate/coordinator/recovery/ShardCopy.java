@@ -94,16 +94,35 @@ record ShardCopy(
         if (sequence > committedSequence) {
             holder.node().sendMessage(new CommitKeptLog(holdings.incarnation(), holdings.term(), commitIndex));
         } else {
-            primary.node()
-                    .sendMessage(new FetchStore(
-                            primary.holdings().incarnation(),
-                            primary.holdings().term(),
-                            new Member(
-                                    holdings.nodeId(),
-                                    holder.node().getHeartbeat().address()),
-                            shardId,
-                            storeMoveId,
-                            sequence));
+            sendFetch(primary, sequence, false);
         }
+    }
+
+    /** Returns whether the log of {@code other} may continue this copy, and has no store as recent into which it could replay. */
+    boolean mayBeContinuedBy(Answer other) {
+        ShardView view = other.findView(shardId);
+        return holder.isHistoryProven()
+                && other.memberGroup() != null
+                && view != null
+                && view.releasedSequence() > sequence
+                && other.listStores(shardId).stream().allMatch(store -> store.committedSequence() < committedSequence);
+    }
+
+    void requestReplay(Answer logHolder) {
+        sendFetch(logHolder, committedSequence, true);
+    }
+
+    private void sendFetch(Answer receiver, long minSequence, boolean precedesReleasedStore) {
+        receiver.node()
+                .sendMessage(new FetchStore(
+                        receiver.holdings().incarnation(),
+                        receiver.holdings().term(),
+                        new Member(
+                                holder.holdings().nodeId(),
+                                holder.node().getHeartbeat().address()),
+                        shardId,
+                        storeMoveId,
+                        minSequence,
+                        precedesReleasedStore));
     }
 }

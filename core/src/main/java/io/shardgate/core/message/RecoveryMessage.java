@@ -2,6 +2,7 @@ package io.shardgate.core.message;
 
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.message.ReplicationMessage.TermStart;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.MovePlan;
@@ -29,6 +30,7 @@ public sealed interface RecoveryMessage extends Message {
      * @param firstIndex the first index that the log still has
      * @param keptEnd the log's end, without the entries that a later term is known to have replaced
      * @param isKeptLogCertain no later term can have replaced an entry up to {@code keptEnd}
+     * @param termStarts those of the kept log, from a member without a primary
      */
     @Tag(221)
     record Holdings(
@@ -42,12 +44,16 @@ public sealed interface RecoveryMessage extends Message {
             @Tag(8) LogPosition keptEnd,
             @Tag(9) boolean isKeptLogCertain,
             @Tag(10) List<ShardView> shards,
-            @Tag(11) List<StoreView> stores)
+            @Tag(11) List<StoreView> stores,
+            @Tag(12) List<TermStart> termStarts)
             implements RecoveryMessage {}
 
     /**
      * Coordinator to a member that is fenced in {@code term}: copy a store of {@code holder}. It is repeated until the
      * member's holdings show the copy, whose move ID is the negated term.
+     *
+     * @param precedesReleasedStore the receiver has reported a {@code releasedSequence}, and need not be fenced. Its log is to
+     *     continue the copy, whose move ID precedes that of the released store
      */
     @Tag(222)
     record FetchStore(
@@ -56,7 +62,8 @@ public sealed interface RecoveryMessage extends Message {
             @Tag(3) Member holder,
             @Tag(4) int shardId,
             @Tag(5) long storeMoveId,
-            @Tag(6) long sequence)
+            @Tag(6) long sequence,
+            @Tag(7) boolean precedesReleasedStore)
             implements RecoveryMessage {}
 
     /** Coordinator to a member that is fenced in {@code term}: let the log take effect, so that a copy of a store includes it. */
@@ -88,6 +95,7 @@ public sealed interface RecoveryMessage extends Message {
      * A group's state of a shard that it holds or has held.
      *
      * @param sequence the last one in the log, or -1 if the group has no store of the shard
+     * @param releasedSequence the last one that the committed log wrote to a move's store before it released that store, or 0
      */
     record ShardView(
             @Tag(1) ShardRoute route,
@@ -96,7 +104,8 @@ public sealed interface RecoveryMessage extends Message {
             @Tag(4) long storeMoveId,
             @Tag(5) long sequence,
             @Tag(6) boolean hasUncommittedWrites,
-            @Tag(7) List<SequenceRange> lostRanges) {}
+            @Tag(7) List<SequenceRange> lostRanges,
+            @Tag(8) long releasedSequence) {}
 
     /**
      * An intact store, whether or not the node's log refers to it.

@@ -15,6 +15,7 @@ import io.shardgate.storage.state.LogProjection;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardState;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -100,11 +101,16 @@ final class HoldingsReporter {
     private boolean precedesAbortedMove(StoreId storeId, ShardState shard, LogProjection projection) {
         ShardState committed = data.state().findShard(storeId.shardId());
         return committed != null
-                && !committed.getPhase().hasStore()
-                && committed.getSequence() == shard.getSequence()
+                && isReleased(shard)
                 && storeId.moveId() < committed.getStoreId().moveId()
                 && !projection.isAwaitingRecovery(storeId)
                 && projection.getLoggedSequence(storeId) < 0;
+    }
+
+    /** Returns whether the committed log has every write of the projected {@code shard}, and no store of it. */
+    private boolean isReleased(ShardState shard) {
+        ShardState committed = data.state().findShard(shard.getShardId());
+        return committed != null && !committed.getPhase().hasStore() && committed.getSequence() == shard.getSequence();
     }
 
     private void startReplay(ShardState shard, ShardReplica replica, long lastIndex) {
@@ -158,7 +164,10 @@ final class HoldingsReporter {
                                 .toList(),
                         data.replicas().listReplicas().stream()
                                 .map(replica -> describeStore(projection, replica))
-                                .toList()));
+                                .toList(),
+                        roles.getRole() == null
+                                ? log.getTerms().listStarts(report.keptEnd().index())
+                                : List.of()));
     }
 
     private ShardView describeShard(ShardState shard) {
@@ -176,7 +185,10 @@ final class HoldingsReporter {
                 shard.getStoreId().moveId(),
                 shard.getPhase().hasStore() ? shard.getSequence() : -1,
                 replica != null && replica.getAppendedSequence() > replica.getCommittedSequence(),
-                shard.getLostRanges());
+                shard.getLostRanges(),
+                !shard.getPhase().hasStore() && shard.getStoreId().moveId() > 0 && isReleased(shard)
+                        ? shard.getSequence()
+                        : 0);
     }
 
     private static StoreView describeStore(LogProjection projection, ShardReplica replica) {

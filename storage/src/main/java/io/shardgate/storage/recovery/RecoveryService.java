@@ -14,7 +14,9 @@ import io.shardgate.storage.replication.RoleManager;
 import io.shardgate.storage.runtime.CopyRateController;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.state.MemberData;
+import io.shardgate.storage.state.ShardState;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryService {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryService.class);
 
+    /** Ends a fetch for another group's recovery, whose end changes nothing on this member. */
+    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
     private record Fetch(FetchStore request, StoreFetcher fetcher) {}
 
     private final NodeContext context;
@@ -30,6 +35,7 @@ public final class RecoveryService {
     private final RoleManager roles;
     private final HoldingsReporter reporter;
     private @Nullable Fetch fetch;
+    private long requestedNanos;
 
     public RecoveryService(NodeContext context, MemberData data, RoleManager roles) {
         this.context = context;
@@ -56,7 +62,10 @@ public final class RecoveryService {
 
     public void handleTick() {
         reporter.advanceReplays();
-        if (fetch == null || !isFetchNeeded(fetch.request())) {
+        if (fetch == null
+                || !isFetchNeeded(fetch.request())
+                || (fetch.request().precedesReleasedStore()
+                        && context.getNanoTime() - requestedNanos > REQUEST_TIMEOUT_NANOS)) {
             cancelFetch();
             return;
         }
@@ -72,6 +81,7 @@ public final class RecoveryService {
     }
 
     private void startFetch(FetchStore request) {
+        requestedNanos = context.getNanoTime();
         if (fetch == null || !fetch.request().equals(request)) {
             LOGGER.info(
                     "Copying shardId={} at sequence={} from {} for a forced recovery",
@@ -91,7 +101,10 @@ public final class RecoveryService {
     }
 
     private boolean isFetchNeeded(FetchStore request) {
-        return isFenced(request.incarnation(), request.term())
+        return (request.precedesReleasedStore()
+                        ? request.incarnation() == data.member().getIncarnation()
+                                && getReleasedMoveId(request.shardId()) > 0
+                        : isFenced(request.incarnation(), request.term()))
                 && !data.replicas().isBusy(getCopyId(request))
                 && !data.replicas().hasReplica(getCopyId(request), request.sequence());
     }
@@ -102,7 +115,17 @@ public final class RecoveryService {
                 && roles.getRole() == null;
     }
 
-    private static StoreId getCopyId(FetchStore request) {
-        return new StoreId(request.shardId(), -request.term());
+    /** Returns the move ID of the shard's last store if the group no longer uses it, and otherwise 0. */
+    private long getReleasedMoveId(int shardId) {
+        ShardState shard = data.state().findShard(shardId);
+        return shard == null || shard.getPhase().hasStore()
+                ? 0
+                : shard.getStoreId().moveId();
+    }
+
+    private StoreId getCopyId(FetchStore request) {
+        return new StoreId(
+                request.shardId(),
+                request.precedesReleasedStore() ? getReleasedMoveId(request.shardId()) - 1 : -request.term());
     }
 }
