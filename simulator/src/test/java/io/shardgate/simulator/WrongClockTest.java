@@ -141,16 +141,40 @@ class WrongClockTest {
         assertExpiryDuringReboot(hosts);
     }
 
-    /** The group cannot distinguish this from {@link #startOfAllMembersAndTheRouterWithOneWrongTimeBlocksNoWrite}. */
+    /** The group cannot distinguish this from {@link #startOfEveryHostWithOneWrongTimeBlocksNoWrite}. */
     @Test
     @ExpectedFailure("an unused ID that expired during the downtime")
+    void idThatExpiresWhileEveryHostRebootsIsRefused() {
+        assertExpiryDuringReboot(scenario.cluster.getHosts());
+    }
+
+    @Test
+    void startOfEveryHostWithOneWrongTimeBlocksNoWrite() {
+        assertIncrements(createRequestId(0));
+        setClocks(scenario.cluster.getHosts(), DAY_MILLIS);
+        restartHosts(scenario.cluster.getHosts());
+
+        checkWritesUntil(getTrueTimeMillis() + MINUTE_MILLIS);
+    }
+
+    @Test
+    void serverHostsThatStayAheadRefuseNoIdOfARestartedRouter() {
+        setClocks(members, DAY_MILLIS);
+        setClocks(scenario.cluster.getCoordinators(), DAY_MILLIS);
+        checkWritesUntil(getTrueTimeMillis() + 11 * MINUTE_MILLIS);
+        restartHosts(List.of(scenario.router));
+
+        assertIncrements(createRequestId(0));
+    }
+
+    @Test
     void idThatExpiresWhileTheGroupAndTheRouterRebootIsRefused() {
         List<Host> hosts = new ArrayList<>(members);
         hosts.add(scenario.router);
         assertExpiryDuringReboot(hosts);
     }
 
-    /** The group cannot distinguish this from members that have started ahead, beside a correct router. */
+    /** The group cannot distinguish this from {@link #serverHostsThatStayAheadRefuseNoIdOfARestartedRouter}. */
     @Test
     @ExpectedFailure("an expired ID that its router considers current")
     void routerThatStartsBehindLetsNoExpiredIdExecute() {
@@ -208,9 +232,7 @@ class WrongClockTest {
                 .startsWith("REQIDEXPIRED ");
     }
 
-    /** The group cannot distinguish this from {@link #routerWhoseClockStepsAheadLetsNoFutureIdExecute}. */
     @Test
-    @ExpectedFailure("a current ID after the router's correction")
     void correctingOnlyTheRouterRestoresWrites() {
         List<Host> hosts = new ArrayList<>(members);
         hosts.add(scenario.router);

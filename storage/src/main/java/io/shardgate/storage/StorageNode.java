@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.clock.ProcessClock;
+import io.shardgate.core.clock.RemoteClock;
 import io.shardgate.core.disk.Disk;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.message.ControlMessage.HeartbeatAck;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
@@ -25,7 +27,8 @@ public final class StorageNode implements StateMachine {
     }
 
     public StorageNode(Environment environment, Disk disk, StorageSettings settings, ProcessClock clock) {
-        this.context = new NodeContext(environment, disk, settings, clock, new SpaceGuard(environment, disk));
+        this.context = new NodeContext(
+                environment, disk, settings, clock, new RemoteClock(), new SpaceGuard(environment, disk));
         clock.registerMetrics();
         GroupClock.loadClasses();
     }
@@ -38,6 +41,9 @@ public final class StorageNode implements StateMachine {
 
     @Override
     public void handleMessage(Peer sender, Message message) {
+        if (message instanceof HeartbeatAck ack) {
+            context.coordinatorClock().recordReading(ack.clock(), context.getNanoTime());
+        }
         requireNonNull(running).handleMessage(sender, message);
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.MetadataWriter;
+import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.TaskScope;
@@ -17,6 +18,7 @@ public final class CoordinatorContext {
     public final CoordinatorSettings settings;
     public final CoordinatorMetrics metrics;
     public final MetadataWriter writer;
+    public final ProcessClock clock;
     public final int quorumSize;
     public final int coordinatorCount;
     private final Environment environment;
@@ -27,6 +29,7 @@ public final class CoordinatorContext {
             Environment environment, MetadataStore store, CoordinatorSettings settings, CoordinatorMetrics metrics) {
         this.environment = environment;
         this.tasks = new TaskScope(environment);
+        this.clock = new ProcessClock(environment);
         this.settings = settings;
         this.metrics = metrics;
         this.electedAtNanos = environment.getNanoTime();

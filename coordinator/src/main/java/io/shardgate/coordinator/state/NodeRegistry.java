@@ -84,7 +84,7 @@ public final class NodeRegistry {
                 || hasNewVerdict
                 || context.getMillis() - node.acknowledgedAtMillis >= ACKNOWLEDGEMENT_INTERVAL_MILLIS) {
             node.acknowledgedAtMillis = context.getMillis();
-            node.sendMessage(new HeartbeatAck(needsShardReports, node.isLagging()));
+            node.sendMessage(new HeartbeatAck(needsShardReports, node.isLagging(), context.clock.getReading()));
         }
     }
 

@@ -1,8 +1,6 @@
 package io.shardgate.core.clock;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.topology.ClockReading;
@@ -14,17 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the {@link GroupTime} on the primary of one term. Not thread-safe. */
 public final class GroupClock {
-    /** A follower that has sent no reading for this long is unreachable. An idle one sends several each second. */
-    private static final long READING_TIMEOUT_NANOS = SECONDS.toNanos(3);
-
     /** The result is reused for this long, so that a write does not pay for computing it. */
     private static final long RESOLUTION_NANOS = MILLISECONDS.toNanos(10);
 
-    private record Sample(ClockReading reading, long receivedNanos) {}
-
     private final Environment environment;
     private final ProcessClock localClock;
-    private final Map<String, Sample> samplesByFollowerId = new LinkedHashMap<>();
+    private final Map<String, RemoteClock> clocksByFollowerId = new LinkedHashMap<>();
     private @Nullable GroupTime cachedTime;
     private long cachedNanos;
 
@@ -40,7 +33,9 @@ public final class GroupClock {
     }
 
     public void recordReading(String followerId, ClockReading reading) {
-        samplesByFollowerId.put(followerId, new Sample(reading, environment.getNanoTime()));
+        clocksByFollowerId
+                .computeIfAbsent(followerId, _ -> new RemoteClock())
+                .recordReading(reading, environment.getNanoTime());
     }
 
     /** Returns the monotonic time since the primary's process started. */
@@ -60,14 +55,10 @@ public final class GroupClock {
 
     private List<ClockReading> listReadings(long nowNanos) {
         List<ClockReading> readings = new ArrayList<>(List.of(localClock.getReading()));
-        for (Sample sample : samplesByFollowerId.values()) {
-            long ageNanos = nowNanos - sample.receivedNanos();
-            if (ageNanos <= READING_TIMEOUT_NANOS) {
-                ClockReading reading = sample.reading();
-                readings.add(new ClockReading(
-                        reading.timeMillis() + NANOSECONDS.toMillis(ageNanos),
-                        reading.stepMillis(),
-                        reading.isConfirmed()));
+        for (RemoteClock follower : clocksByFollowerId.values()) {
+            ClockReading reading = follower.findReading(nowNanos);
+            if (reading != null) {
+                readings.add(reading);
             }
         }
         return readings;

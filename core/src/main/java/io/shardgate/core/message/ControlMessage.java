@@ -2,6 +2,7 @@ package io.shardgate.core.message;
 
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.topology.ClockReading;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Location;
 import io.shardgate.core.topology.LogPosition;
@@ -125,7 +126,9 @@ public sealed interface ControlMessage extends Message {
      */
     @Tag(72)
     record HeartbeatAck(
-            @Tag(1) boolean needsShardReports, @Tag(10) boolean isLagging) implements ControlMessage {}
+            @Tag(1) boolean needsShardReports,
+            @Tag(10) boolean isLagging,
+            @Tag(11) @Nullable ClockReading clock) implements ControlMessage {}
 
     /** Tells a process that asks to join which version of the member list its heartbeats must name. */
     @Tag(86)

@@ -1,6 +1,7 @@
 package io.shardgate.storage.runtime;
 
 import io.shardgate.core.clock.ProcessClock;
+import io.shardgate.core.clock.RemoteClock;
 import io.shardgate.core.disk.Disk;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
@@ -8,7 +9,12 @@ import io.shardgate.core.runtime.WorkerLane;
 
 /** What every part of a storage node needs. */
 public record NodeContext(
-        Environment environment, Disk disk, StorageSettings settings, ProcessClock clock, SpaceGuard space) {
+        Environment environment,
+        Disk disk,
+        StorageSettings settings,
+        ProcessClock clock,
+        RemoteClock coordinatorClock,
+        SpaceGuard space) {
     public static final long MILLISECOND = 1_000_000;
     public static final long SECOND = 1_000 * MILLISECOND;
 
