@@ -167,6 +167,7 @@ final class ElectedCoordinator {
                         .forEach(route -> Optional.ofNullable(state.getGroups().get(route.groupId()))
                                 .ifPresent(group ->
                                         supervisors.getSupervisor(group).learnFromRouter(route)));
+                request.lastCommits().forEach(recoveries::recordCommit);
                 reachability.addRouter(sender, request.routerId());
             }
             case HandoffNotice notice -> tracker.relayHandoff(notice);

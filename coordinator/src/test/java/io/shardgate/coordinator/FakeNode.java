@@ -222,7 +222,8 @@ final class FakeNode extends RecordingPeer {
                 true,
                 List.of(),
                 stores,
-                List.of()));
+                List.of(),
+                lastIndex));
     }
 
     private void handleFence(Fence fence) {

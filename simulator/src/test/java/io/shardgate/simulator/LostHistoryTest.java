@@ -91,9 +91,38 @@ class LostHistoryTest extends RecoveryFixture {
         assertThat(passesVersionGuard(getSequence(token))).isTrue();
     }
 
-    /** No file tells this history from one in which a later term replaced the write. */
+    /** No file and no process tells this history from one in which a later term replaced the write. */
     @Test
     @ExpectedFailure("the reply to the token of a kept write")
+    void tokenOfKeptWriteIsAcceptedIfItsRouterIsLostWithTheCoordinatorsAndTwoDisks() {
+        assertTokenSurvivesLossOfCoordinators(scenario.router::killProcess);
+    }
+
+    @Test
+    void routerProvesAKeptWriteToRebuiltCoordinators() {
+        assertTokenSurvivesLossOfCoordinators(() -> {});
+    }
+
+    private void assertTokenSurvivesLossOfCoordinators(Runnable routerFault) {
+        String token = incrementCounter();
+        scenario.runForMillis(100);
+        List<StorageHost> lostHosts = List.of(scenario.getPrimary(0), scenario.getSyncFollower(0));
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
+        routerFault.run();
+        scenario.cluster.getGroupHosts(0).forEach(Host::cutPower);
+        lostHosts.forEach(host -> host.replaceImage(new DiskImage()));
+        rebuildCoordinators();
+        scenario.cluster.getHosts().forEach(Host::startProcess);
+        scenario.runForMillis(20_000);
+
+        runRecovery(new AdminCommand.RecoverGroup(0));
+
+        assertThat(readCounter(token).toString())
+                .as("the reply to the token of a kept write")
+                .endsWith(", 1]");
+    }
+
+    @Test
     void tokenOfKeptWriteIsAcceptedIfTheAppointmentsAreLostWithTwoDisks() {
         assertTokenSurvivesLossAfter(100);
     }

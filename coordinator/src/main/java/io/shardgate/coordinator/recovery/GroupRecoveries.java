@@ -5,16 +5,27 @@ import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
+import io.shardgate.core.message.SurveyMessage.ObservedCommit;
+import io.shardgate.core.topology.LogPosition;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /** The forced recoveries of all groups. */
 public final class GroupRecoveries {
+    /** Includes the node ID, because all migrated groups have the identity 0. */
+    private record MemberKey(long groupIdentity, String nodeId) {}
+
     private final CoordinatorContext context;
     private final ClusterState state;
     private final MoveTracker tracker;
     public final UnknownGroupSurvey unknownGroupSurvey;
     private final Map<Group, GroupRecovery> recoveriesByGroup = new LinkedHashMap<>();
+    /** Routers report these, possibly before empty coordinators know the group. */
+    private final Map<MemberKey, LogPosition> commitsByPrimary = new HashMap<>();
 
     public GroupRecoveries(CoordinatorContext context, ClusterState state, MoveTracker tracker) {
         this.context = context;
@@ -25,6 +36,19 @@ public final class GroupRecoveries {
 
     public GroupRecovery getRecovery(Group group) {
         return recoveriesByGroup.computeIfAbsent(group, _ -> new GroupRecovery(context, state, tracker, this, group));
+    }
+
+    public void recordCommit(ObservedCommit commit) {
+        commitsByPrimary.merge(
+                new MemberKey(commit.groupIdentity(), commit.nodeId()),
+                commit.position(),
+                BinaryOperator.maxBy(Comparator.naturalOrder()));
+    }
+
+    Stream<LogPosition> streamKnownCommits(Group group) {
+        return group.listMemberIds().stream()
+                .map(nodeId -> new MemberKey(group.getMembership().groupIdentity(), nodeId))
+                .flatMap(primary -> Stream.ofNullable(commitsByPrimary.get(primary)));
     }
 
     public void handleHoldings(Holdings holdings) {

@@ -18,6 +18,7 @@ import io.shardgate.core.message.ControlMessage.ForcedRecovery;
 import io.shardgate.core.message.ControlMessage.RecoveredStore;
 import io.shardgate.core.message.MoveMessage.AbortNotice;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.message.RecoveryMessage.CommitKeptLog;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.RecoveryMessage.MoveRole;
 import io.shardgate.core.topology.ClockSequences;
@@ -126,6 +127,16 @@ public final class GroupRecovery {
                 || !plan.nodeWaitReasons.isEmpty()
                 || !knownCopies.describeUnreachableCopies(plan).isEmpty()
                 || !plan.candidates.stream().allMatch(candidate -> isFenced(candidate.holdings(), replies))) {
+            return null;
+        }
+        Holdings chosen = plan.primary.holdings();
+        long provenIndex = recoveries
+                .streamKnownCommits(group)
+                .mapToLong(commit -> MemberLogs.findProvenIndex(chosen, commit))
+                .max()
+                .orElse(0);
+        if (!plan.isKeptLogCertain() && provenIndex > chosen.commitIndex()) {
+            plan.primary.node().sendMessage(new CommitKeptLog(chosen.incarnation(), chosen.term(), provenIndex));
             return null;
         }
         Optional<RecoveryPlan.Replay> replay = plan.findReplay();

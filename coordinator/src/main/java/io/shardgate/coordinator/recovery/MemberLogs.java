@@ -36,6 +36,14 @@ final class MemberLogs {
                 .collect(Collectors.toMap(Holdings::incarnation, _ -> chain));
     }
 
+    /** Returns the index up to which {@code commit} proves the kept log of {@code holdings} to have committed, or 0. */
+    static long findProvenIndex(Holdings holdings, LogPosition commit) {
+        return !holdings.termStarts().isEmpty()
+                        && commit.term() == holdings.keptEnd().term()
+                ? Math.min(commit.index(), holdings.keptEnd().index())
+                : 0;
+    }
+
     /** The last appointment stands for the recovery's own term. */
     private static List<Appointment> deriveChain(Holdings holdings) {
         List<Appointment> chain = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.shardgate.core.message;
 
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.message.SurveyMessage.ObservedCommit;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MapChecksums;
 import io.shardgate.core.topology.PoolCatalog;
@@ -16,6 +17,7 @@ public sealed interface MapMessage extends Message {
      *
      * @param checksums the router's {@link MapChecksums}, which replace {@code version} in another stream
      * @param laterRoutes the routes that the router knew, and whose terms are above the published ones
+     * @param lastCommits those of the primaries that the router has lost, and of which it knows no successor
      */
     @Tag(120)
     record MapSubscribe(
@@ -24,11 +26,12 @@ public sealed interface MapMessage extends Message {
             @Tag(3) List<Integer> checksums,
             @Tag(4) int maxFormatLevel,
             @Tag(5) String routerId,
-            @Tag(20) List<GroupRoute> laterRoutes)
+            @Tag(20) List<GroupRoute> laterRoutes,
+            @Tag(21) List<ObservedCommit> lastCommits)
             implements MapMessage {
         /** Creates the subscription of a router of this release. */
         public MapSubscribe(long streamId, long version, List<Integer> checksums) {
-            this(streamId, version, checksums, FormatLevels.MAX_SUPPORTED, "", List.of());
+            this(streamId, version, checksums, FormatLevels.MAX_SUPPORTED, "", List.of(), List.of());
         }
     }
 

@@ -45,7 +45,8 @@ public sealed interface RecoveryMessage extends Message {
             @Tag(9) boolean isKeptLogCertain,
             @Tag(10) List<ShardView> shards,
             @Tag(11) List<StoreView> stores,
-            @Tag(12) List<TermStart> termStarts)
+            @Tag(12) List<TermStart> termStarts,
+            @Tag(13) long commitIndex)
             implements RecoveryMessage {}
 
     /**

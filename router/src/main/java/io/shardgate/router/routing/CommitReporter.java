@@ -28,14 +28,15 @@ public final class CommitReporter {
 
     public void handleDisconnect(Node node) {
         GroupRoute route = node.group.route;
-        // A commit from before the coordinator's election may belong to a history that a restore has undone.
-        if (node.commitTerm == route.term()
-                && node.role == Role.PRIMARY
-                && node.commitStreamId == subscription.getStreamId()) {
+        if (node.commitTerm == route.term() && node.role == Role.PRIMARY) {
             LogPosition position = new LogPosition(node.commitTerm, node.commitIndex);
-            subscription.sendToCoordinator(new PrimaryAlert(
-                    List.of(),
-                    new ObservedCommit(route.groupIdentity(), route.primary().nodeId(), position)));
+            ObservedCommit commit =
+                    new ObservedCommit(route.groupIdentity(), route.primary().nodeId(), position);
+            subscription.recordLastCommit(route.groupId(), commit);
+            // A commit from before the coordinator's election may belong to a history that a restore has undone.
+            if (node.commitStreamId == subscription.getStreamId()) {
+                subscription.sendToCoordinator(new PrimaryAlert(List.of(), commit));
+            }
         }
         node.commitTerm = 0;
     }

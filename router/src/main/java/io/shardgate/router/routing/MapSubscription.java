@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.message.SurveyMessage.ObservedCommit;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.TaskScope;
@@ -32,6 +33,8 @@ public final class MapSubscription {
     private final Runnable searchListener;
     /** The routes of terms that the published map has gone back from, until it reaches them again. */
     private final Map<Integer, GroupRoute> laterRoutesByGroupId = new TreeMap<>();
+
+    private final Map<Integer, ObservedCommit> lastCommitsByGroupId = new TreeMap<>();
 
     private @Nullable Peer electedCoordinator;
     private boolean isAwaitingAnswer;
@@ -111,14 +114,25 @@ public final class MapSubscription {
         }
     }
 
+    /** Repeats {@code commit} until the group has another term, for coordinators that lose their metadata meanwhile. */
+    void recordLastCommit(int groupId, ObservedCommit commit) {
+        lastCommitsByGroupId.put(groupId, commit);
+    }
+
     private void sendSubscription() {
+        lastCommitsByGroupId.entrySet().removeIf(entry -> {
+            Group group = routes.findGroup(entry.getKey());
+            return group == null
+                    || group.route.term() != entry.getValue().position().term();
+        });
         MapSubscribe subscription = new MapSubscribe(
                 streamId,
                 version,
                 routes.listChecksums(),
                 environment.getMaxFormatLevel(),
                 environment.getNodeId(),
-                List.copyOf(laterRoutesByGroupId.values()));
+                List.copyOf(laterRoutesByGroupId.values()),
+                List.copyOf(lastCommitsByGroupId.values()));
         if (electedCoordinator != null && !isAwaitingAnswer) {
             isAwaitingAnswer = true;
             electedCoordinator.sendMessage(subscription);

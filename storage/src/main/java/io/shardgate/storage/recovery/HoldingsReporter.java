@@ -167,7 +167,8 @@ final class HoldingsReporter {
                                 .toList(),
                         roles.getRole() == null
                                 ? log.getTerms().listStarts(report.keptEnd().index())
-                                : List.of()));
+                                : List.of(),
+                        data.state().getCommitIndex()));
     }
 
     private ShardView describeShard(ShardState shard) {
