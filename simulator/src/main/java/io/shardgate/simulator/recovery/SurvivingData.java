@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.ReplicationMessage.Append;
+import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -33,6 +34,7 @@ final class SurvivingData implements NetworkObserver {
     private final Scheduler scheduler;
     private final Set<CommittedEntry> committedEntries = new HashSet<>();
     private final Map<HeldStore, Long> grantNanosByStore = new HashMap<>();
+    private final Map<DiskImage, Long> snapshotIndexesByImage = new HashMap<>();
 
     SurvivingData(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -44,6 +46,11 @@ final class SurvivingData implements NetworkObserver {
             grant.owners()
                     .forEach(owner -> grantNanosByStore.put(
                             new HeldStore(host.getImage(), owner.shardId()), scheduler.getNowNanos()));
+        }
+        if (envelope.message() instanceof FollowReply reply
+                && reply.snapshot() != null
+                && envelope.receiver() instanceof StorageHost host) {
+            snapshotIndexesByImage.put(host.getImage(), reply.matchIndex());
         }
         if (envelope.message() instanceof Append append && envelope.sender() instanceof StorageHost primary) {
             for (long index = append.commitIndex(); ; index--) {
@@ -58,13 +65,22 @@ final class SurvivingData implements NetworkObserver {
 
     /**
      * Runs for three seconds after a loss of disks, and returns the sequences that a recovery must keep. They include the copies
-     * that have disappeared meanwhile, unless an operator removed the disk, or the deletion was granted before the loss was known.
+     * that have disappeared meanwhile, unless an operator removed the disk, the deletion was granted before the loss was known, or
+     * a snapshot from before the loss replaced the log within the same time.
      */
     Map<Integer, Long> awaitRequiredSequences(List<StorageHost> hosts) {
         Map<HeldStore, Long> sequencesAtLoss = findStoreSequences(hosts);
         // A node may act on a grant for one second, and the coordinator needs less to notice the loss.
         long minGrantNanos = scheduler.getNowNanos() - SECOND;
+        Map<DiskImage, Long> pendingSnapshotIndexes = new HashMap<>(snapshotIndexesByImage);
+        pendingSnapshotIndexes
+                .entrySet()
+                .removeIf(entry -> entry.getValue() <= entry.getKey().getLastLogIndex());
         scheduler.runFor(SECOND);
+        sequencesAtLoss
+                .keySet()
+                .removeIf(store -> pendingSnapshotIndexes.getOrDefault(store.image(), -1L) + 1
+                        == store.image().getFirstLogIndex());
         sequencesAtLoss
                 .keySet()
                 .removeIf(store -> grantNanosByStore.getOrDefault(store, Long.MIN_VALUE) >= minGrantNanos);
