@@ -5,6 +5,7 @@
 
 **Cause.** Every preview adopted the ID, because `--accept-data-loss` begins with a preview too.
 
-**Fix.** Only that preview may adopt it, which a skippable field says. A dry run fails and names the ID.
+**Fix.** Only that preview may adopt it, which a skippable field says. The dry run first failed instead, which left the last surviving disk without a preview.
+It now asks the running members directly (`UnknownGroupSurvey`), stores nothing, and names the ID.
 
-**Cost.** There is no dry run for the first group if no group has two surviving disks. **Test.** `RecoveryOnEmptyCoordinatorsTest.dryRunAdoptsNoCluster`.
+**Cost.** That preview lacks the copies of other groups, and says so. **Tests.** `RecoveryOnEmptyCoordinatorsTest.dryRunAdoptsNoCluster` and `dryRunShowsTheOnlySurvivingDisk`.

@@ -5,9 +5,9 @@ back to its former owner. That group had lost the imported store, but still had 
 
 **Cause.** Only the new primary of the recovered group replayed its log into an older store.
 
-**Fix.** Every surveyed node first replays its committed log into such a store, as far as the sequences are contiguous. It remains open if the
-store is in a third group, because a recovery transfers stores, and no log entries.
+**Fix.** Every surveyed node first replays its committed log into such a store, as far as the sequences are contiguous. If the best store is in a
+third group, a member whose log went further first copies it. Its generation and skipped ranges must be known to the coordinator, because the log of a group from after a restored backup has undone writes.
 
-**Cost.** One pass over that node's log, only in this case.
+**Cost.** One pass over that node's log and one copy, only in this case. If the log has a gap, up to three members copy the store in vain.
 
-**Test.** `RecoveryDuringMoveTest.logOfAnAbortedMoveContinuesAnEarlierStoreOfItsTarget`.
+**Tests.** `RecoveryDuringMoveTest.logOfAnAbortedMoveContinuesAnEarlierStoreOfItsTarget` and `logOfAnAbortedMoveContinuesAStoreOfAThirdGroup`.

@@ -35,8 +35,9 @@ The first version stalled a move off full volumes, because followers without spa
 
 | Case | Reason |
 |---|---|
-| A backup at format level 2 needs `cluster restore` | Its start equals a restart during an upgrade, which must store nothing that prevents the rollback |
-| A later group starts alone with empty coordinators | No running process has a byte that the restore changed. It equals the first group to start after a loss of the metadata, which must serve. It loses the shard when a restored owner that has been used reports |
-| Later directories claim a shard that the restored owner has not written or moved | The files equal those after a move whose source and coordinators returned to old disks. Refusing the claim would lose acknowledged writes there; accepting it loses none |
+| A backup at format level 2 needs `cluster restore`, if no router has kept running | Its start equals a restart during an upgrade, which must store nothing that prevents the rollback |
+| Later directories of a listed group claim a shard that the restored owner has not written or moved | The files equal those after a move whose source and coordinators returned to old disks. Refusing the claim would lose acknowledged writes there; accepting it loses none |
+
+[A later group beside empty coordinators](later-group-after-rebuild.md) was listed here too, wrongly.
 
 `RestartSkipTest`, `AbandonedHistoryTest`, `PoolAfterRestoreTest` and `FormatLevel2RestoreTest` show it, with `tools/mutants/restart_skips.toml`.

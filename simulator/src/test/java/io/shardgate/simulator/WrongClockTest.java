@@ -3,6 +3,8 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -146,6 +148,42 @@ class WrongClockTest {
     @ExpectedFailure("an unused ID that expired during the downtime")
     void idThatExpiresWhileEveryHostRebootsIsRefused() {
         assertExpiryDuringReboot(scenario.cluster.getHosts());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idThatExpiresWhileOnlyOneHostRunsIsRefused(boolean isRouterRunning) {
+        List<Host> hosts = new ArrayList<>(scenario.cluster.getHosts());
+        hosts.remove(isRouterRunning ? scenario.router : scenario.getAsyncFollower(0));
+        String requestId = createRequestId(0);
+        assertExpiryDuringReboot(hosts);
+
+        // A primary that has kept running needs no confirmed clock, because its uptime covers the retention.
+        scenario.cluster.runCommand(new AdminCommand.SwitchPrimary(0, ""), AdminResult.Done.class);
+        scenario.runForMillis(1_000);
+
+        assertThat(sendIncrement(requestId)).startsWith("REQIDEXPIRED ");
+    }
+
+    @Test
+    void confirmedCoordinatorExpiresNoIdOfAGroupAndRouterThatStartAhead() {
+        scenario.runForMillis(11 * MINUTE_MILLIS);
+        assertIncrements(createRequestId(0));
+        List<Host> hosts = new ArrayList<>(members);
+        hosts.add(scenario.router);
+        setClocks(hosts, DAY_MILLIS);
+        restartHosts(hosts);
+
+        assertIncrements(createRequestId(0));
+    }
+
+    @Test
+    void confirmedRouterDoesNotConfirmMembersThatStartBehind() {
+        checkWritesUntil(getTrueTimeMillis() + 11 * MINUTE_MILLIS);
+        setClocks(members, -DAY_MILLIS);
+        restartHosts(members);
+
+        assertIncrements(createRequestId(0));
     }
 
     @Test

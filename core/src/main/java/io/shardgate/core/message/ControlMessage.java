@@ -115,7 +115,7 @@ public sealed interface ControlMessage extends Message {
      * The storage nodes that reach a coordinator that is not elected.
      *
      * @param connectedNodeIds those that keep a connection open
-     * @param joiningNodeIds those that have sent it a request to join
+     * @param joiningNodeIds those that wait to join their group or a new term
      */
     record RelayContacts(
             @Tag(1) List<String> connectedNodeIds, @Tag(2) List<String> joiningNodeIds) {}
