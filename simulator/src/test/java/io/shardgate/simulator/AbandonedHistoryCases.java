@@ -202,6 +202,10 @@ abstract class AbandonedHistoryCases extends BackupFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void addedGroupGetsItsShardOnceTheAbsentSourceStartsOrIsAbandoned(boolean isAbandoned) {
+        assertAddedGroupGetsItsShard(isAbandoned);
+    }
+
+    private void assertAddedGroupGetsItsShard(boolean isAbandoned) {
         cluster.runCommand(new AdminCommand.MoveShard(2, 0), AdminResult.Move.class);
         addGroup();
         moveShard(3);
@@ -223,7 +227,7 @@ abstract class AbandonedHistoryCases extends BackupFixture {
 
     @Test
     void rebuildKeepsTheOwnerOfAnAbandonedShardAlthoughItsFormerGroupReturns() {
-        addedGroupGetsItsShardOnceTheAbsentSourceStartsOrIsAbandoned(true);
+        assertAddedGroupGetsItsShard(true);
 
         rebuildCoordinatorsWithout(List.of());
 

@@ -66,6 +66,10 @@ class AbandonedHistoryTest extends AbandonedHistoryCases {
     /** The two owners' ranges equal those after one restore of the earlier backup, with their roles exchanged. */
     @Test
     void rebuiltCoordinatorsChooseTheOwnerOfTheLastOfTwoRestores() {
+        assertRebuildAfterTwoRestoresKeepsNewWrite();
+    }
+
+    private void assertRebuildAfterTwoRestoresKeepsNewWrite() {
         Backup laterBackup = takeBackup();
         runUndeclaredRestore();
         addGroup();
@@ -91,7 +95,7 @@ class AbandonedHistoryTest extends AbandonedHistoryCases {
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
     void secondRebuildKeepsTheOwnerOfTheLastOfTwoRestores(int delayedGroupId) {
-        rebuiltCoordinatorsChooseTheOwnerOfTheLastOfTwoRestores();
+        assertRebuildAfterTwoRestoresKeepsNewWrite();
         cluster.getCoordinators().forEach(Host::killProcess);
         cluster.getMetadata().restoreContents(Map.of());
         Fault reportLoss = cluster.getNetwork()

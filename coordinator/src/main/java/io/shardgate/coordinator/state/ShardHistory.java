@@ -23,7 +23,7 @@ public record ShardHistory(List<SequenceRange> lostRanges, long sequence) {
      */
     public boolean isAbandonedBy(ShardHistory other, boolean hasHigherGroupId) {
         return hasDivergedFrom(other)
-                && (hasResumedAfter(other) || other.hasResumedAfter(this)
+                && ((hasResumedAfter(other) || other.hasResumedAfter(this))
                         ? hasHigherGroupId
                         : findContinuation(other) < other.findContinuation(this));
     }
