@@ -49,6 +49,11 @@ public final class WriteRequest {
         return Slots.computeSlot(estimateFirstKey());
     }
 
+    /** Returns the keys that an execution has found, or none if the arguments were invalid. */
+    public List<byte[]> listKeys() {
+        return command == null ? List.of() : command.getKeys();
+    }
+
     /** Returns whether the write is more than a deletion. An execution must have found the arguments valid. */
     public boolean mayAddData() {
         return getCommand().mayAddData();

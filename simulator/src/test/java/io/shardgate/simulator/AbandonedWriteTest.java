@@ -7,6 +7,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.ReplicationMessage.Ack;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
@@ -138,6 +139,40 @@ class AbandonedWriteTest {
         scenario.runForMillis(20);
         commitDelay.endFault();
         assertThat(readSettledValue()).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, true, 1", "700, true, 0", "700, false, 1"})
+    void dropsAWriteWithASlowExecutionOnlyAfterAStallAndAClose(
+            long waitMillis, boolean isClosed, String expectedValue) {
+        Fault stall = startSlowWrite();
+        scenario.runForMillis(waitMillis);
+
+        if (isClosed) {
+            connection.closeConnection();
+        }
+        scenario.runForMillis(50);
+        stall.endFault();
+
+        assertThat(readSettledValue()).isEqualTo(expectedValue);
+    }
+
+    /** The primary does not learn of the close, and the newer write runs between two chunks of the older one. */
+    @Test
+    void keepsAValueThatOvertookASlowWriteOfAClosedConnection() {
+        Fault stall = startSlowWrite();
+        scenario.runForMillis(700);
+        firstRouter.setPaused(true);
+        connection.closeConnection();
+
+        RouterConnection.sendSingleCommand(scenario.router, List.of("HSET", "inventory", "sword", "2"), replies::add);
+        scenario.runForMillis(100);
+        stall.endFault();
+        scenario.runForMillis(200);
+        firstRouter.setPaused(false);
+
+        assertThat(replies).map(Reply::getText).containsExactly("0");
+        assertThat(readSettledValue()).isEqualTo("2");
     }
 
     @Test
@@ -312,6 +347,12 @@ class AbandonedWriteTest {
 
     private Host getHost(String role) {
         return role.equals("router") ? firstRouter : scenario.getPrimary(0);
+    }
+
+    private Fault startSlowWrite() {
+        Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.WRITE);
+        connection.sendCommand(List.of("HSET", "inventory", "sword", "1", "log", "x".repeat(600_000)), replies::add);
+        return stall;
     }
 
     private void sendWrite() {

@@ -17,9 +17,17 @@ public sealed interface TimingMessage extends Message {
      * Between two members, or a member and a router. The receiver answers with a {@link PingReply}.
      *
      * @param floor set only by a router
+     * @param abandonedCallId a stalled plain write whose client has closed its connection to the sending router, or 0
      */
     @Tag(330)
-    record Ping(@Tag(1) long pingId, @Tag(2) @Nullable ReadFloor floor) implements TimingMessage {
+    record Ping(
+            @Tag(1) long pingId,
+            @Tag(2) @Nullable ReadFloor floor,
+            @Tag(3) long abandonedCallId) implements TimingMessage {
+        public Ping(long pingId, @Nullable ReadFloor floor) {
+            this(pingId, floor, 0);
+        }
+
         public Ping(long pingId) {
             this(pingId, null);
         }

@@ -140,6 +140,11 @@ public final class ClientConnection {
         return pipeline.getStallGuard().isReadingAhead();
     }
 
+    /** Returns the measurement for input that the channel withholds from this connection. */
+    public OutputWait createOutputWait() {
+        return new OutputWait(router.getEnvironment(), pipeline.getStallGuard());
+    }
+
     /** Reports, before any input, that the connection may have waited in the accept queue through a stall. */
     public void handleStalledAccept() {
         pipeline.getStallGuard().recordStalledAccept();

@@ -46,6 +46,7 @@ final class CommandPipeline {
     private final Runnable progressListener;
     private final PipelineFailures failures;
     private final StallGuard stallGuard;
+    private final OutputWait outputWait;
     private final CongestionWindow congestionWindow;
     private final ArrayDeque<PendingCommand> pendingCommands = new ArrayDeque<>();
     private final ArrayDeque<PendingCommand> readyCommands = new ArrayDeque<>();
@@ -77,6 +78,7 @@ final class CommandPipeline {
                 TimeUnit.MILLISECONDS.toNanos(router.getSettings().requestTimeoutMillis()) / LATENCY_LIMIT_DIVISOR);
         failures = new PipelineFailures(router, channel);
         stallGuard = new StallGuard(router, channel, this::resumeCommands);
+        outputWait = new OutputWait(router.getEnvironment(), stallGuard);
     }
 
     StallGuard getStallGuard() {
@@ -369,6 +371,7 @@ final class CommandPipeline {
 
     private void startReadyCommands() {
         while (!readyCommands.isEmpty() && (isClosed || channel.isWritable())) {
+            outputWait.setWaiting(false);
             PendingCommand command = readyCommands.element();
             // Waiting here instead of in the dispatcher does not use up the write's timeout.
             if (command.isPlainWrite() && stallGuard.shouldDelayWrites()) {
@@ -386,6 +389,7 @@ final class CommandPipeline {
                 Objects.requireNonNull(command.action).accept(command);
             }
         }
+        outputWait.setWaiting(!readyCommands.isEmpty());
     }
 
     /** A large reply that waits here instead of in the channel can still be discarded. */

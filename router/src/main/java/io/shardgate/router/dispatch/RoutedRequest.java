@@ -1,6 +1,7 @@
 package io.shardgate.router.dispatch;
 
 import io.shardgate.core.message.DataMessage;
+import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
@@ -76,6 +77,7 @@ final class RoutedRequest {
     int failedSendCount;
 
     int stalledSendCount;
+    private boolean isAbandonmentReported;
 
     /** Present exactly in {@link State#IN_FLIGHT}. */
     private @Nullable Node node;
@@ -175,6 +177,21 @@ final class RoutedRequest {
     void recordWait(long nowNanos) {
         if (nowNanos - startNanos >= StallDetector.MIN_STALL_NANOS) {
             recordStall();
+            reportAbandonment();
+        }
+    }
+
+    /** Tells the primary not to log a stalled plain write whose client has left. */
+    private void reportAbandonment() {
+        RequestOrigin origin = request.origin();
+        Node receiver = findNode();
+        if (!isAbandonmentReported
+                && receiver != null
+                && origin != null
+                && origin.isPlainWrite()
+                && origin.stallObserver().checkWrite(origin.inputOffset()) == StallObserver.Decision.REFUSE) {
+            isAbandonmentReported = true;
+            receiver.peer.sendMessage(new Ping(0, null, lastCallId));
         }
     }
 

@@ -7,6 +7,7 @@ import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.router.connection.ClientConnection;
+import io.shardgate.router.connection.OutputWait;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class RequestReader {
     private final MemoryBudget budget;
     private final ClientConnection connection;
     private final ReplyBuffer output;
+    private final OutputWait outputWait;
     private final Runnable progressListener;
     private final AuthenticationLimits authenticationLimits;
     private final RespRequestParser parser = new RespRequestParser();
@@ -50,6 +52,7 @@ final class RequestReader {
         this.budget = budget;
         this.connection = connection;
         this.output = output;
+        outputWait = connection.createOutputWait();
         this.progressListener = progressListener;
         authenticationLimits = new AuthenticationLimits(budget);
     }
@@ -122,6 +125,7 @@ final class RequestReader {
 
     void parseInput() {
         while (iterationBytes < MAX_PARSED_BYTES_PER_ITERATION && canParseInput()) {
+            outputWait.setWaiting(false);
             try {
                 byte[][] arguments = parseRequest(buffers.element());
                 commandCount += arguments == null ? 0 : 1;
@@ -144,6 +148,7 @@ final class RequestReader {
                 connection.handleRefusedFrame(error);
             }
         }
+        outputWait.setWaiting(!buffers.isEmpty() && output.getBufferedBytes() > 0);
     }
 
     /** Lets the next iteration of the event loop parse more. */

@@ -9,6 +9,7 @@ import io.shardgate.router.RouterFixture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stall drops exactly the plain writes of a closed connection, wherever they have waited. */
@@ -176,6 +177,24 @@ class StalledConnectionTest {
             fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.STALLED);
         }
         assertThat(client.takeOutput()).startsWith("-TRYAGAIN the shard's replicas are overloaded");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, true, 1", "500, true, 0", "500, false, 1"})
+    void dropsPlainWriteBehindUnreadRepliesOnlyAfterStallAndClose(
+            long waitMillis, boolean isClosed, int expectedSendCount) {
+        client.isWritable = false;
+        client.sendCommands("SET b old");
+        fixture.environment.advanceMillis(waitMillis);
+
+        if (isClosed) {
+            client.connection.handleClose();
+        } else {
+            client.isWritable = true;
+            client.connection.handleWritable();
+        }
+
+        assertThat(fixture.takeRequests()).hasSize(expectedSendCount);
     }
 
     private void closeAfterMillis(long delayMillis) {

@@ -14,11 +14,13 @@ final class PendingReplies {
     private record PendingReply(long index, StorageRequest call, WriteResult result, long sizeBytes) {}
 
     private final Responder responder;
+    private final UnloggedPlainWrites plainWrites;
     private final long maxBytes;
     private final ArrayDeque<PendingReply> replies = new ArrayDeque<>();
     private long usedBytes;
 
-    PendingReplies(Responder responder, long maxBytes) {
+    PendingReplies(Responder responder, UnloggedPlainWrites plainWrites, long maxBytes) {
+        this.plainWrites = plainWrites;
         this.responder = responder;
         this.maxBytes = maxBytes;
     }
@@ -33,6 +35,7 @@ final class PendingReplies {
 
     /** Holds the reply until the log entry at {@code index} has committed. */
     void addReply(long index, StorageRequest call, WriteResult result) {
+        plainWrites.recordExecution(call);
         // The responder already limits the reserved bytes of large requests.
         long sizeBytes = REPLY_OVERHEAD_BYTES + call.requestBytes - call.reservedBytes + result.reply().length;
         usedBytes += sizeBytes;

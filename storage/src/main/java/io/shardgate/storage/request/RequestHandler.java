@@ -65,6 +65,7 @@ public final class RequestHandler {
     private final HeadPrefetcher prefetcher;
     private final RequestAges ages;
     private final TransitGuard transitGuard = new TransitGuard();
+    private final UnloggedPlainWrites plainWrites = new UnloggedPlainWrites();
 
     /** The sequences that sessions have seen in errors, whose tokens they may have ignored. */
     private final Map<Integer, Long> announcedFloorsByShardId = new HashMap<>();
@@ -85,7 +86,10 @@ public final class RequestHandler {
                 new LayoutLimits(settings.getPageBytes(), settings.getChunkBytes()));
         this.largeWrites =
                 new LargeWriteWindow(context.environment(), this::measureBacklog, this::dispatchCall, this::refuseCall);
-        this.responder = new Responder(context, data, roles, largeWrites::endStep);
+        this.responder = new Responder(context, data, roles, call -> {
+            largeWrites.endStep(call);
+            plainWrites.removeWrite(call);
+        });
         this.readQueue = new AdmissionQueue(
                 context.environment(),
                 READ_BATCH_SIZE,
@@ -111,7 +115,8 @@ public final class RequestHandler {
                 workers,
                 new WriteLocks(responder),
                 this::dispatchWrite);
-        this.pendingReplies = new PendingReplies(responder, context.settings().tailBytes());
+        this.pendingReplies =
+                new PendingReplies(responder, plainWrites, context.settings().tailBytes());
         this.prefetcher = new HeadPrefetcher(data.replicas());
         this.reads = new ReadExecutor(context, engine, responder, roles, workers);
     }
@@ -127,6 +132,7 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.OVERLOADED);
         } else if (call.isWrite()) {
             ages.recordWrite(call);
+            plainWrites.recordArrival(call);
             call.needsResend = !transitGuard.admitWrite(call);
             writeFlows.recordRequest(request.flowId());
             if (!writeContext.isLarge(call)) {
@@ -153,6 +159,9 @@ public final class RequestHandler {
         ReadFloor floor = ping.floor();
         if (floor != null && floor.clusterId() == data.member().getClusterId()) {
             announcedFloorsByShardId.merge(floor.shardId(), floor.sequence(), Math::max);
+        }
+        if (ping.abandonedCallId() != 0) {
+            plainWrites.recordAbandonment(sender, ping.abandonedCallId());
         }
         sender.sendMessage(new PingReply(ping.pingId()));
     }
@@ -222,6 +231,7 @@ public final class RequestHandler {
 
     public void handleDisconnect(Peer peer) {
         ages.handleDisconnect(peer);
+        plainWrites.handleDisconnect(peer);
         transitGuard.handleDisconnect(peer);
     }
 
@@ -299,6 +309,8 @@ public final class RequestHandler {
         if (epochOrder < 0) {
             responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
         } else if (request.isPlainWrite() && ages.hasStalled(call, nowNanos)) {
+            responder.sendRefusal(call, RefusalReason.STALLED);
+        } else if (request.isPlainWrite() && plainWrites.mustRefuseWrite(call, nowNanos)) {
             responder.sendRefusal(call, RefusalReason.STALLED);
         } else if (call.needsResend) {
             // Unlike STALLED, this lets the router's own clock decide whether the write has stalled.

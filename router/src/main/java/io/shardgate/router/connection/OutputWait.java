@@ -1,0 +1,30 @@
+package io.shardgate.router.connection;
+
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.router.dispatch.StallObserver;
+
+/** Measures how long a connection's next command waits for the client to read replies. A long wait is a stall. */
+public final class OutputWait {
+    private final Environment environment;
+    private final StallObserver stallObserver;
+    private long startNanos;
+    private boolean wasWaiting;
+
+    OutputWait(Environment environment, StallObserver stallObserver) {
+        this.environment = environment;
+        this.stallObserver = stallObserver;
+    }
+
+    /** The end of a wait must be reported before the command continues. */
+    public void setWaiting(boolean isWaiting) {
+        if (isWaiting == wasWaiting) {
+            return;
+        }
+        wasWaiting = isWaiting;
+        if (isWaiting) {
+            startNanos = environment.getNanoTime();
+        } else {
+            stallObserver.recordWait(environment.getNanoTime() - startNanos);
+        }
+    }
+}
