@@ -12,6 +12,15 @@ replaces the earlier failures, and only its exact repetition ends the hold. The 
 
 A migration to another event loop also lost the hold, and the fact that the connection pipelines. It now waits for the first and keeps the second.
 
+The tester found three more ways past the refusals, and a review a fourth:
+
+| Case | Fix | Test |
+|---|---|---|
+| The last of `SET k online`, `SET k offline`, `SET k online` counted as a retry of the first | Without a gap, only a request ID identifies a retry | `doesNotTakeARepeatedValueForARetry` |
+| A save that guards the lock counted as a write of the lock's key | The key is that of the first writing step | `refusesADelayedUnlockBehindASaveThatGuardsTheLock` |
+| A save that the router discarded for lack of memory held no slot | It holds the slots of its first arguments | `refusesADelayedUnlockBehindADiscardedSave` |
+| The first retry ended the refusal, so a new write overtook the second | All must be repeated | `refusesANewWriteBetweenTwoRetries` |
+
 **Cost.** A client that changes the first write of its retry twice gets `TRYAGAIN` for the rest of the second. A connection without gaps that mixes new writes
 and retries on one slot stays refused for longer.
 

@@ -39,7 +39,7 @@ public final class RespRequestException extends Exception {
         return errorText;
     }
 
-    /** Returns up to two arguments of a discarded frame, which identify its command. */
+    /** Returns the first arguments of a discarded frame, which identify its command and slot. */
     public List<byte[]> getLeadingArguments() {
         return leadingArguments;
     }

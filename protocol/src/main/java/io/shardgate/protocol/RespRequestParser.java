@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * with a length that a header declares, and a frame above a limit is refused from that header.
  */
 public final class RespRequestParser {
+    /** Reaches the first key of a TXN in a SESSION. */
+    private static final int MAX_LEADING_ARGUMENT_COUNT = 9;
+
     public static final int MAX_ARGUMENT_COUNT = 1 << 20;
 
     private static final int MAX_RESTRICTED_ARGUMENT_COUNT = 10;
@@ -96,8 +99,9 @@ public final class RespRequestParser {
     }
 
     private RespRequestException discardRequest(String errorText, boolean isFatal) {
-        List<byte[]> leadingArguments =
-                isDiscarding ? List.of() : List.of(Arrays.copyOf(arguments, Math.min(argumentCount, 2)));
+        List<byte[]> leadingArguments = isDiscarding
+                ? List.of()
+                : List.of(Arrays.copyOf(arguments, Math.min(argumentCount, MAX_LEADING_ARGUMENT_COUNT)));
         boolean isRepeated = isDiscarding;
         isDiscarding = true;
         arguments = NO_ARGUMENTS;

@@ -27,9 +27,7 @@ public final class FailedWrites {
         private boolean isTruncated;
         /** Whether the first write was refused by the hold, so that it may have begun a new pipeline. */
         private boolean isRestarted;
-        /** The end of the last failed write in the input. */
-        private long lastInputOffset;
-        /** The same for the last one that repeats none of {@link #writeHashes}. */
+        /** The end in the input of the last failed write that repeats none of {@link #writeHashes}. */
         private long lastNewInputOffset;
 
         /** The end of the input that was received before the last error was written. */
@@ -43,11 +41,10 @@ public final class FailedWrites {
 
         /** A write that {@code wasStarted} precedes those that are still refused. */
         public void addWrite(WriteHash writeHash, long inputOffset, boolean wasStarted) {
-            lastInputOffset = Math.max(lastInputOffset, inputOffset);
             if (writeHashes.contains(writeHash)) {
                 return;
             }
-            lastNewInputOffset = lastInputOffset;
+            lastNewInputOffset = Math.max(lastNewInputOffset, inputOffset);
             if (writeHashes.size() == MAX_WRITES_PER_SLOT) {
                 isTruncated = true;
                 writeHashes.removeLast();
@@ -84,14 +81,14 @@ public final class FailedWrites {
         }
 
         /**
-         * Removes the write and returns true, if its repetition at {@code inputOffset} was received after every error. The pipeline of a
+         * Removes the oldest write and returns true, if its repetition at {@code inputOffset} was received after every error. The pipeline of a
          * retry begins after that write's error, so no write that was refused since may precede it.
          */
-        public boolean removeRetriedWrite(WriteHash writeHash, long inputOffset, boolean mustBeOldest) {
+        public boolean removeRetriedWrite(WriteHash writeHash, long inputOffset) {
             int index = writeHashes.indexOf(writeHash);
-            if (index < 0 || (mustBeOldest && index > 0) || inputOffset <= errorOffset) {
+            if (index != 0 || inputOffset <= errorOffset) {
                 return false;
-            } else if ((index == 0 ? lastNewInputOffset : lastInputOffset) > errorOffsets.get(index)) {
+            } else if (lastNewInputOffset > errorOffsets.get(index)) {
                 return false;
             }
             writeHashes.remove(index);

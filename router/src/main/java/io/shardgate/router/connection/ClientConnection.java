@@ -343,7 +343,8 @@ public final class ClientConnection {
                 && arguments.size() > 1
                 && multiplexedCalls.refuseCall(arguments.get(1), error.getMessage());
         if (!isCallAnswered) {
-            addError(error.getMessage());
+            transaction.recordQueueError();
+            pipeline.addReply(RespWriter.encodeError(error.getMessage()), state.isResp3(), arguments);
         }
         // A multiplexing client cannot match a plain error to a call.
         if (isFatal || (multiplexedCalls != null && !isCallAnswered)) {

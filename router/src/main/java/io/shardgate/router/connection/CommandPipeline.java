@@ -2,6 +2,7 @@ package io.shardgate.router.connection;
 
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.command.UnknownPoolException;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestOrigin;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,11 +143,18 @@ final class CommandPipeline {
 
     /** Adds a reply that the router has computed itself. */
     void addReply(byte[] reply, boolean isResp3) {
+        addReply(reply, isResp3, List.of());
+    }
+
+    /** {@code leadingArguments} are those of a discarded request. */
+    void addReply(byte[] reply, boolean isResp3, List<byte[]> leadingArguments) {
         PendingCommand command = new PendingCommand(NO_SLOTS, false, isResp3);
         if (PipelineFailures.isRetryableError(reply)) {
             // The command may have been a write on any slot.
             failures.refuseAllSlots();
             unwrittenRefusal = command;
+            command.discardedSlots =
+                    leadingArguments.stream().flatMapToInt(this::findSlot).toArray();
         }
         addedCount++;
         pendingCommands.add(command);
@@ -320,6 +329,14 @@ final class CommandPipeline {
         return router.computeDeadlineNanos() - command.deadlineNanos;
     }
 
+    private IntStream findSlot(byte[] key) {
+        try {
+            return router.isReady() ? IntStream.of(router.getPools().computeClusterSlot(key)) : IntStream.empty();
+        } catch (UnknownPoolException _) {
+            return IntStream.empty();
+        }
+    }
+
     private void countUnfinished(PendingCommand command, int delta) {
         long deltaBytes = delta * command.windowBytes;
         unfinishedPartCount += delta * command.partCount;
@@ -415,6 +432,8 @@ final class CommandPipeline {
             }
             if (command.isWrite && command.hasFailed) {
                 failures.recordWrittenError(command);
+            } else if (command.discardedSlots != null) {
+                failures.recordWrittenDiscard(command.discardedSlots);
             }
             memory.addBytes(-command.bufferedBytes);
             for (int slot : command.slots) {

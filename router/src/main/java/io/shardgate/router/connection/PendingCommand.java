@@ -83,6 +83,8 @@ final class PendingCommand {
     /** Whether this write has failed by itself, and not because of a predecessor. */
     boolean isFailureCause;
 
+    /** For the error of a discarded request, the slots of the arguments that may have been its first key. */
+    int @Nullable [] discardedSlots;
     /** Set once this write has failed. */
     @Nullable
     WriteHash failedWriteHash;
@@ -105,8 +107,11 @@ final class PendingCommand {
     }
 
     WriteHash computeWriteHash() {
-        DataCommand firstWrite =
-                commands.stream().filter(DataCommand::isWrite).findFirst().orElseThrow();
+        DataCommand firstWrite = commands.stream()
+                .flatMap(command -> command.steps().isEmpty() ? Stream.of(command) : command.steps().stream())
+                .filter(DataCommand::isWrite)
+                .findFirst()
+                .orElseThrow();
         return new WriteHash(
                 hashArguments(Stream.ofNullable(firstWrite.findFirstKey())),
                 hashArguments(

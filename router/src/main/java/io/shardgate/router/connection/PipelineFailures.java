@@ -8,6 +8,7 @@ import io.shardgate.router.FailedWrites;
 import io.shardgate.router.FailedWrites.SlotWrites;
 import io.shardgate.router.FailedWrites.WriteHash;
 import io.shardgate.router.Router;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
@@ -141,14 +142,7 @@ final class PipelineFailures {
 
     /** Reports a temporary error of {@code write}, before {@link #refuseSlots}. */
     void recordFailedWrite(PendingCommand write) {
-        hasFailedWrite = true;
-        int slot = write.slots[0];
-        SlotWrites writes = findFailedWrites(slot);
-        if (writes == null) {
-            writes = failedWrites.resetWrites(connectionId, slot);
-            writes.priorRefusalCount = generalRefusalCount;
-            writes.holdEndNanos = router.getEnvironment().getNanoTime();
-        }
+        SlotWrites writes = getFailedWrites(write.slots[0]);
         WriteHash writeHash = write.computeWriteHash();
         write.failedWriteHash = writeHash;
         writes.addWrite(writeHash, write.inputOffset, write.isFailureCause);
@@ -160,10 +154,32 @@ final class PipelineFailures {
         if (writes != null && write.failedWriteHash != null) {
             writes.setErrorOffset(write.failedWriteHash, channel.getReceivedBytes());
             if (write.isFailureCause && hasPipelined) {
-                writes.holdEndNanos = router.getEnvironment().getNanoTime() + SLOT_HOLD_NANOS;
-                lastHoldEndNanos = writes.holdEndNanos;
+                startHold(writes);
             }
         }
+    }
+
+    /** Reports that the error of a discarded request has been written. It may have been a write on one of {@code slots}. */
+    void recordWrittenDiscard(int[] slots) {
+        if (hasPipelined) {
+            Arrays.stream(slots).forEach(slot -> startHold(getFailedWrites(slot)));
+        }
+    }
+
+    private void startHold(SlotWrites writes) {
+        writes.holdEndNanos = router.getEnvironment().getNanoTime() + SLOT_HOLD_NANOS;
+        lastHoldEndNanos = writes.holdEndNanos;
+    }
+
+    private SlotWrites getFailedWrites(int slot) {
+        hasFailedWrite = true;
+        SlotWrites writes = findFailedWrites(slot);
+        if (writes == null) {
+            writes = failedWrites.resetWrites(connectionId, slot);
+            writes.priorRefusalCount = generalRefusalCount;
+            writes.holdEndNanos = router.getEnvironment().getNanoTime();
+        }
+        return writes;
     }
 
     /** Returns whether the pipeline's next command may run. A retry can end refusals. */
@@ -195,14 +211,12 @@ final class PipelineFailures {
         int slot = command.slots[0];
         WriteHash writeHash = command.computeWriteHash();
         if (isSlotRefused(slot)) {
-            // A long pipeline may contain a plain write twice, so it counts as a retry only in the order of the
-            // failures.
-            boolean endsRefusal = !command.isPlainWrite();
-            if (!writes.removeRetriedWrite(writeHash, command.inputOffset, !endsRefusal)) {
+            // A long pipeline may contain a plain write twice, so only a request ID identifies a retry.
+            if (command.isPlainWrite() || !writes.removeRetriedWrite(writeHash, command.inputOffset)) {
                 return false;
-            } else if (!endsRefusal && !writes.isEmpty()) {
+            } else if (!writes.isEmpty()) {
                 return true;
-            } else if (!command.isPlainWrite() && writes.priorRefusalCount == generalRefusalCount) {
+            } else if (writes.priorRefusalCount == generalRefusalCount) {
                 areAllSlotsRefused = false;
                 areUnsafeWritesRefused = false;
             }

@@ -273,6 +273,31 @@ class PipelineFailureTest {
         assertThat(client.takeOutput()).matches("(-TRYAGAIN .*\r\n){4}");
     }
 
+    @Test
+    void refusesADelayedUnlockBehindASaveThatGuardsTheLock() {
+        client.sendCommands("TXN 3 REQUIREVERSION {b}:lock 1 3 SET {b}:save 1", "PING");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+
+        client.sendCommands("DEL {b}:lock");
+
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    @Test
+    void refusesADelayedUnlockBehindADiscardedSave() throws RespRequestException {
+        client.sendCommands("GET a", "PING");
+        fixture.sendReply(fixture.takeOnlyRequest(), "_\r\n", 1);
+        RespRequestParser parser = new RespRequestParser();
+        assertThat(parser.parseRequest(Unpooled.copiedBuffer("*3\r\n$3\r\nSET\r\n$1\r\nb\r\n", ISO_8859_1)))
+                .isNull();
+        client.connection.handleRefusedFrame(parser.discardRequest("TRYAGAIN no memory"));
+
+        client.sendCommands("DEL {b}:lock");
+        client.sendCommands("SET a 1");
+
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET a 1");
+    }
+
     /** RESP does not mark the end of a pipeline, so this input equals an unlock that the client sends after the error. */
     @Test
     @ExpectedFailure("the requests after the refusal")

@@ -96,16 +96,44 @@ class RefusalTest {
     }
 
     @Test
-    void runsPlainRetriesOnlyInTheirOrderWhileInputIsUnparsed() {
-        client.sendCommands("SET {b}:save 1", "DEL {b}:lock");
+    void runsRetriesOnlyInTheirOrderWhileInputIsUnparsed() {
+        String save = "SESSION NEW REQID save-1 SET {b}:save 1";
+        String unlock = "SESSION NEW REQID unlock-1 DEL {b}:lock";
+        client.sendCommands(save, unlock);
         client.queueCommands("PING");
         fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
-        sendAheadOfUnparsedInput("DEL {b}:lock");
+
+        sendAheadOfUnparsedInput(unlock);
         assertThat(fixture.takeRequests()).isEmpty();
-        for (String command : List.of("SET {b}:save 1", "DEL {b}:lock", "GET {b}:save")) {
+        for (String command : List.of(save, unlock, "GET {b}:save")) {
             sendAheadOfUnparsedInput(command);
             fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1);
         }
+    }
+
+    @Test
+    void doesNotTakeARepeatedValueForARetry() {
+        client.sendCommands("SET b online", "SET b offline");
+        client.queueCommands("PING");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
+
+        sendAheadOfUnparsedInput("SET b online");
+
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    /** The client has read only the first error. */
+    @Test
+    void refusesANewWriteBetweenTwoRetries() {
+        client.sendCommands("SESSION NEW REQID id1 SET b 1", "SESSION NEW REQID id2 SET b 2");
+        client.queueCommands("PING");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
+        sendAheadOfUnparsedInput("SESSION NEW REQID id1 SET b 1");
+        fixture.sendReply(fixture.takeOnlyRequest(), "+OK\r\n", 1);
+
+        sendAheadOfUnparsedInput("SESSION NEW REQID id3 SET b 3");
+
+        assertThat(fixture.takeRequests()).isEmpty();
     }
 
     /** The two saves have the same {@code Arrays.deepHashCode}. */
@@ -129,10 +157,10 @@ class RefusalTest {
 
     @Test
     void refusesARetryThatWasReceivedBeforeTheErrorOfALaterWrite() {
-        client.sendCommands("SET b 1");
+        client.sendCommands("SESSION NEW REQID id1 SET b 1");
         client.queueCommands("SET b 2");
         fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
-        client.sendCommands("SET b 1");
+        client.sendCommands("SESSION NEW REQID id1 SET b 1");
         assertThat(fixture.takeRequests()).isEmpty();
     }
 
