@@ -6,7 +6,12 @@
 
 **Cause.** The new primary serves once its first entry has committed, and the remaining follower has no space for the entries before it.
 
-**Fix.** None; it is a known issue. No write can reach two disks in that state. A read would need a primary that serves without a commit of its term, and that
-cannot tell whether its last entries were acknowledged. Reads of shards without such entries could be safe, but that was not attempted.
+**Fix.** The new primary's log has every commit. A shard without an entry after its commit index is therefore current. If the first commit takes 1 s, the primary answers
+fresh reads of such shards, after the usual confirmation of its term by a follower. An inherited entry of a move, scrub, pool or recovery, or a pending restart skip, rules out every shard.
 
-**Test.** `DiskSpaceTest.groupAnswersReadsAfterAFailoverBesideAFollowerThatHasStoppedFollowing`, which is expected to fail.
+**Remainder.** No write can reach two disks in that state. A shard with an inherited write answers only token reads, because the primary cannot tell whether that write was
+acknowledged: it may neither omit it, nor show what a later primary could drop. The shard's other keys could be read, but the check is not made by key.
+
+**Cost.** Reads that cannot be answered are refused after 1 s instead of 3 s, and the router retries them.
+
+**Test.** `DiskSpaceTest.groupAnswersReadsAfterAFailoverBesideAFollowerThatHasStoppedFollowing`, `ReadBeforeFirstCommitTest`, and the mutants in `inherited_entries.toml`.

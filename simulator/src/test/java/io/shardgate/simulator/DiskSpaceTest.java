@@ -9,7 +9,6 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -226,7 +225,6 @@ class DiskSpaceTest {
     }
 
     @Test
-    @ExpectedFailure("a read beside a full follower")
     void groupAnswersReadsAfterAFailoverBesideAFollowerThatHasStoppedFollowing() {
         fillByOtherProgram(scenario.getAsyncFollower(0));
         for (int index = 0; index < 200; index++) {

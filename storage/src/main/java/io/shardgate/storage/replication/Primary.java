@@ -38,6 +38,9 @@ public final class Primary implements Role {
     private static final long LAG_CHECK_INTERVAL_NANOS = 5 * MILLISECOND;
 
     private static final long SUSPENSION_NANOS = 250 * MILLISECOND;
+    /** Reads wait this long for the term's first commit, after which every shard can answer them. */
+    private static final long FIRST_COMMIT_WAIT_NANOS = 1_000 * MILLISECOND;
+
     private static final long MAX_BATCH_BYTES = 256 << 10;
 
     private final NodeContext context;
@@ -64,6 +67,9 @@ public final class Primary implements Role {
 
     /** The index of the term's first entry. */
     private long termBeginIndex = Long.MAX_VALUE;
+
+    /** Present once the term's first commit is overdue. */
+    private @Nullable InheritedEntries inheritedEntries;
 
     private long uncommittedBytes;
     private long unsubmittedBytes;
@@ -116,6 +122,11 @@ public final class Primary implements Role {
     /** Returns whether an entry of this term has committed; the committed state then includes the whole earlier log. */
     public boolean isServing() {
         return state.getCommitIndex() >= termBeginIndex;
+    }
+
+    /** Returns whether the committed state has every commit of {@code shardId}, which may be so before the primary serves. */
+    public boolean hasEveryCommit(int shardId) {
+        return isServing() || (inheritedEntries != null && !inheritedEntries.mayChangeShard(shardId));
     }
 
     @Override
@@ -328,6 +339,11 @@ public final class Primary implements Role {
         if (isServing()) {
             commitSet.updateFollower(firstLink, secondLink, listener.isCoordinatorReachable());
             commitSet.updateFollower(secondLink, firstLink, listener.isCoordinatorReachable());
+        } else if (inheritedEntries == null
+                && recoveredLog == null
+                && termBeginIndex != Long.MAX_VALUE
+                && getCommitStallNanos() >= FIRST_COMMIT_WAIT_NANOS) {
+            inheritedEntries = new InheritedEntries(log, state.getCommitIndex());
         }
         advanceCommit();
         checkLag();
@@ -373,7 +389,7 @@ public final class Primary implements Role {
         secondLink.flushEntries();
         log.setNeededIndex(Math.min(firstLink.getUnsentIndex(), secondLink.getUnsentIndex()));
         long probeId = Math.max(getCountedProbeId(firstLink), getCountedProbeId(secondLink));
-        if (probeId > confirmedProbeId && probeId == requestedProbeId && isServing()) {
+        if (probeId > confirmedProbeId && probeId == requestedProbeId && (isServing() || inheritedEntries != null)) {
             confirmedProbeId = probeId;
             listener.handleReadIndex(probeId, state.getCommitIndex());
         }

@@ -5,6 +5,7 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.storage.replication.Primary;
 import io.shardgate.storage.replication.Role;
 import io.shardgate.storage.replication.RoleManager;
@@ -69,7 +70,19 @@ final class ReadConfirmations {
         if (readIndex > state.getCommitIndex()) {
             calls.forEach(call -> responder.sendRefusal(call, RefusalReason.BEHIND));
         } else {
-            calls.forEach(continuation);
+            calls.forEach(
+                    roles.getRole() instanceof Primary primary && !primary.isServing()
+                            ? call -> continueBeforeFirstCommit(primary, call)
+                            : continuation);
+        }
+    }
+
+    /** The start of a term may change the list of pools. */
+    private void continueBeforeFirstCommit(Primary primary, StorageRequest call) {
+        if (primary.hasEveryCommit(call.request.shardId()) && !InternalCommands.isPoolRead(call.request.arguments())) {
+            continuation.accept(call);
+        } else {
+            responder.sendRefusal(call, RefusalReason.UNAVAILABLE);
         }
     }
 

@@ -1,0 +1,34 @@
+package io.shardgate.storage.replication;
+
+import io.shardgate.storage.log.ControlEntry;
+import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.log.ShardWrite;
+import java.util.BitSet;
+
+/** The entries that take effect with a new primary's first commit. An earlier primary may have acknowledged any of them. */
+final class InheritedEntries {
+    private final BitSet changedShardIds = new BitSet();
+    private boolean mayChangeAnyShard;
+
+    InheritedEntries(ReplicatedLog log, long commitIndex) {
+        mayChangeAnyShard = !log.isCached(commitIndex + 1);
+        for (long index = commitIndex + 1; index <= log.getLastIndex() && !mayChangeAnyShard; index++) {
+            byte[] payload = log.getEntry(index).payload();
+            if (ShardWrite.isWrite(payload)) {
+                changedShardIds.set(ShardWrite.readShardId(payload));
+            } else {
+                mayChangeAnyShard = mayChangeShards(ControlEntry.decodePayload(payload));
+            }
+        }
+    }
+
+    boolean mayChangeShard(int shardId) {
+        return mayChangeAnyShard || shardId < 0 || changedShardIds.get(shardId);
+    }
+
+    private static boolean mayChangeShards(ControlEntry control) {
+        return control instanceof ControlEntry.TermBegin begin
+                ? begin.restartSequence() != 0
+                : !(control instanceof ControlEntry.CommitSetChange || control instanceof ControlEntry.NoOperation);
+    }
+}
