@@ -14,8 +14,9 @@ so no two coordinators resign for each other. The first version counted contacts
 An independent model tester then caused repeated resignations with a group that kept pausing, and with one that reached only a coordinator whose
 disk hung. A node that the elected coordinator has heard within 3 s now counts as reached, and only a candidate's contacts count.
 
-**Remainder.** If every coordinator misses a different group, one group stays without failover. That would need the fences and appointments to be relayed.
+If every coordinator missed a different group, one group still had no failover. A node that has lost its primary is now reported like one that asks to join. In a tie, the
+elected coordinator resigns for one that reaches such a group, but only 15 s or more after its election. Relaying fences and appointments would avoid that election, with far more code.
 
-**Cost.** `StallReport` has a new, skippable field.
+**Cost.** `StallReport` has a new, skippable field. If each coordinator misses a group that no failover can repair, they take turns every 15 s or so.
 
 **Test.** `CoordinatorReachTest`.

@@ -9,7 +9,6 @@ import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulatedProcess;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,7 +48,6 @@ class CoordinatorReachTest {
     }
 
     @Test
-    @ExpectedFailure("Liveness")
     void groupFailsOverAlthoughEachCoordinatorMissesAnotherGroup() {
         cutEachCoordinatorFromOneGroup();
         StorageHost cutOffPrimary =
@@ -57,6 +55,17 @@ class CoordinatorReachTest {
         cutOffPrimary.killProcess();
 
         scenario.awaitFailover(cutOffPrimary);
+    }
+
+    @Test
+    void resignationsEndOnceEveryCutOffGroupHasFailedOver() {
+        cutEachCoordinatorFromOneGroup();
+        List<StorageHost> primaries = List.of(primary, scenario.getPrimary(1), scenario.getPrimary(2));
+        primaries.forEach(Host::cutPower);
+
+        primaries.forEach(scenario::awaitFailover);
+
+        assertNoResignation();
     }
 
     @Test

@@ -2,11 +2,13 @@ package io.shardgate.coordinator.health;
 
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.message.ControlMessage.RelayContacts;
 import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.runtime.Peer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -14,12 +16,15 @@ import java.util.stream.Collectors;
 
 /**
  * Decides whether one other coordinator could fail over more groups. If it could fail over as many, the unanswered storage nodes that it hears
- * must outnumber the answered ones.
+ * must outnumber the answered ones, or include a group that needs a new term.
  */
 public final class IsolationDetector {
     private static final long CONFIRMATION_MILLIS = 3_000;
     private static final long REPORT_VALIDITY_MILLIS = 2_000;
     private static final long EVALUATION_INTERVAL_MILLIS = 500;
+
+    /** Limits the rate of elections if each coordinator misses another group that no new term can repair. */
+    private static final long MIN_ELECTED_MILLIS = 15_000;
 
     private record RelayedNode(Peer relay, String nodeId) {}
 
@@ -32,7 +37,7 @@ public final class IsolationDetector {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final Map<RelayedNode, Outage> outages = new HashMap<>();
-    private final Map<Peer, Set<String>> connectedIdsByRelay = new HashMap<>();
+    private final Map<Peer, RelayContacts> contactsByRelay = new HashMap<>();
     private long nextEvaluationMillis;
 
     public IsolationDetector(CoordinatorContext context, ClusterState state) {
@@ -51,7 +56,7 @@ public final class IsolationDetector {
         if (isEvaluationDue) {
             nextEvaluationMillis = nowMillis + EVALUATION_INTERVAL_MILLIS;
             outages.values().removeIf(outage -> nowMillis - outage.lastReportMillis() > REPORT_VALIDITY_MILLIS);
-            connectedIdsByRelay
+            contactsByRelay
                     .keySet()
                     .retainAll(outages.keySet().stream().map(RelayedNode::relay).collect(Collectors.toSet()));
         }
@@ -59,9 +64,9 @@ public final class IsolationDetector {
             recordOutage(relay, report.nodeId(), nowMillis);
         } else if (!namesCandidate) {
             // A coordinator outside the election could not become the successor.
-            connectedIdsByRelay.remove(relay);
+            contactsByRelay.remove(relay);
         } else {
-            connectedIdsByRelay.put(relay, Set.copyOf(contacts.connectedNodeIds()));
+            contactsByRelay.put(relay, contacts);
             // A refused duplicate of a running node asks every coordinator too.
             contacts.joiningNodeIds().stream()
                     .filter(nodeId -> !isRunning(nodeId))
@@ -94,21 +99,34 @@ public final class IsolationDetector {
 
     /** The number of groups decides first, so that no two coordinators resign for each other. */
     private boolean isBetterRelay(Peer relay, Set<String> unansweredIds, Set<String> answeredIds) {
-        Set<String> connectedIds = connectedIdsByRelay.getOrDefault(relay, Set.of());
+        RelayContacts contacts = contactsByRelay.getOrDefault(relay, new RelayContacts(List.of(), List.of()));
+        Set<String> connectedIds = Set.copyOf(contacts.connectedNodeIds());
         long ownGroupCount = countReachedGroups(this::wasHeardRecently);
         long relayGroupCount = countReachedGroups(nodeId ->
                 unansweredIds.contains(nodeId) || (wasHeardRecently(nodeId) && connectedIds.contains(nodeId)));
         return relayGroupCount == ownGroupCount
-                ? unansweredIds.size() > answeredIds.size()
+                ? (unansweredIds.size() > answeredIds.size() || hasWaitingGroup(unansweredIds, contacts))
                 : relayGroupCount > ownGroupCount;
     }
 
-    /** A failover needs two members. */
+    private boolean hasWaitingGroup(Set<String> unansweredIds, RelayContacts contacts) {
+        return context.getMillis() >= MIN_ELECTED_MILLIS
+                && state.getGroups().values().stream()
+                        .filter(group -> isGroupReached(group, unansweredIds::contains)
+                                && !isGroupReached(group, this::wasHeardRecently))
+                        .anyMatch(
+                                group -> group.listMemberIds().stream().anyMatch(contacts.joiningNodeIds()::contains));
+    }
+
     private long countReachedGroups(Predicate<String> isReached) {
         return state.getGroups().values().stream()
-                .filter(group ->
-                        group.listMemberIds().stream().filter(isReached).count() >= 2)
+                .filter(group -> isGroupReached(group, isReached))
                 .count();
+    }
+
+    /** A failover needs two members. */
+    private static boolean isGroupReached(Group group, Predicate<String> isReached) {
+        return group.listMemberIds().stream().filter(isReached).count() >= 2;
     }
 
     /** A node also sends to every coordinator after its own pause. */

@@ -24,6 +24,8 @@ public final class UnansweredNodeRelay {
     /** Above the interval of 5 s at which a node confirms its connection to every coordinator. */
     private static final long CONTACT_VALIDITY_NANOS = SECONDS.toNanos(7);
 
+    private static final long LOST_PRIMARY_SILENCE_MILLIS = 3_000;
+
     private final Environment environment;
     private final Supplier<List<String>> peerAddresses;
     private final CoalescedTask relayTask;
@@ -50,6 +52,12 @@ public final class UnansweredNodeRelay {
         }
         lastHeartbeatNanos = environment.getNanoTime();
         (heartbeat.hasJoined() ? nodeIds : joiningNodeIds).add(heartbeat.nodeId());
+        if (heartbeat.route() == null
+                || heartbeat.needsNewTerm()
+                || heartbeat.primarySilenceMillis() >= LOST_PRIMARY_SILENCE_MILLIS) {
+            // Like a new process, the node waits to join a term.
+            joiningNodeIds.add(heartbeat.nodeId());
+        }
         relayTask.scheduleRun(RELAY_INTERVAL_NANOS);
     }
 
