@@ -9,9 +9,11 @@
 **Fix.** A disk whose own list has the same version for its position, and whose log ends in the serving term, joins as a blank one and is verified again.
 Preferring a member's list in the merge failed: members can have stored either list.
 
-**Remainder.** Restored metadata with a higher version still wins, because it looks like a change that the members have yet to receive. That member is
-then rebuilt on a new directory.
+Restored metadata with a higher version wins the merge too, because it looks like a change that the members have yet to receive. But a primary lists a process before it verifies
+its disk. If the serving primary still had the refused disk's own entry, no other disk has replaced it, and it joins as a blank one too.
+
+**Remainder.** Only the coordinator that received that list knows this. After a further election, the member is rebuilt on a new directory.
 
 **Cost.** None.
 
-**Test.** `LostDiskTest.diskThatOldMetadataHasUnlistedJoinsAgain`.
+**Test.** `LostDiskTest.diskThatOldMetadataHasUnlistedJoinsAgain`, and the test after it.

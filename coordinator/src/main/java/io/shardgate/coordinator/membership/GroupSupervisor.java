@@ -86,9 +86,15 @@ public final class GroupSupervisor {
         if (group.isRebuilding()) {
             rebuilder.learnList(reported, heartbeat.minListVersion());
         } else {
+            memberList.recordPrimaryList(heartbeat);
             memberList.mergeList(reported, heartbeat.minListVersion());
         }
         learnTerm(heartbeat.nodeId(), heartbeat.term());
+    }
+
+    /** See {@link MemberListManager#wasUnlistedByOldMetadata}. */
+    boolean wasUnlistedByOldMetadata(Member member) {
+        return memberList.wasUnlistedByOldMetadata(member);
     }
 
     private void learnTerm(String nodeId, long term) {

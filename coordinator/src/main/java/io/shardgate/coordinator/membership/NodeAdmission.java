@@ -10,6 +10,7 @@ import io.shardgate.coordinator.state.NodeRegistry;
 import io.shardgate.coordinator.state.RegionRules;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.protocol.ClusterIds;
@@ -190,13 +191,14 @@ public final class NodeAdmission {
         if (!wasListed || listedDiskId == heartbeat.diskId() || diskGroup.isRecovering()) {
             return "";
         }
-        long ownVersion = heartbeat.membership().getMember(heartbeat.nodeId()).listVersion();
+        Member ownEntry = heartbeat.membership().getMember(heartbeat.nodeId());
+        long ownVersion = ownEntry.listVersion();
         long listedVersion =
                 diskGroup.getMembership().getMember(heartbeat.nodeId()).listVersion();
-        if (ownVersion == listedVersion
+        if ((ownVersion == listedVersion || supervisors.getSupervisor(diskGroup).wasUnlistedByOldMetadata(ownEntry))
                 && heartbeat.lastTerm() == diskGroup.getAllocatedTerm()
                 && diskGroup.isServing()) {
-            // Old metadata has issued that version twice, so no disk has replaced this one. It joins as a blank one.
+            // Old metadata has undone the listing of this disk, and no other has replaced it. It joins as a blank one.
             return "";
         }
         // The metadata may be the older one, which only another member's list can show.
