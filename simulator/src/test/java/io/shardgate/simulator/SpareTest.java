@@ -90,6 +90,41 @@ class SpareTest extends PlacementScenario {
     }
 
     @Test
+    void replacesAMemberAlthoughNoCoordinatorStaysElectedForTheDelay() {
+        createCluster(1, NO_ZONES);
+        StorageHost spare = startSpare(0, "");
+        getHost(0, 2).killProcess();
+
+        repeatElections(8);
+
+        assertThat(isMember(spare)).isTrue();
+    }
+
+    @Test
+    void storedDowntimeEndsWhenTheMemberCatchesUp() {
+        createCluster(1, NO_ZONES);
+        getHost(0, 2).killProcess();
+        repeatElections(8);
+        getHost(0, 2).startProcess();
+        cluster.waitUntilHealthy();
+        StorageHost spare = startSpare(0, "");
+        scenario.runForMillis(DELAY_MILLIS);
+
+        getHost(0, 2).killProcess();
+
+        assertJoinsAfterWholeDelay(spare);
+    }
+
+    @Test
+    void nodeThatStartsDuringALongOutageIsNoSpareAtOnce() {
+        createCluster(1, NO_ZONES);
+        getHost(0, 2).killProcess();
+        scenario.runForMillis(4 * DELAY_MILLIS);
+
+        assertJoinsAfterWholeDelay(startSpare(0, ""));
+    }
+
+    @Test
     void replacesNothingWhileAZoneIsLostEvenAfterAnElection() {
         createCluster(2, THREE_ZONES);
         StorageHost spare = startSpare(0, "d");
@@ -260,6 +295,15 @@ class SpareTest extends PlacementScenario {
     private void blockReplication(StorageHost host) {
         replicationFault =
                 scenario.network.dropMessages(hasType(ReplicationMessage.class).and(hasReceiver(host)));
+    }
+
+    private void repeatElections(int electionCount) {
+        for (int index = 0; index < electionCount; index++) {
+            scenario.runForMillis(DELAY_MILLIS - 2_000);
+            Host elected = scenario.getElectedCoordinator();
+            elected.killProcess();
+            elected.startProcess();
+        }
     }
 
     private void restartRepeatedly(StorageHost host) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param excludesBlankFollowers no member ran an earlier release when the group last had a primary
  * @param initialExclusion the exclusion with which {@code appointedTerm} begins, if one is known
  * @param witness the blank process that can confirm the current term to the next coordinator, if there is one
+ * @param downtime how long successive coordinators have seen the excluded member down, if one is
  */
 @Tag(2)
 public record GroupRecord(
@@ -39,7 +40,8 @@ public record GroupRecord(
         @Tag(21) long appointeeIncarnation,
         @Tag(22) boolean excludesBlankFollowers,
         @Tag(23) @Nullable InitialExclusion initialExclusion,
-        @Tag(25) @Nullable TermWitness witness)
+        @Tag(25) @Nullable TermWitness witness,
+        @Tag(26) @Nullable Downtime downtime)
         implements StoredMetadata.Entry {
     /** The appointee, whose log ended at {@code logEnd}, logs the exclusion of {@code position} as the second entry of its term. */
     public record InitialExclusion(
@@ -56,9 +58,11 @@ public record GroupRecord(
             @Tag(4) String primaryId,
             @Tag(5) long term) {}
 
+    public record Downtime(@Tag(1) String nodeId, @Tag(2) long downMillis) {}
+
     public static GroupRecord createInitial(int groupId, Membership membership) {
         return new GroupRecord(
-                groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null, null);
+                groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null, null, null);
     }
 
     @Override
@@ -82,7 +86,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness);
+                witness,
+                downtime);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -101,7 +106,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness);
+                witness,
+                downtime);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -120,7 +126,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness);
+                witness,
+                downtime);
     }
 
     public GroupRecord withCreated(boolean isNowCreated) {
@@ -139,7 +146,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness);
+                witness,
+                downtime);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -158,7 +166,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness);
+                witness,
+                downtime);
     }
 
     public GroupRecord withRecovering(boolean isNowRecovering) {
@@ -177,7 +186,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness);
+                witness,
+                downtime);
     }
 
     public GroupRecord withAppointedTerm(
@@ -197,7 +207,8 @@ public record GroupRecord(
                 newAppointeeIncarnation,
                 excludesBlankFollowers,
                 newInitialExclusion,
-                witness);
+                witness,
+                downtime);
     }
 
     public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
@@ -216,7 +227,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness);
+                witness,
+                downtime);
     }
 
     public GroupRecord withBlankFollowerExclusion(boolean isSupported) {
@@ -235,7 +247,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 isSupported,
                 initialExclusion,
-                witness);
+                witness,
+                downtime);
     }
 
     public GroupRecord withRebuilding(boolean isNowRebuilding) {
@@ -254,7 +267,28 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness);
+                witness,
+                downtime);
+    }
+
+    public GroupRecord withDowntime(@Nullable Downtime newDowntime) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding,
+                commitFloor,
+                appointeeIncarnation,
+                excludesBlankFollowers,
+                initialExclusion,
+                witness,
+                newDowntime);
     }
 
     public GroupRecord withWitness(@Nullable TermWitness newWitness) {
@@ -273,6 +307,7 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                newWitness);
+                newWitness,
+                downtime);
     }
 }

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Replaces members that stay down with spares; see journal/zones-and-spares.md. It stores no state of its own. */
+/** Replaces members that stay down with spares; see journal/zones-and-spares.md. */
 final class SpareReplacer {
     /** Members that are rebuilt for any other reason count too, because all copies share the network. */
     private static final int MAX_REBUILD_COUNT = 3;
@@ -38,6 +38,7 @@ final class SpareReplacer {
     private final ClusterState state;
     private final NodeReplacer nodeReplacer;
     private final MemberOutages outages;
+    private final StoredDowntimes downtimes;
     private final Consumer<String> actionLog;
     private final long replaceAfterMillis;
     private final List<String> waitReasons = new ArrayList<>();
@@ -53,6 +54,7 @@ final class SpareReplacer {
         this.state = state;
         this.nodeReplacer = nodeReplacer;
         this.outages = outages;
+        this.downtimes = new StoredDowntimes(context, state, outages);
         this.actionLog = actionLog;
         this.replaceAfterMillis = context.settings.placement().replaceAfterMillis();
     }
@@ -67,6 +69,7 @@ final class SpareReplacer {
 
     void replaceMembers() {
         waitReasons.clear();
+        downtimes.updateDowntimes();
         returnFormerMembers();
         if (!outages.getMassOutageReason().isEmpty()) {
             waitReasons.add("no spare replaces a member during a mass outage: " + outages.getMassOutageReason()
@@ -101,7 +104,8 @@ final class SpareReplacer {
                 .filter(spare -> findSpareProblem(outage, spare).isEmpty())
                 .min(Comparator.comparing(
                         Node::toMember, PlacementPolicy.createSpareOrder(outage.group(), outage.member())));
-        String downtime = "it has been down for " + outage.downMillis() / 1_000 + " s";
+        String downtime = "it has been down for "
+                + Math.max(outage.downMillis(), StoredDowntimes.getStoredMillis(outage)) / 1_000 + " s";
         if (spares.isEmpty()) {
             return Optional.of("no spare is running");
         } else if (best.isEmpty()) {
@@ -109,7 +113,7 @@ final class SpareReplacer {
                     .flatMap(spare -> findSpareProblem(outage, spare).stream())
                     .limit(MAX_LISTED_SPARE_COUNT)
                     .collect(Collectors.joining("; ", "no spare is eligible: ", "")));
-        } else if (outage.downMillis() < replaceAfterMillis) {
+        } else if (outage.downMillis() < replaceAfterMillis && !downtimes.isOverdue(outage)) {
             return Optional.of(downtime + ", and --replace-after is " + Math.ceilDiv(replaceAfterMillis, 1_000) + " s");
         } else if (countRebuilds() >= MAX_REBUILD_COUNT) {
             return Optional.of(countRebuilds() + " members are being rebuilt, and the limit is " + MAX_REBUILD_COUNT);
@@ -118,7 +122,11 @@ final class SpareReplacer {
     }
 
     private Optional<String> findSpareProblem(Outage outage, Node spare) {
-        long minUptimeMillis = Math.min(replaceAfterMillis, MIN_SPARE_UPTIME_MILLIS);
+        // An election restarts the uptime too.
+        long minUptimeMillis =
+                downtimes.isOverdue(outage) && spare.registeredAtMillis < StoredDowntimes.NODE_DISCOVERY_MILLIS
+                        ? StoredDowntimes.NODE_DISCOVERY_MILLIS
+                        : Math.min(replaceAfterMillis, MIN_SPARE_UPTIME_MILLIS);
         return PlacementPolicy.findSpareProblem(outage.group(), outage.member(), spare.toMember())
                 .or(() -> Optional.of(CapacityCheck.findRebuildShortage(state, outage.group(), spare))
                         .filter(shortage -> !shortage.isEmpty()))

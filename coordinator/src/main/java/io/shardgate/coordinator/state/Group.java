@@ -1,6 +1,7 @@
 package io.shardgate.coordinator.state;
 
 import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.GroupRecord.Downtime;
 import io.shardgate.coordinator.metadata.GroupRecord.TermWitness;
 import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
@@ -161,6 +162,10 @@ public final class Group {
 
     public boolean isRebuilding() {
         return stored.isRebuilding();
+    }
+
+    public @Nullable Downtime getDowntime() {
+        return stored.downtime();
     }
 
     public @Nullable TermWitness getWitness() {
