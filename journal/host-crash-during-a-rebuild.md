@@ -19,7 +19,8 @@ follower with the former disk, are disjoint pairs. Old metadata cannot show that
 - A new coordinator counts the listed witness as a second disk, if it and the primary are still in that term. It first gives the routers 5.5 s to report a later one.
 
 Every later term that follows this record has thus reached one of the two processes. A draft counted a witness that the primary's list had just superseded,
-and a scripted test then showed two primaries of one term.
+and a scripted test then showed two primaries of one term. Seed 91100315 stopped a group whose primary died before it had reported such a list; the
+verification of the witness's successor now proves that list too.
 
 **Rejected.** Trusting the metadata if a coordinator has run since the confirmation: it can be cut off together with the primary while the other two return to old disks.
 

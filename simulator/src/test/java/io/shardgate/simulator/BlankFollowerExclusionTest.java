@@ -67,6 +67,24 @@ class BlankFollowerExclusionTest {
         assertThat(scenario.cluster.findPrimary(0)).isNull();
     }
 
+    @Test
+    void failoverFollowsASecondRebuildThatThePrimaryHasNotReported() {
+        scenario.submitDeposit();
+        Fault copyLoss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(follower)));
+        follower.replaceImage(new DiskImage());
+        follower.startProcess();
+        scenario.runForMillis(1_000);
+        scenario.cutFromCoordinators(primary);
+        follower.replaceImage(new DiskImage());
+        copyLoss.endFault();
+        follower.startProcess();
+        scenario.runUntil(follower::isVerified);
+
+        primary.killProcess();
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+    }
+
     /** The follower reports that it is blank until it has stored the list. */
     @Test
     void listedFollowerWithAStalledDiskIsNotExcludedAsBlank() {

@@ -7,6 +7,7 @@ import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
+import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
 
 /** Removes a group's {@link TermWitness} once that process and its primary can no longer confirm their term together. */
@@ -39,17 +40,28 @@ final class WitnessManager {
 
     /** The primary's list would repair old metadata, and a listed disk is fenced like any other. */
     private boolean isObsolete(TermWitness witness) {
-        Membership listed = group.getMembership();
-        boolean hasPrimaryUnlisted = !group.hasListedWitness()
-                && !group.listNodes(node -> node.getId().equals(witness.primaryId())
-                                && group.hasListedDisk(node)
-                                && listed.equals(node.getHeartbeat().membership()))
-                        .isEmpty();
-        return hasPrimaryUnlisted
-                || listed.members().stream().anyMatch(member -> member.diskId() == witness.diskId())
+        return (!group.hasListedWitness() && hasPrimaryListedSuccessor(witness))
+                || group.getMembership().members().stream().anyMatch(member -> member.diskId() == witness.diskId())
                 || !group.listNodes(
                                 node -> node.isActive() && node.getHeartbeat().lastTerm() > witness.term())
                         .isEmpty();
+    }
+
+    /** A primary verifies only a process that it has listed. */
+    private boolean hasPrimaryListedSuccessor(TermWitness witness) {
+        Member successor = group.getMembership().members().get(witness.position());
+        return !group.listNodes(node -> {
+                    Heartbeat heartbeat = node.getHeartbeat();
+                    Membership reported = heartbeat.membership();
+                    return node.getId().equals(witness.primaryId())
+                            ? (group.hasListedDisk(node)
+                                    && reported != null
+                                    && reported.members().contains(successor))
+                            : (heartbeat.incarnation() == successor.incarnation()
+                                    && (heartbeat.isVerified() || heartbeat.isLogVerified())
+                                    && heartbeat.lastTerm() == witness.term());
+                })
+                .isEmpty();
     }
 
     /** Another process whose list names the witness has started on its disk. */

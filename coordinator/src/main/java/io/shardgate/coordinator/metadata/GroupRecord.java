@@ -56,7 +56,8 @@ public record GroupRecord(
             @Tag(2) long incarnation,
             @Tag(3) long diskId,
             @Tag(4) String primaryId,
-            @Tag(5) long term) {}
+            @Tag(5) long term,
+            @Tag(6) int position) {}
 
     public record Downtime(@Tag(1) String nodeId, @Tag(2) long downMillis) {}
 

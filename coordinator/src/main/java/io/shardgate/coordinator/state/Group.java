@@ -182,7 +182,12 @@ public final class Group {
         TermWitness witness = listNodes(node -> node.isActive() && !hasListedDisk(node)).stream()
                 .map(Node::getHeartbeat)
                 .map(blank -> new TermWitness(
-                        blank.nodeId(), blank.incarnation(), blank.diskId(), primaryId, getAllocatedTerm()))
+                        blank.nodeId(),
+                        blank.incarnation(),
+                        blank.diskId(),
+                        primaryId,
+                        getAllocatedTerm(),
+                        getMembership().findPosition(blank.nodeId())))
                 .findFirst()
                 .orElse(null);
         updateRecord(current -> current.withWitness(witness));
