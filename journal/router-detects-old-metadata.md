@@ -15,4 +15,7 @@ group then waits for its third member. A new coordinator gives the routers 5.5 s
 restore beside a dead member. Waiting there would need an operator after every such start. A new primary [skips sequences](undeclared-restore.md),
 so the lost writes' tokens get `BADTOKEN` and their versions never match.
 
+The test's last state is also reached without any old disk: a follower is excluded, the primary and the coordinators fail, and that follower returns. Refusing the excluded
+member's reply would stop that group, and leave the same loss with the primary on the old disk, which looks like its ordinary restart.
+
 **Test.** `OldMetadataWitnessTest`.
