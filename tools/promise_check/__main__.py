@@ -153,13 +153,12 @@ def run_local(arguments: argparse.Namespace) -> int:
         router_addresses = [router.get_address() for router in cluster.routers]
         tls_ca_path = cluster.authority.certificate_path if cluster.authority else None
         settings = create_load_settings(arguments, router_addresses, cluster.password, tls_ca_path, FAULT_FREE_SECONDS)
-        settings.has_full_disks = arguments.full_disks
         settings.has_hash_tag_order = lambda: not cluster.is_first_release
         create_driver = (
             partial(UpgradeDriver, arguments.launcher) if arguments.upgrade_from else DRIVERS[arguments.faults]
         )
         driver = create_driver(cluster, arguments.seed, settings.duration_seconds, FAULT_FREE_SECONDS)
-        create_workload = partial(RecoveryWorkload, driver) if isinstance(driver, RecoveryDriver) else Workload
+        create_workload = RecoveryWorkload if isinstance(driver, RecoveryDriver) else Workload
         asyncio.run(record_load(settings, history_path, driver.wait_for_recovery, create_workload))
         (output_directory / "status.json").write_text(cluster.run_command("status").stdout)
     finally:

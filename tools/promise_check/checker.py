@@ -22,6 +22,8 @@ EXPECTED_STATUSES = {
 }
 # The allowed difference between the clocks of the load and of the storage nodes.
 CLOCK_SKEW_SECONDS = 1
+# The time within which a group has to detect that its volumes have free space again.
+MAX_SPACE_REPORT_SECONDS = 3
 
 
 @dataclass
@@ -91,6 +93,8 @@ class PlayerChecker:
             statuses = {send.get_status() for send in sends}
             if "OK" in statuses and write_id not in ledger:
                 yield Violation("acknowledged write lost", sends)
+            if sends[0].is_final and "OK" not in statuses:
+                yield Violation("final state unwritable", sends[-1:])
             has_stored_failure = not statuses.isdisjoint(("REJECTED", "TXNABORT"))
             is_applicable = sends[0].kind == "write" and not statuses.isdisjoint(("OK", *UNKNOWN_STATUSES))
             if write_id in ledger and (has_stored_failure or not is_applicable):
@@ -179,9 +183,20 @@ class PlayerChecker:
 
 
 def check_errors(settings: RunSettings, attempts: list[Attempt]) -> Iterator[Violation]:
+    full_groups = [attempt for attempt in attempts if attempt.kind == "full_group"]
+
+    def may_lack_space(attempt: Attempt) -> bool:
+        shard_id = settings.get_shard(attempt.player) if attempt.player else None
+        return any(
+            attempt.start_time < interval.end_time + MAX_SPACE_REPORT_SECONDS
+            and interval.start_time < attempt.end_time
+            and shard_id not in interval.other_shard_ids
+            for interval in full_groups
+        )
+
     for attempt in attempts:
         status = attempt.get_status()
-        if status == "NOSPACE" and settings.has_full_disks and attempt.kind in EXPECTED_STATUSES:
+        if status == "NOSPACE" and attempt.kind in EXPECTED_STATUSES and may_lack_space(attempt):
             status = "TRYAGAIN"
         if status not in (*EXPECTED_STATUSES.get(attempt.kind, ("OK",)), "TRYAGAIN", "DISCONNECTED"):
             yield Violation("unexpected reply", [attempt])

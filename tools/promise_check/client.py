@@ -3,7 +3,7 @@
 import random
 import time
 import uuid
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, TextIO
 
 from .content import (
@@ -52,6 +52,7 @@ class Write:
     kind: Kind = "write"
     content: Content | None = None
     is_large: bool = False
+    is_final: bool = False
     # Ignored if the write has content.
     patches_content: bool = False
     omits_key_version: bool = False
@@ -177,11 +178,17 @@ class RecordingClient:
         attempt = self.begin_attempt(write.kind, write.player, router, session)
         attempt.write_id, attempt.request_id = write.write_id, write.request_id
         attempt.required_position, attempt.is_large = write.required_position, write.is_large
+        attempt.is_final = write.is_final
         return attempt
 
     def record_attempt(self, attempt: Attempt) -> None:
         attempt.end_time = self.get_time()
         self.history_file.write(attempt.format_json() + "\n")
+
+    def record_interval(self, interval: Attempt) -> None:
+        """The times of `interval` are those of time.monotonic()."""
+        start_time, end_time = interval.start_time - self.time_origin, interval.end_time - self.time_origin
+        self.history_file.write(replace(interval, start_time=start_time, end_time=end_time).format_json() + "\n")
 
     async def execute_command(self, router: Router, command: Command, session: Session | None = None) -> Any:
         """With a session, `command` starts with the SESSION options, and the session's token is updated."""

@@ -1,11 +1,11 @@
 """Moves, lag and faults for a local cluster. Each group, the coordinators and the routers fail concurrently.
 
 The faults stay within the documented limits: a set of three recovers completely before its next fault, so it never has
-two old or empty disks at once, unless all three coordinators lose theirs. Those rebuild a group only from all three of
-its members, so no storage node loses its disk or is joining at that time.
+two old or empty disks at once, unless all three coordinators lose theirs.
 """
 
 import json
+import math
 import random
 import shutil
 import signal
@@ -16,7 +16,9 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 
+from .checker import MAX_SPACE_REPORT_SECONDS
 from .cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, Node, wait_until
+from .history import Attempt
 
 MOVE_TIMEOUT_SECONDS = 180
 ENDED_PHASES = ("completed", "aborted")
@@ -24,11 +26,13 @@ PROCESS_FAULTS = ["kill", "terminate", "pause", "isolate", "cut one way", "cut r
 # "old disk" is drawn twice as often as each other fault.
 STATE_FAULTS = ["kill two", "kill three", "old disk", "old disk", "empty disk"]
 NETWORK_FAULTS = ("isolate", "isolate with router", "cut one way", "cut random links", "cut from group")
-VOLUME_FAULTS = ["full disk", "full disk", "three full disks"]
+VOLUME_FAULTS = ["full disk", "full disk", "two full disks", "three full disks"]
+FULL_VOLUME_COUNTS = {"full disk": 1, "two full disks": 2, "three full disks": 3}
+STORAGE_FAULTS = ["isolate with router", "cut from group", "switchover", "replace", "empty coordinators during a join"]
 FAULTS_BY_ROLE = {
     "router": PROCESS_FAULTS,
-    "coordinator": [*PROCESS_FAULTS, *STATE_FAULTS, "three empty disks"],
-    "storage": [*PROCESS_FAULTS, *STATE_FAULTS, "isolate with router", "cut from group", "switchover", "replace"],
+    "coordinator": [*PROCESS_FAULTS, *STATE_FAULTS, "three empty disks", "three empty disks with restarts"],
+    "storage": [*PROCESS_FAULTS, *STATE_FAULTS, *STORAGE_FAULTS],
 }
 
 Action = Callable[[random.Random], None]
@@ -41,6 +45,8 @@ class FaultDriver:
         self.end_time = self.start_time + duration_seconds
         self.event_counts: Counter[str] = Counter()
         self.failures: list[str] = []
+        # The intervals that the checker needs. Their times are those of time.monotonic().
+        self.fault_intervals: list[Attempt] = []
         self.node_sets = (*cluster.groups, cluster.coordinators, cluster.routers)
         # A fault that starts a process holds the lock of its set until that set has recovered.
         self.restart_locks = [threading.Lock() for _ in self.node_sets]
@@ -80,13 +86,15 @@ class FaultDriver:
         with (self.cluster.output_directory / "events.log").open("a") as log_file:
             log_file.write(f"{time.strftime('%T')} {time.monotonic() - self.start_time:8.2f} {event}: {detail}\n")
 
-    def wait_for_recovery(self) -> None:
+    def wait_for_recovery(self) -> list[Attempt]:
+        """Returns `fault_intervals`."""
         for thread in self.threads:
             thread.join()
         try:
             self.cluster.wait_until_recovered(list(self.cluster.nodes.values()))
         except (TimeoutError, RuntimeError) as error:
             self.failures.append(repr(error))
+        return self.fault_intervals
 
     def move_random_shard(self, generator: random.Random) -> None:
         status = self.cluster.get_status()
@@ -171,7 +179,10 @@ class FaultDriver:
         self, fault: str, node: Node, nodes: list[Node], duration: float, generator: random.Random
     ) -> None:
         """Returns when `nodes`, the set that contains `node`, has recovered."""
-        node_sets = [nodes, *self.cluster.groups] if fault == "three empty disks" else [nodes]
+        node_sets = {
+            "three empty disks with restarts": [nodes, *self.cluster.groups],
+            "empty coordinators during a join": [nodes, self.cluster.coordinators],
+        }.get(fault, [nodes])
         starts_process = fault not in ("pause", "switchover", *NETWORK_FAULTS)
         with self.lock_node_sets(*(node_sets if starts_process else [])):
             self.log_event(f"{node.role} {fault}", f"{node.node_id} for {duration} s")
@@ -200,17 +211,24 @@ class FaultDriver:
                     time.sleep(duration)
             case "replace":
                 self.replace_member(node, nodes, duration, generator)
-            case "full disk" | "three full disks":
-                self.fill_disks([node] if fault == "full disk" else nodes, duration + 8)
+            case _ if fault in FULL_VOLUME_COUNTS:
+                other_nodes = [other for other in nodes if other is not node]
+                self.fill_disks([node, *generator.sample(other_nodes, FULL_VOLUME_COUNTS[fault] - 1)], duration + 8)
             case "three empty disks":
-                self.erase_coordinators(duration, generator)
+                self.erase_coordinators([], duration)
+            case "three empty disks with restarts":
+                storage_nodes = [member for group in self.cluster.groups for member in group]
+                self.erase_coordinators(generator.sample(storage_nodes, generator.choice([1, 3, 6])), duration)
+            case "empty coordinators during a join":
+                self.restart_nodes("empty disk", node, nodes, duration)
+                time.sleep(generator.uniform(0, 3))
+                self.erase_coordinators([], duration)
             case _:
                 self.restart_nodes(fault, node, nodes, duration)
 
-    def erase_coordinators(self, duration: float, generator: random.Random) -> None:
-        """Some storage nodes restart on their own disks while no coordinator runs."""
-        storage_nodes = [node for group in self.cluster.groups for node in group]
-        killed_nodes = self.cluster.coordinators + generator.sample(storage_nodes, generator.choice([0, 1, 3, 6]))
+    def erase_coordinators(self, restarted_nodes: list[Node], duration: float) -> None:
+        """The `restarted_nodes` restart on their own disks while no coordinator runs."""
+        killed_nodes = self.cluster.coordinators + restarted_nodes
         for node in killed_nodes:
             node.kill_process()
         for node in self.cluster.coordinators:
@@ -222,23 +240,51 @@ class FaultDriver:
     def fill_disks(self, nodes: list[Node], duration: float) -> None:
         """Restarts each node that exits, as a supervisor would, also while its disk is still full."""
         volumes = [node.volume for node in nodes if node.volume]
-        deadline = time.monotonic() + duration
-        while time.monotonic() < deadline:
+        with self.record_full_group(nodes):
+            deadline = time.monotonic() + duration
+            while time.monotonic() < deadline:
+                for volume in volumes:
+                    volume.remove_free_space()
+                self.restart_exited_nodes(nodes)
+                time.sleep(0.5)
             for volume in volumes:
-                volume.remove_free_space()
-            for node in nodes:
-                if node.process and node.process.poll() is not None:
-                    self.log_event(f"{node.role} exit on a full disk", f"{node.node_id} code {node.process.returncode}")
-                    if node.process.returncode != 1:
-                        self.failures.append(f"{node.node_id} exited with code {node.process.returncode}, expected 1")
-                    self.cluster.start_node(node)
+                volume.restore_free_space()
+        # A node may still exit for a write that has already failed. Any other one has to resume without a restart.
+        for _ in range(10):
             time.sleep(0.5)
-        for volume in volumes:
-            volume.restore_free_space()
-        # A node that is still running may exit later, for a background write that has already failed.
+            self.restart_exited_nodes(nodes)
+
+    @contextmanager
+    def record_full_group(self, nodes: list[Node]) -> Iterator[None]:
+        """Records an interval in which NOSPACE is allowed, if `nodes` are at least two members of a group."""
+        group_ids = [index for index, group in enumerate(self.cluster.groups) if nodes[0] in group]
+        if len(nodes) < 2 or not group_ids:
+            yield
+            return
+        # Polling would miss a shard that moves in and out again, but its generation shows that.
+        other_shards = self.list_other_shards(group_ids[0])
+        interval = Attempt("full_group", "", time.monotonic(), math.inf)
+        self.fault_intervals.append(interval)
+        yield
+        interval.end_time = time.monotonic()
+        time.sleep(MAX_SPACE_REPORT_SECONDS)
+        other_shards &= self.list_other_shards(group_ids[0])
+        interval.other_shard_ids = sorted(shard_id for shard_id, _ in other_shards)
+
+    def list_other_shards(self, group_id: int) -> set[tuple[int, int]]:
+        """Returns the ID and generation of each shard that another group is known to serve."""
+        shards = (self.cluster.get_status() or {}).get("shards", [])
+        return {
+            (shard["id"], shard["generation"]) for shard in shards if shard["served"] and shard["group"] != group_id
+        }
+
+    def restart_exited_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
-            node.kill_process()
-            self.cluster.start_node(node)
+            if node.process and node.process.poll() is not None:
+                self.log_event(f"{node.role} exit on a full disk", f"{node.node_id} code {node.process.returncode}")
+                if node.process.returncode != 1:
+                    self.failures.append(f"{node.node_id} exited with code {node.process.returncode}, expected 1")
+                self.cluster.start_node(node)
 
     def replace_member(self, node: Node, nodes: list[Node], duration: float, generator: random.Random) -> None:
         """The replaced member then runs for `duration` with its data: after a restart, or after a pause."""

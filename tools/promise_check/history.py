@@ -24,6 +24,7 @@ Kind = Literal[
     "merge",
     "tag_pipeline",
     "data_loss",
+    "full_group",
     "inventory_write",
     "inventory_read",
     "inventory_scan",
@@ -76,6 +77,10 @@ class Attempt:
     is_multiplexed: bool = False
     # Ledger: write_id to application count. Key scan: player to occurrence count.
     entries: dict[str, int] = field(default_factory=dict)
+    # A full_group is an interval in which two or three volumes of a group were full. It never owned these shards then.
+    other_shard_ids: list[int] = field(default_factory=list)
+    # True for a write that is repeated after the last fault until it succeeds.
+    is_final: bool = False
     # Of the keys of a tag_pipeline whose writes were acknowledged, in the order in which those were sent.
     key_versions: list[int] = field(default_factory=list)
 
@@ -95,7 +100,6 @@ class RunSettings:
     retention_seconds: float
     # Only moves happen before this time.
     fault_free_seconds: float
-    has_full_disks: bool = False
     # The last shards of shard_count, which belong to the pool POOL_NAME.
     pool_shard_count: int = 0
 

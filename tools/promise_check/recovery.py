@@ -7,7 +7,6 @@ import time
 from dataclasses import replace
 
 from .client import RecordingClient, Session
-from .cluster import Cluster
 from .faults import Action, FaultDriver
 from .history import Attempt
 from .recovery_checker import MAX_REPLICATION_LAG_SECONDS
@@ -15,11 +14,6 @@ from .workload import WORKER_COUNT, LoadSettings, Workload
 
 
 class RecoveryDriver(FaultDriver):
-    def __init__(self, cluster: Cluster, seed: int, duration_seconds: float, fault_free_seconds: float) -> None:
-        # The intervals whose acknowledged writes may be lost. Their times are those of time.monotonic().
-        self.losses: list[Attempt] = []
-        super().__init__(cluster, seed, duration_seconds, fault_free_seconds)
-
     def list_fault_actions(self) -> list[Action]:
         return [self.force_recovery]
 
@@ -42,7 +36,7 @@ class RecoveryDriver(FaultDriver):
         for node in lost_nodes:
             self.cluster.start_node(node)
         self.cluster.run_until_success("group", "recover", f"--group={group_id}", "--accept-data-loss")
-        self.losses.append(Attempt("data_loss", "", start_time, time.monotonic()))
+        self.fault_intervals.append(Attempt("data_loss", "", start_time, time.monotonic()))
         self.cluster.wait_until_recovered(nodes)
         time.sleep(MAX_REPLICATION_LAG_SECONDS + generator.uniform(1, 5))
         # A restarted member must still know the lost sequences.
@@ -53,9 +47,8 @@ class RecoveryDriver(FaultDriver):
 class RecoveryWorkload(Workload):
     """Each write has a session of its own, which is named after the write and keeps the write's token."""
 
-    def __init__(self, driver: RecoveryDriver, client: RecordingClient, settings: LoadSettings) -> None:
+    def __init__(self, client: RecordingClient, settings: LoadSettings) -> None:
         super().__init__(client, settings)
-        self.driver = driver
         self.write_sessions: list[tuple[str, Session]] = []
 
     async def read_with_token(self, player: str, session: Session) -> Attempt:
@@ -76,10 +69,6 @@ class RecoveryWorkload(Workload):
         await asyncio.gather(*(self.run_worker() for _ in range(WORKER_COUNT)))
 
     async def read_final_state(self) -> None:
-        for loss in self.driver.losses:
-            loss.start_time -= self.client.time_origin
-            loss.end_time -= self.client.time_origin
-            self.client.history_file.write(loss.format_json() + "\n")
         await super().read_final_state()
         for player, session in self.write_sessions:
             await self.read_with_token(player, session)

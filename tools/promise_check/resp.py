@@ -79,8 +79,9 @@ class Connection:
 class MultiplexedConnection:
     """Matches the replies of concurrent CALL commands by their call IDs."""
 
-    def __init__(self, connection: Connection) -> None:
+    def __init__(self, connection: Connection, has_pools: bool) -> None:
         self.connection = connection
+        self.has_pools = has_pools
         # Includes negative IDs and IDs beyond 32 bits.
         self.call_ids = itertools.count(-(2**40), 2**32 + 1)
         self.pending_calls: dict[int, asyncio.Future[tuple[int, Any]]] = {}
@@ -111,6 +112,9 @@ class MultiplexedConnection:
                             reply = await parse_fragments(fragments)
                             self.pending_calls.pop(call_id).set_result((sequence, reply))
                             fragments = asyncio.StreamReader()
+                    # A router repeats this push every 250 ms while a call arrives slowly.
+                    case ["pools", list()] if self.has_pools:
+                        pass
                     case frame:
                         raise ValueError(f"{str(frame)[:100]} answers no pending call")
         except CONNECTION_ERRORS as error:
@@ -183,7 +187,7 @@ class Router:
         if isinstance(reply, ErrorReply):
             connection.abort_connection()
             return reply
-        return MultiplexedConnection(connection)
+        return MultiplexedConnection(connection, "POOLS" in self.multiplex_options)
 
     async def execute_call(self, arguments: Command) -> tuple[int, Any]:
         """A failed connection is replaced only after a call has returned its failure, so none goes unrecorded."""

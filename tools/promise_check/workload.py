@@ -39,6 +39,7 @@ LARGE_PLAYER_RANGE = slice(HOT_PLAYER_COUNT - 2, HOT_PLAYER_COUNT + 2)
 WORKER_COUNT = 48
 COLD_WORKER_COUNT = 4
 INVENTORY_WORKER_COUNT = 3
+FINAL_WRITE_TIMEOUT_SECONDS = 20
 FINAL_READ_TIMEOUT_SECONDS = 180
 
 
@@ -54,7 +55,6 @@ class LoadSettings:
     fault_free_seconds: float
     large_worker_count: int
     cold_player_count: int
-    has_full_disks: bool = False
     # While a server's clock is behind, its shard may accept an old request ID.
     has_wrong_clocks: bool = False
     # Returns False while the cluster runs release 0.1.0, which orders a pipeline only for each key.
@@ -403,6 +403,14 @@ class Workload:
             *(self.run_cold_worker(self.cold_players[index::COLD_WORKER_COUNT]) for index in range(COLD_WORKER_COUNT)),
         )
 
+    async def write_to_each_shard(self) -> None:
+        deadline = time.monotonic() + FINAL_WRITE_TIMEOUT_SECONDS
+        for player in {self.client.settings.get_shard(player): player for player in self.players}.values():
+            write = replace(self.create_write(player, has_request_id=True), is_final=True)
+            session = replace(self.create_session(), name=write.write_id)
+            while (await self.client.send_write(write, session)).outcome != "OK" and time.monotonic() < deadline:
+                await asyncio.sleep(0.2)
+
     async def read_final_state(self) -> None:
         """Records each player's ledger between two equal reads, since a write with an unknown outcome can apply late."""
         for worker in self.inventory_workers:
@@ -421,19 +429,17 @@ class Workload:
 async def record_load(
     settings: LoadSettings,
     history_path: Path,
-    wait_for_recovery: Callable[[], None],
+    wait_for_recovery: Callable[[], list[Attempt] | None],
     create_workload: Callable[[RecordingClient, LoadSettings], Workload] = Workload,
 ) -> None:
-    """Runs the load, calls wait_for_recovery on another thread, and reads the final state."""
+    """Runs the load, records the fault intervals that wait_for_recovery returns, and reads the final state."""
     tls_context = ssl.create_default_context(cafile=settings.tls_ca_path) if settings.tls_ca_path else None
     routers = [Router(address, settings.password, tls_context) for address in settings.router_addresses]
     (info,) = await routers[0].execute_pipeline([["INFO"]])
     shard_count = re.search(r"shard_count:(\d+)", str(info))
     if not shard_count:
         raise RuntimeError(f"the INFO reply of router {routers[0].address} has no shard_count: {info}")
-    run_settings = RunSettings(
-        int(shard_count[1]), settings.retention_seconds, settings.fault_free_seconds, settings.has_full_disks
-    )
+    run_settings = RunSettings(int(shard_count[1]), settings.retention_seconds, settings.fault_free_seconds)
     if pool := re.search(rf"pools:.*\b{POOL_NAME}=(\d+)", str(info)):
         run_settings.pool_shard_count = int(pool[1])
         for router in routers:
@@ -443,5 +449,7 @@ async def record_load(
         client = RecordingClient(routers, run_settings, random.Random(settings.seed), history_file)
         workload = create_workload(client, settings)
         await workload.run_load()
-        await asyncio.to_thread(wait_for_recovery)
+        for interval in await asyncio.to_thread(wait_for_recovery) or []:
+            client.record_interval(interval)
+        await workload.write_to_each_shard()
         await workload.read_final_state()
