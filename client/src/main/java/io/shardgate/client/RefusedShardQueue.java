@@ -3,6 +3,8 @@ package io.shardgate.client;
 import static io.shardgate.protocol.admission.AdmissionLimits.MAX_BURST_NANOS;
 import static io.shardgate.protocol.admission.AdmissionLimits.REQUEST_TIMEOUT_NANOS;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -17,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * as a probe, until one is answered.
  */
 final class RefusedShardQueue {
+    /** A refusal may concern one key only, so a read that was refused less often is the better probe. */
+    private static final Comparator<Call<?>> PROBE_PRIORITY = Comparator.<Call<?>>comparingInt(call -> call.retryCount)
+            .thenComparing(BulkReadQueue.DEADLINE_ORDER.reversed());
+
     private final long minRemainingNanos;
     private final int maxSize;
     private final Map<ReadClass, Refusal> refusals = new HashMap<>();
@@ -104,7 +110,9 @@ final class RefusedShardQueue {
             if (!refusal.reads.isEmpty() && ageNanos >= MAX_BURST_NANOS) {
                 refusal.lastProbeNanos = nowNanos;
                 addToSize(-1);
-                return refusal.reads.remove();
+                Call<?> probe = Collections.min(refusal.reads, PROBE_PRIORITY);
+                refusal.reads.remove(probe);
+                return probe;
             }
         }
         return null;
