@@ -32,7 +32,7 @@ public final class CallDispatcher {
     private static final long ANSWER_TIME_NANOS = AdmissionLimits.REQUEST_TIMEOUT_NANOS / 10;
 
     private static final int GROUP_LIMIT_DIVISOR = 4;
-    /** With fewer unanswered reads on a group, waiting for a busy member adds no load that matters. */
+    /** With fewer unanswered calls on a group, waiting for a busy member adds no load that matters. */
     private static final int MIN_SHEDDING_CALL_COUNT = 128;
 
     private final Environment environment;
@@ -205,6 +205,16 @@ public final class CallDispatcher {
         } else {
             completeCall(call, error, nowNanos);
         }
+    }
+
+    /**
+     * Returns whether a node has refused {@code call} after a wait behind a few slow commands, which is no overload. That wait
+     * bounds the number of sends. A late or large write would risk an unknown outcome.
+     */
+    boolean shouldResendAfterWait(RoutedRequest call, Group group, long nowNanos) {
+        return nowNanos - call.sendNanos >= AdmissionLimits.MAX_BURST_NANOS
+                && group.callCount < MIN_SHEDDING_CALL_COUNT
+                && !(call.isWrite && (call.isLarge() || call.isPastHalfOfTimeout(nowNanos)));
     }
 
     /** Routes a call for which a window has room. */

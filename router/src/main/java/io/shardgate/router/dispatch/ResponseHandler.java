@@ -120,11 +120,12 @@ public final class ResponseHandler {
         CallResult finalError = call.stalledSendCount > 1 && call.requestBytes > MAX_REPEATEDLY_STALLED_BYTES
                 ? CallErrors.GROUP_OVERLOADED
                 : CallErrors.findFinalError(reason);
+        boolean mayShed = !call.isOutcomeUnknown && !dispatcher.shouldResendAfterWait(call, node.group, nowNanos);
         if (!call.isOutcomeUnknown && finalError != null) {
             dispatcher.completeCall(call, finalError, nowNanos);
-        } else if (reason == RefusalReason.DISK_BUSY && !call.isOutcomeUnknown && !hasOtherDisk(call, node)) {
+        } else if (reason == RefusalReason.DISK_BUSY && mayShed && !hasOtherDisk(call, node)) {
             dispatcher.shedCall(call, CallErrors.DISK_BUSY, nowNanos);
-        } else if (reason == RefusalReason.EXPIRED && !call.isOutcomeUnknown) {
+        } else if (reason == RefusalReason.EXPIRED && mayShed) {
             dispatcher.shedCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
         } else if (!call.isWrite) {
             if (reason == RefusalReason.BEHIND) {
