@@ -65,7 +65,8 @@ final class SlowCommitDetector {
         if (!isCopyRunning || baselineCount < MIN_BASELINE_INTERVAL_COUNT || slownessScore >= MIN_RATE_SCORE) {
             baselineLatencies[(int) (baselineCount++ % BASELINE_INTERVAL_COUNT)] = latencyNanos;
         }
-        slowIntervalCount += isSlow ? 1 : 0;
+        // Up to a tenth of the intervals exceed the baseline without a copy too, so an isolated one does not count.
+        slowIntervalCount += isSlow && slownessScore > 0 ? 1 : 0;
         slownessScore = Math.clamp(
                 slownessScore + (isSlow ? SLOW_INTERVAL_WEIGHT : -1L), 0, MIN_RATE_SCORE + SLOW_INTERVAL_WEIGHT);
     }

@@ -39,6 +39,20 @@ class SlowCommitDetectorTest {
         assertThat(measureMeanRate(_ -> 10 * MILLISECOND)).isGreaterThan(500_000_000);
     }
 
+    @Test
+    void countsASlowIntervalOnlySoonAfterAnother() {
+        detector.pollSlowIntervalCount(nowNanos);
+
+        assertThat(recordSlowInterval()).isZero();
+        assertThat(recordSlowInterval()).isOne();
+    }
+
+    /** Returns the count of slow intervals afterwards. */
+    private long recordSlowInterval() {
+        recordCommit(CopyRateController.INTERVAL_NANOS);
+        return detector.pollSlowIntervalCount(nowNanos);
+    }
+
     private long measureMeanRate(LongUnaryOperator latencyNanosByRate) {
         CopyRateController controller = new CopyRateController(nowNanos);
         long copiedBytes = 0;
