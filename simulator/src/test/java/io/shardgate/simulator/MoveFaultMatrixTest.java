@@ -188,11 +188,10 @@ class MoveFaultMatrixTest {
                 yield () -> host.setPaused(false);
             }
             case PARTITION -> {
-                Fault deposition = scenario.cluster.getMetadata().isLeader(host.getProcess())
-                        ? scenario.cluster.getMetadata().isolateLeader(30 * SECOND)
-                        : () -> {};
-                Fault partition = scenario.network.isolateHosts(Set.of(host));
-                yield () -> List.of(deposition, partition).forEach(Fault::endFault);
+                if (scenario.cluster.getMetadata().isLeader(host.getProcess())) {
+                    scenario.cluster.getMetadata().deposeLeader(60 * SECOND);
+                }
+                yield scenario.network.isolateHosts(Set.of(host));
             }
         };
     }

@@ -10,7 +10,7 @@ import io.shardgate.storage.runtime.NodeContext;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a node's heartbeats to the elected coordinator, or to all coordinators while none is known. */
+/** Sends a node's heartbeats to the elected coordinator, or to all coordinators while none or several claim that role. */
 final class CoordinatorLink {
     private static final long REPORT_DELAY_NANOS = 5 * NodeContext.MILLISECOND;
     private static final long SILENCE_NANOS = SECOND;
@@ -21,6 +21,11 @@ final class CoordinatorLink {
     private final CoalescedTask reportTask;
     private @Nullable Peer elected;
     private long lastMessageNanos;
+
+    /** The sender before {@link #elected}. Either of the two may be deposed without knowing it. */
+    private @Nullable Peer previous;
+
+    private long previousMessageNanos;
     private boolean needsShardReports;
 
     /** {@code heartbeatFactory} takes whether to include the shard reports. */
@@ -38,6 +43,8 @@ final class CoordinatorLink {
     void recordContact(Peer sender) {
         if (!sender.equals(elected)) {
             needsShardReports = true;
+            previous = elected;
+            previousMessageNanos = lastMessageNanos;
         }
         elected = sender;
         lastMessageNanos = context.getNanoTime();
@@ -48,11 +55,16 @@ final class CoordinatorLink {
         if (elected != null) {
             elected.sendMessage(message);
         }
+        if (previous != null && isPreviousResponsive()) {
+            previous.sendMessage(message);
+        }
     }
 
     void handleDisconnect(Peer peer) {
         if (peer.equals(elected)) {
             elected = null;
+        } else if (peer.equals(previous)) {
+            previous = null;
         }
     }
 
@@ -66,10 +78,14 @@ final class CoordinatorLink {
         reportTask.scheduleRun(REPORT_DELAY_NANOS);
     }
 
+    private boolean isPreviousResponsive() {
+        return previous != null && context.getNanoTime() - previousMessageNanos < SILENCE_NANOS;
+    }
+
     private void sendHeartbeat() {
         Heartbeat heartbeat = heartbeatFactory.apply(needsShardReports);
         needsShardReports = false;
-        if (elected != null && isReachable()) {
+        if (elected != null && isReachable() && !isPreviousResponsive()) {
             elected.sendMessage(heartbeat);
         } else {
             for (String address : context.environment()

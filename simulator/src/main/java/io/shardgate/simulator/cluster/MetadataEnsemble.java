@@ -4,7 +4,6 @@ import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.metadata.MetadataStore;
-import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;
@@ -43,18 +42,12 @@ public final class MetadataEnsemble {
 
     /** Ends the leader's session. It learns of that after {@code noticeDelayNanos}, and acts as the leader until then. */
     public void deposeLeader(long noticeDelayNanos) {
-        isolateLeader(noticeDelayNanos).endFault();
-    }
-
-    /** Like {@link #deposeLeader}, but {@code noticeDelayNanos} begins when the returned fault ends. */
-    public Fault isolateLeader(long noticeDelayNanos) {
         Client deposed = leader;
-        if (deposed == null) {
-            return () -> {};
+        if (deposed != null) {
+            leader = null;
+            context.coverage().countEvent("metadata.deposition");
+            deposed.notifyInOrder(noticeDelayNanos, deposed::handleDeposed);
         }
-        leader = null;
-        context.coverage().countEvent("metadata.deposition");
-        return () -> deposed.notifyInOrder(noticeDelayNanos, deposed::handleDeposed);
     }
 
     /** Without a quorum no coordinator is elected. */
