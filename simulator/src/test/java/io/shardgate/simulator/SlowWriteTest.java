@@ -50,6 +50,26 @@ class SlowWriteTest {
                 .isEqualTo("OK");
     }
 
+    /** A process that has just started runs cold code, and waits for a core. This value has 160 chunks. */
+    @Test
+    void slowIterationsOfThePrimaryCauseNoTimeout() {
+        Scenario scenario = new Scenario(1, 1);
+        scenario.submitDeposit();
+        StorageHost primary = scenario.getPrimary(0);
+        List<Reply> replies = new ArrayList<>();
+
+        RouterConnection.sendSingleCommand(scenario.router, List.of("SET", "save", "x".repeat(5 << 20)), replies::add);
+        while (replies.isEmpty()) {
+            primary.setPaused(true);
+            scenario.runForMillis(12);
+            primary.setPaused(false);
+            scenario.context.scheduler().runFor(500 * Durations.MICROSECOND);
+        }
+
+        assertThat(replies.getFirst().getText()).isEqualTo("OK");
+        scenario.checkRecovery();
+    }
+
     /** This value has 2,048 chunks, which take a millisecond each. */
     @Test
     void retryGetsTheReplyOfAWriteWhoseChunksOutlastItsTimeout() {

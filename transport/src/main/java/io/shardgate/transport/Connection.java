@@ -49,6 +49,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
 
     private static final int BYTES_PER_FLUSH = 3 * MessageFrames.FRAGMENT_BYTES;
 
+    /** With one read, the largest request would need 64 iterations of the event loop, which are slow in a new process. */
+    private static final int MAX_READS_PER_EVENT = 4;
+
     /** Bounds the heap that the unsent large messages of an event loop retain. Further ones are copied out of it at once. */
     private static final int MAX_RETAINED_BYTES = 24 << 20;
 
@@ -103,7 +106,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         channel = newChannel;
         environment.getSettings().ioBackend().configureSocket(newChannel.config());
         newChannel.config().setWriteBufferWaterMark(WATER_MARK);
-        newChannel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8 << 10, 8 << 10, 256 << 10));
+        newChannel
+                .config()
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8 << 10, 8 << 10, 256 << 10)
+                        .maxMessagesPerRead(MAX_READS_PER_EVENT));
         newChannel.pipeline().addLast(handshake, this);
         handshakeTimeout = eventLoop.schedule(
                 () -> closeConnection(

@@ -26,6 +26,9 @@ final class WriteOperation {
     /** A fixed interval, unlike a wait for each commit, bounds the duration of a write in a group with slow commits. */
     private static final long CHUNK_INTERVAL_NANOS = MILLISECOND;
 
+    /** Late chunks follow each other at once, up to this delay. One in each slow iteration of the event loop would time out. */
+    private static final long MAX_CHUNK_DELAY_NANOS = 7 * CHUNK_INTERVAL_NANOS;
+
     /** With the lock of its slot, only the rare changes of the shard's own rows can invalidate a result. */
     private static final int MAX_SLOT_REPETITION_COUNT = 2;
 
@@ -78,6 +81,7 @@ final class WriteOperation {
     private final StorageRequest call;
     private Phase phase = Phase.DISPATCHING;
     private int repetitionCount;
+    private long nextChunkNanos;
     /** The set that lists this operation for as long as its logged chunks are in use. */
     private @Nullable Set<WriteOperation> chunkOwners;
 
@@ -112,10 +116,18 @@ final class WriteOperation {
     /** Dispatches the write again when its next chunk or its execution is due. */
     void waitAfterChunk(Set<WriteOperation> owners) {
         transitionTo(Phase.LOGGING_CHUNKS);
-        call.recordProgress(context.node().getNanoTime());
+        long nowNanos = context.node().getNanoTime();
+        call.recordProgress(nowNanos);
+        long delayNanos = chunkOwners == null ? 0 : Math.min(nowNanos - nextChunkNanos, MAX_CHUNK_DELAY_NANOS);
+        long waitNanos = CHUNK_INTERVAL_NANOS - delayNanos;
+        nextChunkNanos = nowNanos + waitNanos;
         chunkOwners = owners;
         owners.add(this);
-        context.node().environment().scheduleTask(CHUNK_INTERVAL_NANOS, this::dispatchAgain);
+        if (waitNanos > 0) {
+            context.node().environment().scheduleTask(waitNanos, this::dispatchAgain);
+        } else {
+            context.node().environment().deferTask(this::dispatchAgain);
+        }
     }
 
     /**
