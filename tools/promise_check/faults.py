@@ -29,6 +29,12 @@ NETWORK_FAULTS = ("isolate", "isolate with router", "cut one way", "cut random l
 VOLUME_FAULTS = ["full disk", "full disk", "two full disks", "three full disks"]
 FULL_VOLUME_COUNTS = {"full disk": 1, "two full disks": 2, "three full disks": 3}
 STORAGE_FAULTS = ["isolate with router", "cut from group", "switchover", "replace", "empty coordinators during a join"]
+DISK_LOSS_FAULTS = (
+    *("empty disk", "empty coordinators during a join", "replace"),
+    *("duplicate process", "cloned disk", "unmounted volume"),
+)
+# This exceeds the duration of each fault that stops a process.
+UNAIDED_REBUILD_SECONDS = 20
 FAULTS_BY_ROLE = {
     "router": PROCESS_FAULTS,
     "coordinator": [*PROCESS_FAULTS, *STATE_FAULTS, "three empty disks", "three empty disks with restarts"],
@@ -47,6 +53,7 @@ class FaultDriver:
         self.failures: list[str] = []
         # The intervals that the checker needs. Their times are those of time.monotonic().
         self.fault_intervals: list[Attempt] = []
+        self.faults_by_group_id: dict[int, str] = {}
         self.node_sets = (*cluster.groups, cluster.coordinators, cluster.routers)
         # A fault that starts a process holds the lock of its set until that set has recovered.
         self.restart_locks = [threading.Lock() for _ in self.node_sets]
@@ -186,6 +193,8 @@ class FaultDriver:
         starts_process = fault not in ("pause", "switchover", *NETWORK_FAULTS)
         with self.lock_node_sets(*(node_sets if starts_process else [])):
             self.log_event(f"{node.role} {fault}", f"{node.node_id} for {duration} s")
+            if node.role == "storage":
+                self.faults_by_group_id[self.cluster.groups.index(nodes)] = fault
             self.apply_fault(fault, node, nodes, duration, generator)
             start_time = time.monotonic()
             self.cluster.wait_until_recovered([member for members in node_sets for member in members])
@@ -236,6 +245,27 @@ class FaultDriver:
         time.sleep(min(duration, 4))
         for node in killed_nodes:
             self.cluster.start_node(node)
+        self.complete_rebuilds()
+
+    def complete_rebuilds(self) -> None:
+        """Forces a recovery only where the runbook requires one. The checker excuses no loss in that recovery."""
+        deadline = time.monotonic() + UNAIDED_REBUILD_SECONDS
+
+        def are_groups_rebuilt() -> bool:
+            groups = (self.cluster.get_status() or {}).get("groups", [])
+            rebuilding_groups = [group for group in groups if "rebuilding the group" in group["problem"]]
+            for group in rebuilding_groups:
+                absent_ids = [name for name in group["members"] if f"{name} sends no heartbeats" in group["problem"]]
+                has_lost_disk = self.faults_by_group_id.get(group["id"]) in DISK_LOSS_FAULTS
+                if time.monotonic() > deadline and has_lost_disk and (absent_ids or not group["serving"]):
+                    options = [f"--group={group['id']}", *(f"--abandon-member={name}" for name in absent_ids)]
+                    result = self.cluster.run_command(
+                        "group", "recover", "--accept-data-loss", "--timeout=5s", *options
+                    )
+                    self.log_event("forced recovery without a loss", f"{group['problem']} {result.stderr.strip()}")
+            return len(groups) == len(self.cluster.groups) and not rebuilding_groups
+
+        wait_until(are_groups_rebuilt, "the coordinators have rebuilt every group")
 
     def fill_disks(self, nodes: list[Node], duration: float) -> None:
         """Restarts each node that exits, as a supervisor would, also while its disk is still full."""
