@@ -205,6 +205,9 @@ final class CallDispatcher {
     void recordAttemptEnd(Call<?> call, int replyBytes, @Nullable String refusalText) {
         if (replyBytes > 0) {
             retryBudget.recordAnswer();
+            if (call.retryCount > 0) {
+                retryBudget.refundRetry();
+            }
             if (!call.isWrite()) {
                 replySizes.recordReply(call.shape, replyBytes);
             }

@@ -21,6 +21,11 @@ final class RetryBudget {
         addRetries(1.0 / ANSWERS_PER_RETRY);
     }
 
+    /** An answered retry has wasted nothing. Charging it would limit a shard that first refuses each write to 6,667 writes/s. */
+    void refundRetry() {
+        addRetries(1);
+    }
+
     /** Allows one more retry, for a call that was not refused. */
     void exemptRetry() {
         retryCount++;

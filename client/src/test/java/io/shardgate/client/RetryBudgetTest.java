@@ -38,6 +38,15 @@ class RetryBudgetTest {
         assertThat(acquireAllRetries(0)).isEqualTo(MAX_RETRY_COUNT + 10_000);
     }
 
+    @Test
+    void delaysNoRetryWhileEachIsAnswered() {
+        for (int i = 0; i < 10 * MAX_RETRY_COUNT; i++) {
+            assertThat(budget.tryAcquireRetry(0)).isTrue();
+            budget.recordAnswer();
+            budget.refundRetry();
+        }
+    }
+
     private int acquireAllRetries(long nowNanos) {
         int count = 0;
         while (budget.tryAcquireRetry(nowNanos)) {
