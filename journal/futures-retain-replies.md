@@ -1,0 +1,19 @@
+# The futures of waiting logins retain their replies
+
+**Found by** a probe of a login burst, whose goodput fell to 70%. **It is not fixed.**
+
+**Cause.** A future that waits for seconds is promoted. It must then refer to its result, which therefore survives every young collection although the application has dropped both.
+
+One run each offered 3.5 times the capacity for 10 s, with players of 300 KB and a heap of 1 GiB:
+
+| Collector | Call | Capacity, logins/s | Goodput in each fifth, % | Allocation stalls | Largest heap after a collection, MiB |
+|---|---|---|---|---|---|
+| ZGC | Future | 2,232 | 48, 52, 95, 93, 97 | 94 | 1,024 |
+| ZGC | `Callback` | 2,354 | 98, 101, 101, 102, 99 | 0 | 534 |
+| G1 | Future | 2,790 | 93, 97, 85, 75, 78 | 0 | 541 |
+| G1 | `Callback` | 2,157 | 93, 91, 97, 94, 100 | 0 | 41 |
+
+**Why it stays.** The client cannot tell whether the application still has the future, so it cannot clear the result. Serving only new logins would avoid the
+retention, but would fail batches that finish today. docs/client.md recommends a `Callback`.
+
+**Test.** `ReplyRetentionTest`: the case with a future is expected to fail.
