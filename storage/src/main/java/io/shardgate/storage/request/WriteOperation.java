@@ -116,8 +116,8 @@ final class WriteOperation {
     /** Dispatches the write again when its next chunk or its execution is due. */
     void waitAfterChunk(Set<WriteOperation> owners) {
         transitionTo(Phase.LOGGING_CHUNKS);
+        call.recordProgress(context.node().getNanoTime());
         long nowNanos = context.node().getNanoTime();
-        call.recordProgress(nowNanos);
         long delayNanos = chunkOwners == null ? 0 : Math.min(nowNanos - nextChunkNanos, MAX_CHUNK_DELAY_NANOS);
         long waitNanos = CHUNK_INTERVAL_NANOS - delayNanos;
         nextChunkNanos = nowNanos + waitNanos;
