@@ -93,6 +93,10 @@ class FailoverRuleTest {
         scenario.network.dropMessages(hasType(Heartbeat.class)
                 .or(hasType(TimingReport.class))
                 .and(envelope -> envelope.receiver() instanceof ProbeHost));
+        // A coordinator that learned of the probe's term before the partition would allocate the next one.
+        Fault heartbeatLoss =
+                scenario.network.dropMessages(hasType(Heartbeat.class).and(Scenario.hasSender(asyncFollower)));
+        scenario.context.scheduler().scheduleAction(Duration.ofSeconds(1).toNanos(), heartbeatLoss::endFault);
         List<Message> answers = scenario.sendProbe(asyncFollower, createFence(11));
         assertThat(scenario.awaitFirst(answers)).isInstanceOf(FenceReply.class);
         assertThat(scenario.awaitFirst(scenario.sendProbe(asyncFollower, createFence(22))))
