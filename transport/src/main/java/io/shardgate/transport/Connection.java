@@ -261,7 +261,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         ByteBuf segment = output;
         if (segment != null && channel != null) {
             output = null;
-            outputCapacity = Math.clamp(2L * segment.readableBytes(), INITIAL_OUTPUT_BYTES, 2 * OUTPUT_SEGMENT_BYTES);
+            outputCapacity =
+                    Math.clamp(2L * segment.readableBytes(), INITIAL_OUTPUT_BYTES, OUTPUT_SEGMENT_BYTES / 4 * 5);
             var _ = channel.write(segment, channel.voidPromise());
         }
     }
