@@ -177,7 +177,7 @@ abstract class AbandonedHistoryCases extends BackupFixture {
     /** The later group claims every shard of the absent group 0, as it would if that group had been drained and removed. */
     final void rebuildWithoutDrainedOwner() {
         addGroup();
-        moveShard(3);
+        List.of(1, 2, 3).forEach(this::moveShard);
         runDeclaredRestore(backup);
         writeValue("new");
         rebuildCoordinatorsWithout(cluster.getGroupHosts(0));

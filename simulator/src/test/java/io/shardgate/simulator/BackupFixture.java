@@ -65,7 +65,7 @@ abstract class BackupFixture {
         return new Backup(imagesByHost, cluster.getMetadata().copyContents());
     }
 
-    final void restoreFiles(Backup restored) {
+    void restoreFiles(Backup restored) {
         restored.imagesByHost().forEach((host, image) -> host.replaceImage(image.createCopy()));
         cluster.getMetadata().restoreContents(restored.metadata());
     }

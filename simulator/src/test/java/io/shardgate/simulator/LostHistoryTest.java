@@ -134,6 +134,27 @@ class LostHistoryTest extends RecoveryFixture {
         assertTokenSurvivesLossAfter(13_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void savedStateOrRelearnedAppointmentProvesAWriteWithoutItsRouter(boolean isStateSaved) {
+        rebuildCoordinators();
+        scenario.runForMillis(60_000);
+        String token = incrementCounter();
+        StorageHost survivor = scenario.getAsyncFollower(0);
+        scenario.runForMillis(isStateSaved ? 13_000 : 100);
+        scenario.router.killProcess();
+        scenario.router.startProcess();
+
+        recoverFrom(survivor, () -> {
+            survivor.cutPower();
+            if (isStateSaved) {
+                deleteAppointments();
+            }
+        });
+
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
     private void assertTokenSurvivesLossAfter(long delayMillis) {
         String token = incrementCounter();
         StorageHost survivor = scenario.getAsyncFollower(0);

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.PoolSpecification;
+import io.shardgate.core.message.ControlMessage.PoolNotice;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.PoolSettings;
+import io.shardgate.simulator.runtime.Durations;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pool that a restore has undone and that is added again shares no sequence with its predecessor. */
 class PoolAfterRestoreTest extends BackupFixture {
@@ -52,6 +55,38 @@ class PoolAfterRestoreTest extends BackupFixture {
         assertTokenReplies(token, lostToken);
         cluster.runCommand(new AdminCommand.MoveShard(POOL_SHARD_ID, 0), AdminResult.Move.class);
         cluster.waitUntilHealthy();
+        assertTokenReplies(token, lostToken);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void poolThatOnlyTheMetadataOfABackupHasAcceptedReusesNoKeyVersion(boolean isDeclared) {
+        boolean[] isAccepted = {false};
+        cluster.getNetwork()
+                .addObserver(envelope -> isAccepted[0] = isAccepted[0]
+                        || (envelope.message() instanceof PoolNotice notice
+                                && notice.pools().pools().size() == 2));
+        cluster.getAdmin()
+                .sendCommand(
+                        new AdminCommand.AddPool(new PoolSpecification("eu", 1, "")), 5 * Durations.SECOND, _ -> {});
+        assertThat(context.scheduler().runUntil(() -> isAccepted[0], 10 * Durations.SECOND))
+                .isTrue();
+        Backup acceptedBackup = takeBackup();
+        startServers();
+        runForSeconds(6);
+        String lostToken = writeValue("lost");
+        String lostVersion = fetchReply("KEYVERSION", POOL_KEY).toString();
+        stopServers();
+        restoreFiles(acceptedBackup);
+        if (isDeclared) {
+            declareRestore();
+        }
+        startServers();
+        runForSeconds(6);
+
+        String token = writeValue("new");
+
+        assertThat(fetchReply("KEYVERSION", POOL_KEY).toString()).isNotEqualTo(lostVersion);
         assertTokenReplies(token, lostToken);
     }
 

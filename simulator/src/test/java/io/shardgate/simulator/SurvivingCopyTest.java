@@ -172,6 +172,7 @@ class SurvivingCopyTest extends RecoveryFixture {
 
         runRecovery(command);
 
+        assertThat(holder.isRunning()).isTrue();
         assertThat(readValue(token)).isEqualTo("1");
     }
 

@@ -59,6 +59,9 @@ public final class GroupRecovery {
     /** What the operator has given up. It is not stored: the running command repeats it to a new coordinator. */
     private RecoverGroup consent;
 
+    /** False in the recovery of a restore, until the operator runs the command. */
+    private boolean isLossAccepted;
+
     private @Nullable HoldingsSurvey survey;
 
     /** The term in which two members were fenced before {@link #survey} began; 0 for a preview. */
@@ -85,6 +88,7 @@ public final class GroupRecovery {
 
     public void setConsent(RecoverGroup command) {
         consent = command;
+        isLossAccepted = true;
     }
 
     /** Gives up the known copies that are better than those of {@code accepted}, and than those that {@code command} has shown. */
@@ -155,7 +159,15 @@ public final class GroupRecovery {
                 move.group().sendToPrimary(new AbortNotice(move.plan().getIdentity()));
             }
         }
-        return missingCopies.isEmpty() && plan.undecidedMoves.isEmpty() ? commitPlan(plan) : null;
+        return missingCopies.isEmpty() && plan.undecidedMoves.isEmpty() && !needsLossAcceptance(plan)
+                ? commitPlan(plan)
+                : null;
+    }
+
+    private boolean needsLossAcceptance(RecoveryPlan plan) {
+        return group.isRecovering()
+                && !isLossAccepted
+                && !plan.listIncompleteShardIds().isEmpty();
     }
 
     private static boolean isFenced(Holdings holdings, List<FenceReply> replies) {
@@ -286,6 +298,10 @@ public final class GroupRecovery {
         plan.findReplay()
                 .ifPresent(replay -> waitReasons.add(replay.logHolder().node().getId() + " may have more of shard "
                         + replay.copy().shardId() + " in its log, and must copy the shard or be stopped"));
+        if (needsLossAcceptance(plan)) {
+            waitReasons.add("the copies of the shards " + plan.listIncompleteShardIds()
+                    + " may lack writes, which only --accept-data-loss gives up");
+        }
         waitReasons.addAll(plan.nodeWaitReasons);
         waitReasons.addAll(knownCopies.describeUnreachableCopies(plan));
         plan.undecidedMoves.forEach(

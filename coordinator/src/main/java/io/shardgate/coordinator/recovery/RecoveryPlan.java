@@ -107,6 +107,21 @@ final class RecoveryPlan {
                 .orElseThrow();
     }
 
+    /** Lists the kept shards whose copy may be outdated, because a chosen log went further or none has the shard. */
+    List<Integer> listIncompleteShardIds() {
+        return keptShards.stream()
+                .flatMap(kept -> Stream.ofNullable(kept.copy()))
+                .filter(copy -> {
+                    long loggedSequence = streamViews(primariesByGroupId.values(), copy.shardId())
+                            .mapToLong(ShardView::sequence)
+                            .max()
+                            .orElse(-1);
+                    return loggedSequence > copy.sequence() || (loggedSequence < 0 && copy.sequence() > 0);
+                })
+                .map(ShardCopy::shardId)
+                .toList();
+    }
+
     Optional<Replay> findReplay() {
         return keptShards.stream()
                 .filter(kept -> !kept.isUnchanged())

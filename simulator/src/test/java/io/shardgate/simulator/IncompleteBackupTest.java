@@ -1,0 +1,41 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.message.ControlMessage.DeletionGrant;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Host;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code cluster restore} accepts no loss of the writes before its backup. */
+class IncompleteBackupTest extends BackupFixture {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outdatedCopyOfAFormerOwnerNeedsTheOperatorsConsent(boolean areDirectoriesMissing) {
+        cluster.getNetwork().dropMessages(Scenario.hasType(DeletionGrant.class));
+        cluster.runCommand(new AdminCommand.MoveShard(1, 2), AdminResult.Move.class);
+        moveShard(1);
+        runCommand("SET", KEY, "latest");
+        stopServers();
+        for (StorageHost host : cluster.getGroupHosts(1)) {
+            if (areDirectoriesMissing) {
+                host.replaceImage(new DiskImage());
+            } else {
+                host.getImage().deleteStore(DamageScenario.findStoreId(host, 0));
+            }
+        }
+        declareRestore();
+        cluster.getHosts().forEach(Host::startProcess);
+        runForSeconds(15);
+
+        assertThat(runCommand("GET", KEY)).startsWith("TRYAGAIN");
+
+        cluster.runCommand(new AdminCommand.RecoverGroup(1), AdminResult.Done.class);
+        cluster.waitUntilHealthy();
+        assertThat(runCommand("GET", KEY)).isEqualTo("undone");
+    }
+}
