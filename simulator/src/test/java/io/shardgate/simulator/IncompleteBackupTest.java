@@ -8,11 +8,26 @@ import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Host;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code cluster restore} accepts no loss of the writes before its backup. */
 class IncompleteBackupTest extends BackupFixture {
+    @Test
+    void absentMemberNeedsTheOperatorsConsent() {
+        StorageHost absentHost = cluster.getGroupHosts(0).getLast();
+        stopServers();
+        declareRestore();
+        cluster.getHosts().stream().filter(host -> !host.equals(absentHost)).forEach(Host::startProcess);
+        runForSeconds(15);
+
+        assertThat(cluster.findPrimary(0)).isNull();
+
+        startServers();
+        assertThat(runCommand("GET", KEY)).isEqualTo("undone");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void outdatedCopyOfAFormerOwnerNeedsTheOperatorsConsent(boolean areDirectoriesMissing) {
