@@ -6,7 +6,7 @@
 
 **Cause.** The restore's forced recovery needed consent only for a shard without any copy.
 
-**Fix.** Until `group recover --accept-data-loss` runs, a recovery keeps no copy that ends before a chosen log, or of a shard that no chosen log has.
+**Fix.** Until `group recover --accept-data-loss` runs, a recovery keeps no copy that ends before a chosen log, or of a shard that no chosen log has. That also leaves the owner time to replay its log into the copy.
 
 **Cost.** The former owner's group waits too. If `group recover` is interrupted and the coordinator fails, such a recovery needs the command again.
 

@@ -9,8 +9,6 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Host;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code cluster restore} accepts no loss of the writes before its backup. */
 class IncompleteBackupTest extends BackupFixture {
@@ -28,9 +26,14 @@ class IncompleteBackupTest extends BackupFixture {
         assertThat(runCommand("GET", KEY)).isEqualTo("undone");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void outdatedCopyOfAFormerOwnerNeedsTheOperatorsConsent(boolean areDirectoriesMissing) {
+    @Test
+    void logsOfTheOwnerContinueTheCopyOfAFormerOwner() {
+        restoreWithoutStores(false);
+
+        assertThat(runCommand("GET", KEY)).isEqualTo("latest");
+    }
+
+    private void restoreWithoutStores(boolean areDirectoriesMissing) {
         cluster.getNetwork().dropMessages(Scenario.hasType(DeletionGrant.class));
         cluster.runCommand(new AdminCommand.MoveShard(1, 2), AdminResult.Move.class);
         moveShard(1);
@@ -46,6 +49,11 @@ class IncompleteBackupTest extends BackupFixture {
         declareRestore();
         cluster.getHosts().forEach(Host::startProcess);
         runForSeconds(15);
+    }
+
+    @Test
+    void outdatedCopyOfAFormerOwnerNeedsTheOperatorsConsent() {
+        restoreWithoutStores(true);
 
         assertThat(runCommand("GET", KEY)).startsWith("TRYAGAIN");
 
