@@ -9,6 +9,8 @@ import io.shardgate.core.topology.CheckpointLocation;
 import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -127,14 +129,42 @@ final class RocksShardStore implements ShardStore {
 
     @Override
     public void closeStore() {
-        if (calls.getGuard().markClosed()) {
-            compactor.abortCompactions();
-            calls.getGuard().waitForCalls();
-            openSnapshots.forEach(RocksStoreSnapshot::releaseSnapshot);
-            RocksDatabaseCloser.closeDatabase(database);
-            sizes.clearUnflushedBytes();
-            closeListener.run();
+        if (stopCalls()) {
+            releaseDatabase();
         }
+    }
+
+    /**
+     * Ends the work of all {@code stores} before it closes any. RocksDB deadlocks if an instance meets ENOSPC within 5 s after the close of the last
+     * other one with that error.
+     */
+    static void closeStores(Collection<RocksShardStore> stores) {
+        List<RocksShardStore> stoppedStores = new ArrayList<>();
+        for (RocksShardStore store : stores) {
+            if (store.stopCalls()) {
+                store.database.cancelAllBackgroundWork(false);
+                stoppedStores.add(store);
+            }
+        }
+        stoppedStores.forEach(store -> store.database.cancelAllBackgroundWork(true));
+        stoppedStores.forEach(RocksShardStore::releaseDatabase);
+    }
+
+    /** Returns false if another caller is closing the store. */
+    private boolean stopCalls() {
+        if (!calls.getGuard().markClosed()) {
+            return false;
+        }
+        compactor.abortCompactions();
+        calls.getGuard().waitForCalls();
+        return true;
+    }
+
+    private void releaseDatabase() {
+        openSnapshots.forEach(RocksStoreSnapshot::releaseSnapshot);
+        RocksDatabaseCloser.closeDatabase(database);
+        sizes.clearUnflushedBytes();
+        closeListener.run();
     }
 
     StoreSizes getSizes() {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
@@ -172,7 +173,7 @@ public final class StoreCatalog implements AutoCloseable {
     /** Closes the open stores without a flush. */
     @Override
     public void close() {
-        openStoresById.values().forEach(RocksShardStore::closeStore);
+        RocksShardStore.closeStores(new TreeMap<>(openStoresById).values());
         context.maintenance().close();
         context.resources().close();
         context.compressor().close();
