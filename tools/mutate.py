@@ -149,6 +149,8 @@ def find_failing_maven_test(checkout: Path, tests: list[str]) -> str | None:
     modules = ",".join(sorted({test.split(".")[0] for test in tests}))
     class_names = ",".join(sorted({test.split(".")[1] for test in tests}))
     options = ["--batch-mode", "--quiet", "-Dquick", "-Dsurefire.skipAfterFailureCount=1", f"-Dtest={class_names}"]
+    # A mutant that only changes the outcome of a known bug's test is not caught.
+    options.append("-DexcludedGroups=expected-failure")
     result = run_jdk_command(checkout, ["mvn", *options, f"--projects={modules}", "--also-make", "test"])
     if result.returncode == 0:
         return None
