@@ -1,6 +1,7 @@
 package io.shardgate.simulator;
 
 import static io.shardgate.simulator.DamageScenario.findStoreId;
+import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasType;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,6 +149,31 @@ class DamagedMoveTest {
 
         assertThat(activations).isEmpty();
         assertThat(scenario.getPrimary(0).getImage().listStores()).hasSize(1);
+    }
+
+    @Test
+    void damagedTargetPrimaryActivatesOnlyAfterItsRepair() {
+        StorageHost primary = scenario.getPrimary(1);
+        Fault noticeLoss = scenario.network.dropMessages(hasType(HandoffNotice.class));
+        List<Envelope> notices = scenario.recordMessages(hasType(HandoffNotice.class));
+        List<Envelope> activations = scenario.recordMessages(hasType(ControlEntry.Activate.class));
+        long moveId = scenario.startMove(0, 1);
+        scenario.awaitFirst(notices);
+        // A coordinator would replace the primary with an intact follower.
+        Fault partition = scenario.cutFromCoordinators(primary);
+        Fault repairHold = damage.damageShardAndHoldRepair(primary, 0);
+
+        noticeLoss.endFault();
+        scenario.runUntilSent(hasType(HandoffNotice.class).and(hasReceiver(primary)));
+        scenario.runForMillis(200);
+
+        assertThat(scenario.getPrimary(1)).isEqualTo(primary);
+        assertThat(activations).isEmpty();
+        repairHold.endFault();
+        partition.endFault();
+        assertThat(scenario.awaitMove(moveId).phase()).isEqualTo(Phase.COMPLETED);
+        assertThat(activations).isNotEmpty();
+        checkGold();
     }
 
     private void assertAborted(long moveId, String expectedReason) {

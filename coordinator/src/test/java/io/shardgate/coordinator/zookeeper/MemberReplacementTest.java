@@ -1,21 +1,29 @@
 package io.shardgate.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.core.admin.AdminResult;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import javax.security.sasl.SaslException;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
+import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Replacements keep the metadata and one quorum, whichever processes stop, return or belong to a copy. */
 class MemberReplacementTest extends EnsembleTestBase {
     private static final Map<String, String> CONTENTS = Map.of("term", "1");
+    private static final int ELECTION_PORT_OFFSET = 4;
 
     private List<TestCandidate> members;
 
@@ -75,6 +83,19 @@ class MemberReplacementTest extends EnsembleTestBase {
                         .atMost(Duration.ofSeconds(15))
                         .until(() -> !replaced.readHistory().hasJoinedQuorum());
             }
+        }
+    }
+
+    @Test
+    void electionPortAuthenticatesOnlyAPeerWithTheSameList() throws Exception {
+        Ensemble current = EnsembleFile.readEnsemble(members.get(1).settings);
+        Ensemble successor =
+                current.replaceMember(getAddress(0), new Ensemble.Position(getAddress(3), 7), current.metadataId());
+        List.copyOf(running).forEach(this::stopCandidate);
+
+        try (EmbeddedZooKeeper _ = startServer(1, successor)) {
+            authenticatePeer(1, successor);
+            assertThatThrownBy(() -> authenticatePeer(1, current)).isInstanceOf(SaslException.class);
         }
     }
 
@@ -142,6 +163,19 @@ class MemberReplacementTest extends EnsembleTestBase {
         DatabaseRecovery recovery = new DatabaseRecovery(EnsembleFile.getDirectory(settings.dataDirectory()));
         return new EmbeddedZooKeeper(
                 settings, ensemble, recovery.recoverDatabase().progress());
+    }
+
+    /** Connects to member {@code index} as the first server of {@code ensemble}. */
+    private void authenticatePeer(int index, Ensemble ensemble) throws IOException {
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), members.get(index).settings.listenPort() + ELECTION_PORT_OFFSET)) {
+            new DataOutputStream(socket.getOutputStream()).writeLong(1);
+            new SaslQuorumAuthLearner(
+                            true,
+                            QuorumAuth.QUORUM_KERBEROS_SERVICE_PRINCIPAL_DEFAULT_VALUE,
+                            ZooKeeperSecurity.QUORUM_LEARNER_PREFIX + ensemble.formatIdentity())
+                    .authenticate(socket, HOST);
+        }
     }
 
     private void awaitRefusal(TestCandidate candidate, String expectedText) {
