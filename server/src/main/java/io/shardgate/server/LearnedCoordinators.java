@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shardgate.coordinator.zookeeper.EnsembleFile;
 import io.shardgate.core.file.DurableFiles;
+import io.shardgate.disk.file.SpaceReserve;
 import io.shardgate.transport.CoordinatorDirectory;
 import io.shardgate.transport.CoordinatorDirectory.Entry;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +14,7 @@ import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +34,10 @@ import org.slf4j.LoggerFactory;
 public final class LearnedCoordinators {
     private static final Logger LOGGER = LoggerFactory.getLogger(LearnedCoordinators.class);
     private static final String FILE_NAME = "learned-coordinators";
+
+    /** A second record of the adoption. Repeating one would take a coordinator back to the first version of its member list. */
+    private static final String ADOPTION_FILE_NAME = "adopted-coordinators";
+
     private static final String OWNER_KEY = "owner";
     private static final String ADOPTED_KEY = "adopted";
     private static final String DIAL_KEY = "dial";
@@ -86,18 +92,34 @@ public final class LearnedCoordinators {
     /** Drops every stored address if {@code isAdopting}, unless the previous start had the same command line. */
     public void recordAdoption(boolean isAdopting) {
         Properties properties = readOwnProperties();
-        if (isAdopting == properties.containsKey(ADOPTED_KEY)) {
-            return;
-        }
+        Path adoptionFile = file.resolveSibling(ADOPTION_FILE_NAME);
+        byte[] ownerBytes = owner.getBytes(UTF_8);
         try {
-            if (isAdopting) {
-                EnsembleFile.deleteFile(file.resolveSibling("."));
+            boolean hasAdoptionFile = DurableFiles.isPresent(adoptionFile);
+            boolean isOwnAdoption = hasAdoptionFile && Arrays.equals(Files.readAllBytes(adoptionFile), ownerBytes);
+            if (!isAdopting) {
+                if (hasAdoptionFile) {
+                    Files.delete(adoptionFile);
+                }
+                if (properties.remove(ADOPTED_KEY) != null) {
+                    writeProperties(properties);
+                }
+                return;
+            }
+            if (!properties.containsKey(ADOPTED_KEY)) {
+                // An earlier release does not update adoptionFile, so an intact file takes precedence.
+                boolean isRepeated = isOwnAdoption && !readProperties(file).containsKey(OWNER_KEY);
+                if (!isRepeated) {
+                    EnsembleFile.adoptAddresses(file.resolveSibling("."), configuredAddresses);
+                }
                 properties.clear();
                 properties.setProperty(ADOPTED_KEY, "true");
-            } else {
-                properties.remove(ADOPTED_KEY);
+                writeProperties(properties);
             }
-            writeProperties(properties);
+            if (!isOwnAdoption) {
+                new SpaceReserve(file.resolveSibling(".")).releaseForMetadata(ownerBytes.length);
+                DurableFiles.replaceFile(adoptionFile, ownerBytes);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write file=" + file + ": " + e, e);
         }

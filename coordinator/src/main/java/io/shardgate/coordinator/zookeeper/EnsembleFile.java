@@ -1,10 +1,13 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.file.FileEnvelope;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The stored {@link Ensemble}. Its existence means that the directory holds a position in that list. */
@@ -13,8 +16,23 @@ public final class EnsembleFile {
 
     private EnsembleFile() {}
 
-    /** Makes the next start take the members from its command line, as a restored copy must. */
-    public static void deleteFile(Path dataDirectory) throws IOException {
+    /** Makes {@code addresses} the members at the next start, as a restored copy must. A list of those members keeps its version. */
+    public static void adoptAddresses(Path dataDirectory, List<String> addresses) throws IOException {
+        if (!hasAddresses(dataDirectory, addresses)) {
+            deleteFile(dataDirectory);
+        }
+    }
+
+    private static boolean hasAddresses(Path dataDirectory, List<String> addresses) throws IOException {
+        try {
+            Ensemble stored = readFile(dataDirectory);
+            return stored != null && Set.copyOf(stored.listAddresses()).equals(Set.copyOf(addresses));
+        } catch (CorruptionException _) {
+            return false;
+        }
+    }
+
+    static void deleteFile(Path dataDirectory) throws IOException {
         if (Files.deleteIfExists(getPath(dataDirectory))) {
             DurableFiles.syncFile(getDirectory(dataDirectory));
         }
@@ -22,11 +40,10 @@ public final class EnsembleFile {
 
     /** Returns null without a file. Throws if the command line contradicts the stored list. */
     static @Nullable Ensemble readEnsemble(ZooKeeperSettings settings) throws IOException {
-        byte[] content = ENVELOPE.readFile(getPath(settings.dataDirectory()));
-        if (content == null) {
+        Ensemble stored = readFile(settings.dataDirectory());
+        if (stored == null) {
             return null;
         }
-        Ensemble stored = Ensemble.CODEC.decodeRecord(content);
         if (stored.version() == 0) {
             return Ensemble.createInitial(settings.coordinatorAddresses());
         }
@@ -47,6 +64,11 @@ public final class EnsembleFile {
 
     static Path getDirectory(Path dataDirectory) {
         return dataDirectory.resolve("zookeeper");
+    }
+
+    private static @Nullable Ensemble readFile(Path dataDirectory) throws IOException {
+        byte[] content = ENVELOPE.readFile(getPath(dataDirectory));
+        return content == null ? null : Ensemble.CODEC.decodeRecord(content);
     }
 
     private static Path getPath(Path dataDirectory) {
