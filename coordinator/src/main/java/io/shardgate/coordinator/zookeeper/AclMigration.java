@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class AclMigration {
     private static final Logger LOGGER = LoggerFactory.getLogger(AclMigration.class);
     private static final String ROOT_PATH = "/shardgate";
+    private static final String VOTES_PREFIX = ROOT_PATH + "/secret-";
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
 
     private AclMigration() {}
@@ -62,51 +64,98 @@ final class AclMigration {
             if (formerCredential.length > 0) {
                 handle.addAuthInfo("digest", formerCredential);
             }
-            if (handle.exists(ROOT_PATH, false) == null) {
-                return true;
-            }
-            List<String> paths = ZKUtil.listSubTreeBFS(handle, ROOT_PATH);
-            if (formerCredential.length == 0) {
-                return true;
-            }
-            String votePrefix = ROOT_PATH + "/secret-" + UUID.nameUUIDFromBytes(digest.getBytes(UTF_8)) + "-";
-            handle.create(
-                    votePrefix + settings.advertisedAddress(),
-                    new byte[0],
-                    ZooDefs.Ids.CREATOR_ALL_ACL,
-                    CreateMode.EPHEMERAL);
-            while (!mayMigrate(settings, paths, votePrefix)) {
-                if (handle.getACL(ROOT_PATH, null).equals(acl)) {
-                    return true;
-                }
+            String votesPath = VOTES_PREFIX + UUID.nameUUIDFromBytes(digest.getBytes(UTF_8));
+            while (!hasAccess(handle)) {
                 LOGGER.error(
-                        "the cluster secret has changed; waiting until most coordinators have the new one, and those with the former one have stopped");
+                        "ZooKeeper's path={} belongs to another cluster secret; restore that secret, or start a coordinator"
+                                + " that last ran with it",
+                        ROOT_PATH);
+                tryVote(settings, handle, votesPath);
                 Thread.sleep(RETRY_INTERVAL);
-                paths = ZKUtil.listSubTreeBFS(handle, ROOT_PATH);
             }
-            // The root is last, so its ACL shows that the migration is complete.
-            for (String path : paths.reversed()) {
-                handle.setACL(path, acl, -1);
+            if (formerCredential.length > 0 && handle.exists(ROOT_PATH, false) != null) {
+                createVotesNode(handle, votesPath);
+                migrateNodes(settings, handle, votesPath, acl);
+                ZKUtil.deleteRecursive(handle, votesPath, 0);
             }
-            LOGGER.info("gave the changed cluster secret exclusive access to path={}", ROOT_PATH);
             return true;
-        } catch (KeeperException.NoAuthException e) {
-            LOGGER.error(
-                    "ZooKeeper's path={} belongs to another cluster secret; restore that secret, or start a coordinator"
-                            + " that last ran with it",
-                    ROOT_PATH);
-            return false;
         } catch (KeeperException e) {
             LOGGER.warn("cannot check the ACL of path={}: {}", ROOT_PATH, e.getMessage());
             return false;
         }
     }
 
+    private static boolean hasAccess(ZooKeeper handle) throws KeeperException, InterruptedException {
+        try {
+            if (handle.exists(ROOT_PATH, false) != null) {
+                listPaths(handle);
+            }
+            return true;
+        } catch (KeeperException.NoAuthException _) {
+            return false;
+        }
+    }
+
+    /** Lists parents before their children. It omits the votes, because a mistyped secret leaves a node that no other can read. */
+    private static List<String> listPaths(ZooKeeper handle) throws KeeperException, InterruptedException {
+        List<String> paths = new ArrayList<>(List.of(ROOT_PATH));
+        for (String name : handle.getChildren(ROOT_PATH, false)) {
+            String path = ROOT_PATH + "/" + name;
+            if (!path.startsWith(VOTES_PREFIX)) {
+                paths.addAll(ZKUtil.listSubTreeBFS(handle, path));
+            }
+        }
+        return paths;
+    }
+
+    /** Both credentials have access to this node, so a coordinator that has lost the former one can vote too. */
+    private static void createVotesNode(ZooKeeper handle, String votesPath)
+            throws KeeperException, InterruptedException {
+        try {
+            handle.create(votesPath, new byte[0], ZooDefs.Ids.CREATOR_ALL_ACL, CreateMode.PERSISTENT);
+        } catch (KeeperException.NodeExistsException _) {
+            handle.setACL(votesPath, ZooDefs.Ids.CREATOR_ALL_ACL, -1);
+        }
+    }
+
+    private static void tryVote(ZooKeeperSettings settings, ZooKeeper handle, String votesPath)
+            throws KeeperException, InterruptedException {
+        try {
+            handle.create(
+                    votesPath + "/" + settings.advertisedAddress(),
+                    new byte[0],
+                    ZooDefs.Ids.CREATOR_ALL_ACL,
+                    CreateMode.EPHEMERAL);
+        } catch (KeeperException.NodeExistsException
+                | KeeperException.NoNodeException
+                | KeeperException.NoAuthException e) {
+            LOGGER.debug("added no vote to votesPath={}", votesPath, e);
+        }
+    }
+
+    /** Returns once this coordinator or another has given {@code acl} to every node. */
+    private static void migrateNodes(ZooKeeperSettings settings, ZooKeeper handle, String votesPath, List<ACL> acl)
+            throws KeeperException, InterruptedException {
+        while (!handle.getACL(ROOT_PATH, null).equals(acl)) {
+            tryVote(settings, handle, votesPath);
+            List<String> paths = listPaths(handle);
+            if (mayMigrate(settings, paths, handle.getChildren(votesPath, false).size())) {
+                // The root is last, so its ACL shows that the migration is complete.
+                for (String path : paths.reversed()) {
+                    handle.setACL(path, acl, -1);
+                }
+                LOGGER.info("gave the changed cluster secret exclusive access to path={}", ROOT_PATH);
+                return;
+            }
+            LOGGER.error(
+                    "the cluster secret has changed; waiting until most coordinators have the new one, and those with the former one have stopped");
+            Thread.sleep(RETRY_INTERVAL);
+        }
+    }
+
     /** One coordinator's mistyped secret must not lock out the others while they have no session. */
-    private static boolean mayMigrate(ZooKeeperSettings settings, List<String> paths, String votePrefix) {
-        boolean hasMajority =
-                paths.stream().filter(path -> path.startsWith(votePrefix)).count()
-                        > settings.coordinatorAddresses().size() / 2;
+    private static boolean mayMigrate(ZooKeeperSettings settings, List<String> paths, int voteCount) {
+        boolean hasMajority = voteCount > settings.coordinatorAddresses().size() / 2;
         // The first coordinator of a new cluster may be the only one that has ever had access.
         boolean isNewCluster = paths.stream()
                 .noneMatch(path -> path.startsWith(FencedSession.METADATA_PATH + "/")

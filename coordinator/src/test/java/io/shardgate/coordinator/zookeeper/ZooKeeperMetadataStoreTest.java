@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.coordinator.zookeeper.ZooKeeperSettings.TlsKeys;
-import io.shardgate.testing.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -208,7 +207,6 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
     }
 
     @Test
-    @ExpectedFailure("the election with the new secret")
     void secretChangesBesideAnEmptiedCoordinator() throws Exception {
         ZooKeeperSettings former = createSettings(1, 3, startExternalEnsemble(), "former secret", null);
         try (TestCandidate tenant = new TestCandidate(former)) {
@@ -222,6 +220,27 @@ class ZooKeeperMetadataStoreTest extends EnsembleTestBase {
                             .until(() -> kept.contentsAtElection != null || emptied.contentsAtElection != null))
                     .as("the election with the new secret")
                     .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void emptiedCoordinatorVotesOnlyForItsOwnSecret() throws Exception {
+        ZooKeeperSettings former = createSettings(1, 3, startExternalEnsemble(), "former secret", null);
+        try (TestCandidate tenant = new TestCandidate(former)) {
+            createAwait().until(() -> tenant.writeEntries(Map.of("a", "1")));
+        }
+        try (TestCandidate kept = new TestCandidate(replaceSecret(former, "mistyped secret"));
+                TestCandidate emptied =
+                        new TestCandidate(createSettings(2, 3, former.externalConnectString(), "new secret", null))) {
+            createAwait()
+                    .during(Duration.ofSeconds(5))
+                    .until(() -> kept.contentsAtElection == null && emptied.contentsAtElection == null);
+            kept.store.close();
+            try (TestCandidate corrected = new TestCandidate(replaceSecret(former, "new secret"))) {
+                createAwait().until(() -> corrected.candidateIds.size() == 2 || emptied.candidateIds.size() == 2);
+            }
+            createAwait()
+                    .untilAsserted(() -> assertThat(emptied.contentsAtElection).isEqualTo(Map.of("a", "1")));
         }
     }
 
