@@ -10,6 +10,18 @@
 
 **Cost.** If a new ZooKeeper leader is paused or cut off while it forms its epoch, the others wait up to 12 s for it.
 
-**What remains.** Another tester got no failover with syncs of 700 ms, probably because a proposal that arrives during a sync waits for two. `coordinatorsReplaceAPrimaryWithAnySyncBelowOneSecond` is expected to fail.
-
 **Test.** `CoordinatorFaultTest.coordinatorsWithSlowDisksFormAQuorumAndReplaceAPrimary`.
+
+## Syncs of 700 ms
+
+Another independent model tester then got no failover with syncs of 700 ms.
+
+**Cause.** A proposal that arrives during a sync waits for two, which exceeded two timeouts. The leader closed a follower after 1.2 s without
+an acknowledgement. And the client disconnected after 1.07 s without a reply, because ZooKeeper queues a session's pings behind its write.
+
+**Fix.** An acknowledgement has 5 s, and for that long the embedded server sends ping replies to a client that waits for a commit. Raising
+`syncLimit` and the session timeout was rejected, because that would delay every failover after a crash or pause.
+
+**Cost.** If the disks of a quorum block, the elected coordinator steps down after about 5 s instead of 1 s. No other could be elected in that time.
+
+**Test.** `CoordinatorFaultTest.coordinatorsReplaceAPrimaryWithAnySyncBelowOneSecond`.

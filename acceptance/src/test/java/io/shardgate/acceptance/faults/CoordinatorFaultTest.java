@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.RunningCommand;
-import io.shardgate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,7 +113,6 @@ class CoordinatorFaultTest {
     }
 
     @Test
-    @ExpectedFailure("the failover")
     void coordinatorsReplaceAPrimaryWithAnySyncBelowOneSecond() throws IOException {
         checkFailoverWithSlowSyncs(950);
     }

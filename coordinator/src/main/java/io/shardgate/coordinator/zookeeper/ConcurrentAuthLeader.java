@@ -28,6 +28,12 @@ final class ConcurrentAuthLeader extends Leader {
         this.authServer = authServer;
     }
 
+    /** Limits the wait for an acknowledgement. The leader still resigns after {@code syncLimit} ticks without a quorum's pings. */
+    @Override
+    public int syncTimeout() {
+        return EmbeddedZooKeeper.COMMIT_TIMEOUT_MILLIS;
+    }
+
     /** The accepting thread calls the result, which only registers the connection. */
     @Override
     public QuorumAuthServer getQuorumAuthServer() {

@@ -10,8 +10,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.ClientCnxn;
+import org.apache.zookeeper.common.Time;
+import org.apache.zookeeper.proto.ReplyHeader;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -20,6 +24,8 @@ import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 
 /** One run of this coordinator's ZooKeeper server, with one member list. */
 final class EmbeddedZooKeeper implements AutoCloseable {
+    /** A proposal that arrives during a sync waits for two of them, and for more during a snapshot. */
+    static final int COMMIT_TIMEOUT_MILLIS = 5 * (int) DiskWatchdog.SLOW_MILLIS;
 
     /** ZooKeeper turns each key that is not a server setting into the system property {@code zookeeper.<key>}. */
     private static final Map<String, String> FIXED_PROPERTIES = Map.ofEntries(
@@ -84,6 +90,19 @@ final class EmbeddedZooKeeper implements AutoCloseable {
         } else if (System.nanoTime() - electionStartNanos > ELECTION_RECONNECT_NANOS) {
             peer.getQuorumCnxManager().softHalt();
             electionStartNanos = System.nanoTime();
+        }
+    }
+
+    /**
+     * Sends a ping reply to each client that waits for a commit. ZooKeeper queues a session's pings behind its write, so the client
+     * would disconnect after two thirds of the session timeout. These replies extend no session.
+     */
+    void pingWaitingClients() throws IOException {
+        for (ServerCnxn connection : peer.getClientConnections()) {
+            if (connection.getOutstandingRequests() > 0
+                    && Time.currentElapsedTime() - connection.getLastResponseTime() < COMMIT_TIMEOUT_MILLIS) {
+                connection.sendResponse(new ReplyHeader(ClientCnxn.PING_XID, 0, 0), null, "response");
+            }
         }
     }
 

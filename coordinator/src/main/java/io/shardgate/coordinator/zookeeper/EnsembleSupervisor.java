@@ -223,6 +223,7 @@ final class EnsembleSupervisor implements AutoCloseable {
                     return;
                 }
                 started.reconnectStalledElection();
+                started.pingWaitingClients();
                 Thread.sleep(POLL_INTERVAL_MILLIS);
             }
             LOGGER.info("Restarting ZooKeeper, because a coordinator was replaced");
