@@ -3,10 +3,11 @@ package io.shardgate.coordinator.zookeeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -27,7 +28,7 @@ final class DurablePeer extends QuorumPeer {
 
     private final DurableSnapshotLog files;
     private final Consumer<DurablePeer> startListener;
-    private Iterable<ServerCnxn> clientConnections = List.of();
+    private @Nullable ServerCnxnFactory clientFactory;
 
     DurablePeer(DurableSnapshotLog files, Consumer<DurablePeer> startListener) throws SaslException {
         this.files = files;
@@ -40,7 +41,7 @@ final class DurablePeer extends QuorumPeer {
 
     /** Returns a live view. */
     Iterable<ServerCnxn> getClientConnections() {
-        return clientConnections;
+        return Objects.requireNonNull(clientFactory).getConnections();
     }
 
     @Override
@@ -58,7 +59,7 @@ final class DurablePeer extends QuorumPeer {
     /** Exactly one of the two factories exists. */
     private void recordClientConnections(@Nullable ServerCnxnFactory factory) {
         if (factory != null) {
-            clientConnections = factory.getConnections();
+            clientFactory = factory;
         }
     }
 
@@ -70,6 +71,9 @@ final class DurablePeer extends QuorumPeer {
     @Override
     public synchronized void start() {
         super.start();
+        if (clientFactory instanceof NettyServerCnxnFactory tlsFactory) {
+            new UnfinishedHandshakes().attachToListener(tlsFactory.getParentChannel());
+        }
         startListener.accept(this);
     }
 

@@ -31,6 +31,7 @@ final class ZooKeeperClients {
                 ZKClientConfig.ENABLE_CLIENT_SASL_KEY,
                 String.valueOf(settings.clusterSecret() != null && externalConnectString == null));
         if (settings.tls() != null) {
+            ClientPortTlsContext.removeSupplier(config);
             config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
             config.setProperty(ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
         }

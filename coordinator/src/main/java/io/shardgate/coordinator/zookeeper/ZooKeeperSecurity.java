@@ -96,6 +96,7 @@ final class ZooKeeperSecurity {
             System.setProperty(prefix + "trustStore.type", "PEM");
             System.setProperty(prefix + "clientAuth", "none");
         }
+        ClientPortTlsContext.installContext();
     }
 
     /** Returns the file that joins the key and the certificates, as ZooKeeper requires. It exists while the store runs. */

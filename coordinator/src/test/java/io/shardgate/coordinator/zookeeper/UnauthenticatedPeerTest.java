@@ -5,20 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.Ports;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLSocket;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.common.QuorumX509Util;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -147,7 +150,6 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
     }
 
     @Test
-    @ExpectedFailure("the oldest connection")
     void clientPortLimitsUnfinishedTlsHandshakes() throws Exception {
         startMember(0, 1, SECRET, createTlsKeys());
         awaitElected(1);
@@ -164,6 +166,20 @@ class UnauthenticatedPeerTest extends EnsembleTestBase {
             for (Socket socket : sockets) {
                 socket.close();
             }
+        }
+    }
+
+    @Test
+    void clientPortDoesNotLoadTheKeyStoreForAConnection() throws Exception {
+        ZooKeeperSettings settings = startMember(0, 1, SECRET, createTlsKeys()).settings;
+        awaitElected(1);
+        try (QuorumX509Util tlsFactory = new QuorumX509Util();
+                SSLSocket socket = tlsFactory.createSSLSocket()) {
+            Files.delete(ZooKeeperSecurity.getKeyStorePath(settings));
+
+            socket.connect(new InetSocketAddress(InetAddress.ofLiteral(HOST), basePort + CLIENT_PORT_OFFSET));
+
+            assertThat(socket.getSession().getPeerCertificates()).hasSize(1);
         }
     }
 
