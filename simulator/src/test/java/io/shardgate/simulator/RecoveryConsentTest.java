@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.RecoveryPreview;
+import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
@@ -13,6 +14,7 @@ import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.ArrayList;
@@ -98,6 +100,25 @@ class RecoveryConsentTest extends RecoveryFixture {
         assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Failed.class);
         assertThat(scenario.cluster.findPrimary(0)).isNull();
         scenario.checkRecovery();
+        assertThat(readValue(token)).isEqualTo("1");
+    }
+
+    /** Unlike the holder of the best copy, this member is protected by no other rule. */
+    @Test
+    void recoveryNeedsConsentForABlankMemberThatStopsAfterTheCommandWasAccepted() {
+        String token = incrementCounter();
+        StorageHost absentHost = scenario.getAsyncFollower(0);
+        scenario.runForMillis(100);
+        loseOtherDisks(scenario.getSyncFollower(0), () -> {});
+        List<Envelope> appointments = scenario.recordMessages(Scenario.hasType(Appoint.class));
+        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 100 * SECOND, _ -> {});
+        scenario.runUntilSent(Scenario.hasType(Fence.class));
+
+        absentHost.killProcess();
+        scenario.runForMillis(20_000);
+
+        assertThat(appointments).isEmpty();
+        runRecovery(new RecoverGroup(0, List.of(absentHost.getNodeId()), List.of()));
         assertThat(readValue(token)).isEqualTo("1");
     }
 

@@ -63,6 +63,22 @@ class WatchAcrossRestoreTest {
         assertThat(spendGold()).isEqualTo("90");
     }
 
+    /** No restart skip follows a rolling restart, so only the age of the watch fails it. */
+    @Test
+    void execFailsOnAPrimaryThatStartedAfterTheWatch() {
+        runCommand(watcher, "WATCH", "gold");
+        for (StorageHost host : cluster.getGroupHosts(0)) {
+            host.killProcess();
+            context.scheduler().runFor(Durations.SECOND);
+            host.startProcess();
+            waitUntilServing();
+        }
+
+        assertThat(spendGold()).isEqualTo("100");
+        runCommand(watcher, "WATCH", "gold");
+        assertThat(spendGold()).isEqualTo("90");
+    }
+
     @Test
     void execSucceedsAfterAFailover() {
         runCommand(watcher, "WATCH", "gold");
