@@ -14,7 +14,7 @@ public record Checkers(ReplicationChecker replication, ShardChecker shards, Move
         network.addObserver(checkers.replication);
         network.addObserver(checkers.shards);
         network.addObserver(checkers.moves);
-        network.addObserver(new SpaceChecker());
+        network.addObserver(new SpaceChecker(cluster.getContext().scheduler()));
         network.addObserver(new ExclusionChecker(cluster.getContext().scheduler()));
         cluster.addDiskObserver(checkers.shards);
         PoolChecker pools = new PoolChecker();

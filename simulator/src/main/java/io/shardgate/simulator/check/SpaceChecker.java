@@ -9,6 +9,7 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.NetworkObserver;
+import io.shardgate.simulator.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -19,8 +20,11 @@ import java.util.Set;
  * report shows such a lack.
  */
 final class SpaceChecker implements NetworkObserver {
-    /** A member measures its volume at each tick. Between two ticks it reports only after an event such as damage, to both peers. */
-    private static final int MAX_OUTDATED_REPORTS = 8;
+    /** Each damaged or repaired shard causes a report, so the reports within this interval count as one. */
+    private static final long REPORT_INTERVAL_NANOS = 100_000_000;
+
+    /** A member measures its volume at least every 300 ms. Unlike a duration, a count is not prolonged by a pause. */
+    private static final int MAX_OUTDATED_REPORTS = 4;
 
     private static final class MemberSpace {
         final Set<String> lowSpacePeerIds = new HashSet<>();
@@ -30,9 +34,15 @@ final class SpaceChecker implements NetworkObserver {
 
         int observedLimitCount;
         int outdatedReportCount;
+        long nextCountedNanos;
     }
 
     private final Map<Host, MemberSpace> spacesByHost = new HashMap<>();
+    private final Scheduler scheduler;
+
+    SpaceChecker(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
 
     @Override
     public void handleDelivery(Envelope envelope) {
@@ -75,7 +85,11 @@ final class SpaceChecker implements NetworkObserver {
             space.observedLimitCount = host.getVolumeLimitCount();
             space.outdatedReportCount = 0;
         }
-        return mayLackSpace(host) && ++space.outdatedReportCount <= MAX_OUTDATED_REPORTS;
+        if (scheduler.getNowNanos() >= space.nextCountedNanos) {
+            space.nextCountedNanos = scheduler.getNowNanos() + REPORT_INTERVAL_NANOS;
+            space.outdatedReportCount++;
+        }
+        return mayLackSpace(host) && space.outdatedReportCount <= MAX_OUTDATED_REPORTS;
     }
 
     private boolean mayLackSpace(StorageHost host) {
