@@ -345,6 +345,23 @@ abstract class AbandonedHistoryCases extends BackupFixture {
     }
 
     @Test
+    void undeclaredRestoreIgnoresTheStoreOfADrainedLaterGroup() {
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        laterHosts.getLast().killProcess();
+        cluster.runCommand(new AdminCommand.DrainGroup(3), AdminResult.Done.class);
+        runForSeconds(3);
+        restoreFilesExcept(backup, List.of());
+        cluster.getCoordinators().forEach(Host::startProcess);
+        laterHosts.forEach(Host::startProcess);
+        runForSeconds(3);
+
+        startServers();
+
+        assertHostsChangeNothing(laterHosts);
+    }
+
+    @Test
     void absentDirectoryWithTheTermOfAFastClockIsRefusedAfterADeclaredRestore() {
         stopServers();
         cluster.getCoordinators().forEach(host -> host.setClockOffsetMillis(86_400_000));

@@ -58,6 +58,33 @@ class FormatLevel2RestoreTest extends BackupFixture {
     /** This start equals a restart before {@code cluster upgrade}. */
     @Test
     @ExpectedFailure("the key version after an undeclared restore")
+    void undeclaredRestoreWithRestartedRoutersReusesNoKeyVersion() {
+        long lostVersion = fetchVersion(KEY);
+        stopServers();
+        restoreFiles(backup);
+        router.killProcess();
+        router.startProcess();
+        startServers();
+
+        runCommand("SET", KEY, "new");
+
+        assertThat(fetchVersion(KEY))
+                .as("the key version after an undeclared restore")
+                .isNotEqualTo(lostVersion);
+    }
+
+    @Test
+    void restartWithOldMetadataSkipsNoSequence() {
+        stopServers();
+        cluster.getMetadata().restoreContents(backup.metadata());
+        startServers();
+
+        runCommand("SET", KEY, "new");
+
+        assertThat(fetchVersion(KEY)).isEqualTo(3);
+    }
+
+    @Test
     void undeclaredRestoreReusesNoKeyVersion() {
         long lostVersion = fetchVersion(KEY);
         stopServers();

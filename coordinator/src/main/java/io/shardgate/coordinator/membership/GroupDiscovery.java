@@ -89,7 +89,8 @@ final class GroupDiscovery {
                         Stream.of(move.getPlan().source(), move.getPlan().target()))
                 .anyMatch(route -> route.groupId() == groupId && route.groupIdentity() == membership.groupIdentity());
         // A recovery would take the store of a third member that has missed the group's last moves.
-        boolean isRecoveryRunning = state.getGroups().values().stream().anyMatch(Group::isRecovering);
+        boolean isRecoveryRunning = state.getGroups().values().stream()
+                .anyMatch(group -> group.isRecovering() || state.mayBeRestored(group));
         return isOwnerUnconfirmed
                 || isInMove
                 || reporters.stream()

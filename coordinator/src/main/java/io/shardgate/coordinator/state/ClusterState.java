@@ -8,6 +8,7 @@ import io.shardgate.coordinator.metadata.ShardPins;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
@@ -156,6 +157,14 @@ public final class ClusterState {
     public boolean hasOtherKnownOwner(Shard shard, Group reporter) {
         Group owner = groups.get(shard.getRoute().groupId());
         return owner != null && !owner.isRebuilding() && !owner.equals(reporter);
+    }
+
+    /** Returns whether every member of {@code group} has restarted at a format level without restart skips. */
+    public boolean mayBeRestored(Group group) {
+        return context.writer.getFormatLevel() < FormatLevels.RESTART_SKIPS
+                && group.getRoute() != null
+                && !group.isRecovering()
+                && group.listNodes(Node::isVerified).isEmpty();
     }
 
     public List<Shard> listShards(PoolDefinition pool) {
