@@ -19,6 +19,8 @@ A group is **unconfirmed** if it had no primary when the coordinators rebuilt it
 
 The first stored appointment tells that a group had no primary, so the rules outlast a coordinator failover and change no format.
 The first version also let a later owner contest the claim of a restored one; a test of the last rule found that.
+An independent model tester found three more mistakes. The wait for a drained group, whose third member had missed the drain, was circular; two members without stores now end it.
+A refused group was admitted by a move to it, which now waits, and by an election while the stored owner was down, for which it now waits.
 
 **Cost.** After the loss of all coordinator disks and a restart of the groups, one absent group can delay the shards of unconfirmed groups, for routers that do not know them.
 That ends when it starts or its shards are abandoned. If all three disks of a move's source are old in that situation, the source keeps the shard; that equals a restore.

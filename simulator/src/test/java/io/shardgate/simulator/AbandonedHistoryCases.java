@@ -157,7 +157,7 @@ abstract class AbandonedHistoryCases extends BackupFixture {
         }
 
         assertThat(runCommand("SET", "{" + KEY + "}other", "lost")).isNotEqualTo("OK");
-        assertThat(cluster.fetchStatus().problems()).anyMatch(problem -> problem.contains("until the groups [0, 2]"));
+        assertThat(cluster.fetchStatus().problems()).anyMatch(problem -> problem.contains("until the groups [0]"));
 
         cluster.getGroupHosts(0).forEach(Host::startProcess);
         runForSeconds(10);

@@ -3,6 +3,7 @@ package io.shardgate.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -123,6 +124,38 @@ class AbandonedHistoryTest extends AbandonedHistoryCases {
         recoverFromFirstMember(0);
 
         assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    @Test
+    void rebuildDoesNotWaitForADrainedGroupWhoseThirdMemberMissedTheDrain() {
+        addGroup();
+        cluster.getGroupHosts(0).getLast().killProcess();
+        cluster.runCommand(new AdminCommand.MoveShard(0, 3), AdminResult.Move.class);
+        runForSeconds(15);
+
+        rebuildCoordinatorsWithout(List.of());
+
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterGroupStaysRefusedAfterAMoveCommandOrAnElection(boolean isMoveRequested) {
+        addGroup();
+        moveShard(3);
+        runUndeclaredRestore();
+        rebuildCoordinatorsWithout(List.of());
+
+        if (isMoveRequested) {
+            cluster.getAdmin().sendCommand(new AdminCommand.MoveShard(1, 3), 5 * Durations.SECOND, _ -> {});
+        } else {
+            cluster.getCoordinators().forEach(Host::killProcess);
+            cluster.getGroupHosts(0).forEach(Host::killProcess);
+            cluster.getCoordinators().forEach(Host::startProcess);
+        }
+        runForSeconds(10);
+
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isZero();
     }
 
     @Test

@@ -114,7 +114,7 @@ public final class MoveTracker {
                 && !target.hasCommittedPools(state.getPoolCatalog().withoutProposal())) {
             return "target groupId=" + target.id + " has not stored the current pools";
         }
-        return "";
+        return OwnershipClaims.findProblem(state, target).orElse("");
     }
 
     /** Requires that {@link #findWaitReason} finds none. */

@@ -90,9 +90,8 @@ record ShardCopy(
     }
 
     void requestFetch(Answer primary) {
-        Holdings holdings = holder.holdings();
         if (sequence > committedSequence) {
-            holder.node().sendMessage(new CommitKeptLog(holdings.incarnation(), holdings.term(), commitIndex));
+            requestCommit();
         } else {
             sendFetch(primary, sequence, false);
         }
@@ -109,7 +108,21 @@ record ShardCopy(
     }
 
     void requestReplay(Answer logHolder) {
-        sendFetch(logHolder, committedSequence, true);
+        Holdings holdings = holder.holdings();
+        // Only a node of this release that has no primary reports its term starts.
+        boolean canCommit =
+                holdings.isKeptLogCertain() && !holdings.termStarts().isEmpty();
+        if (canCommit && sequence > committedSequence && holdings.commitIndex() < commitIndex) {
+            requestCommit();
+        } else {
+            sendFetch(logHolder, committedSequence, true);
+        }
+    }
+
+    private void requestCommit() {
+        holder.node()
+                .sendMessage(new CommitKeptLog(
+                        holder.holdings().incarnation(), holder.holdings().term(), commitIndex));
     }
 
     private void sendFetch(Answer receiver, long minSequence, boolean precedesReleasedStore) {

@@ -47,7 +47,10 @@ public final class OwnershipClaims {
                     return earlier == null
                             ? hasUnclaimedShard && !state.isRemoved(groupId)
                             : earlier.getShardReports() == null
-                                    && (hasUnclaimedShard || storesClaimedShard(earlier, group));
+                                    && !isDrained(earlier)
+                                    && (hasUnclaimedShard
+                                            || storesClaimedShard(earlier, group)
+                                            || ownsClaimedShard(earlier, group));
                 })
                 .limit(MAX_LISTED_GROUP_COUNT)
                 .boxed()
@@ -103,6 +106,21 @@ public final class OwnershipClaims {
                 .anyMatch(served -> claim.lostRanges().stream()
                         .allMatch(range ->
                                 range.isRestart() || served.lostRanges().contains(range)));
+    }
+
+    /** Such a group reports only once every shard has an owner. Its third member may have missed the moves. */
+    private static boolean isDrained(Group group) {
+        return group.listNodes(node -> node.getRefusalReason().isEmpty()
+                                && !node.getHeartbeat().isBlank()
+                                && node.getStoredShardIds() != null
+                                && !node.hasStoredShards())
+                        .size()
+                >= 2;
+    }
+
+    private static boolean ownsClaimedShard(Group owner, Group claimant) {
+        return streamClaims(claimant)
+                .anyMatch(claim -> owner.getShardIds().contains(claim.route().shardId()));
     }
 
     private static boolean storesClaimedShard(Group holder, Group claimant) {

@@ -28,6 +28,9 @@ public final class RecoveryService {
     /** Ends a fetch for another group's recovery, whose end changes nothing on this member. */
     private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+    /** A fetch that has not been requested again for this long gives way to that of another recovery. */
+    private static final long PREEMPTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     private record Fetch(FetchStore request, StoreFetcher fetcher) {}
 
     private final NodeContext context;
@@ -47,7 +50,8 @@ public final class RecoveryService {
     public void handleMessage(Peer coordinator, RecoveryMessage message) {
         switch (message) {
             case HoldingsRequest request -> reporter.handleRequest(coordinator, request);
-            case FetchStore request when isFetchNeeded(request) -> startFetch(request);
+            case FetchStore request
+            when isFetchNeeded(request) && !isFetchingForOtherRecovery(request) -> startFetch(request);
             case CommitKeptLog request
             when isFenced(request.incarnation(), request.term()) -> data.state().advanceCommit(request.index());
             default -> {}
@@ -91,6 +95,13 @@ public final class RecoveryService {
             cancelFetch();
             fetch = new Fetch(request, new StoreFetcher(context, data.member(), () -> List.of(request.holder())));
         }
+    }
+
+    private boolean isFetchingForOtherRecovery(FetchStore request) {
+        return fetch != null
+                && fetch.request().shardId() != request.shardId()
+                && (fetch.request().precedesReleasedStore() || request.precedesReleasedStore())
+                && context.getNanoTime() - requestedNanos < PREEMPTION_TIMEOUT_NANOS;
     }
 
     private void cancelFetch() {

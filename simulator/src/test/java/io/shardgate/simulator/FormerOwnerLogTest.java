@@ -1,0 +1,61 @@
+package io.shardgate.simulator;
+
+import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Host;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two groups are recovered at once from old disks. Only the log of group 2 has their later writes. */
+class FormerOwnerLogTest extends RecoveryFixture {
+    FormerOwnerLogTest() {
+        super(3, 3);
+    }
+
+    /** After 100 ms, the first writes are only in the logs of the old disks. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 13_000})
+    void oneLogContinuesTheCopiesOfTwoRecoveries(long copyDelayMillis) {
+        String secondKey = scenario.players.getShardPlayers(1).getFirst().getProfileKey() + ":second";
+        List<String> keys = List.of(key, secondKey);
+        scenario.runForMillis(1_000);
+        keys.forEach(each -> scenario.runCommand("SET", each, "100"));
+        scenario.runForMillis(copyDelayMillis);
+        Map<StorageHost, DiskImage> oldImages = new HashMap<>();
+        for (StorageHost host : List.of(scenario.getAsyncFollower(0), scenario.getAsyncFollower(1))) {
+            oldImages.put(host, host.getImage().createCopy());
+        }
+        for (int shardId = 0; shardId < 2; shardId++) {
+            scenario.completeMove(shardId, 2);
+            scenario.runCommand("SET", keys.get(shardId), "200");
+            scenario.completeMove(shardId, shardId);
+        }
+        scenario.runForMillis(5_000);
+        scenario.cluster.listStorageHosts().stream()
+                .filter(host -> host.getGroupId() != 2)
+                .forEach(host -> host.replaceImage(oldImages.getOrDefault(host, new DiskImage())));
+        scenario.cluster.listStorageHosts().forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+        delayEachFetch();
+
+        scenario.cluster.getAdmin().sendCommand(new RecoverGroup(0), 60 * SECOND, _ -> {});
+        runRecovery(new RecoverGroup(1));
+        scenario.checkRecovery();
+
+        assertThat(scenario.runCommand("MGET", key, secondKey)).hasToString("[200, 200]");
+    }
+
+    private void delayEachFetch() {
+        Map<Long, Integer> sendCountsByRequestId = new HashMap<>();
+        scenario.network.dropMessages(envelope -> envelope.message() instanceof StoreRequest request
+                && sendCountsByRequestId.merge(request.requestId(), 1, Integer::sum) <= 2);
+    }
+}
