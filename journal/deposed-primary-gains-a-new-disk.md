@@ -12,7 +12,7 @@ appointments required a second member to confirm the term.
 every commit, so the new disk must also reach the more advanced of their logs. The first version omitted that, and the run still failed: the
 blank member had joined just before the second report.
 
-**Cost.** If a blank member starts while the other follower has been down or blank since the coordinator's election, the group's writes wait
-for a listed disk or for `group recover`. A rebuild that had begun earlier [continues](host-crash-during-a-rebuild.md).
+**Cost.** If one follower is down or blank, the other loses its disk, and a coordinator is elected before either is listed, the group's writes wait
+for a listed disk or for `group recover`.
 
 **Test.** `LostDiskTest.oldMetadataListsNoDiskThatADeposedPrimaryHasVerified`, and the mutant `ListDiskInUnconfirmedTerm`.

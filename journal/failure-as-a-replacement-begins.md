@@ -4,15 +4,12 @@
 
 **Symptom.** A running member was replaced, and the primary was lost before the new term began. The former member got its position back, but no primary was appointed.
 
-**Cause.** A returning process always began a new, unverified incarnation, and no log excluded its position yet. That left one verified log.
+**Cause.** A returning process begins a new, unverified incarnation, and no log excludes its position yet. That leaves one verified log.
 
-**Fix.** The process keeps its incarnation if the replacement has had no effect: its disk is still listed, only the replacement and that node's join have changed the list,
-and no member or router knows a later term. It also returns if the other follower and the elected coordinator fail before the spare has become a
-[witness](host-crash-during-a-rebuild.md).
+**Failed attempt.** Commit d6101565 let the process keep its incarnation if the lists showed that the replacement had had no effect. With old metadata, a script then lost a write,
+so it is reverted, and the bug is open. The group waits for the lost member or `group recover`.
 
-**Limit.** Old metadata hides the spare's commits from a follower that was cut off as the replacement began, if the primary and the spare are down and every router has
-restarted. That was already so for a follower cut off just before the fence.
+**Left to try.** Keep the incarnation only if the coordinator that made the replacement undoes it before any appointment, and remember that only in memory. That passed the
+tests below and 2,000 seeds, but had no independent check. It does not help if that coordinator fails too.
 
-**Cost.** None. The return still takes 30 s.
-
-**Test.** `ReplacementFaultMatrixTest`, and the mutants `KeepSupersededIncarnation` and `KeepIncarnationOnOldMetadata`. A sweep of 336 failure times under load passed too.
+**Test.** `ReplacementFaultMatrixTest`, with an expected failure. `ReplacementOnOldMetadataTest.memberThatReturnsUnderAnotherCoordinatorIsNotVerified` shows the attempt's loss.

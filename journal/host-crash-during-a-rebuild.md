@@ -10,26 +10,18 @@ for that follower or `group recover`. Commit 48bf49c7 resumed.
 **Failed attempt.** Commit edcdc399 stored the confirmation, and [lost a write](superseded-spare-revives-a-primary.md). The primary with the blank process, and the
 follower with the former disk, are disjoint pairs. Old metadata cannot show that the second pair has resumed, so at most one of them may resume by itself.
 
-**Fix.** The first pair does, because one failure leads there.
+**Second failed attempt.** Commit d6101565 chose the first pair. It stored the blank process as a *witness*, and allowed no later term without a fence of that process or of its primary.
+A new coordinator then trusted the two if they were still in that term. It ended the outage on real processes, but an independent model tester found three regressions:
 
-- A coordinator that has confirmed the term stores the blank process as its *witness*.
-- While a witness is stored, an appointment needs the fence reply of that term's primary.
-- The witness is removed when it reports a later term, restarts, has its disk listed, or is missing from the primary's own list. One that has lost its position is fenced
-  for that purpose, so the former member still returns if only the primary is lost.
-- A new coordinator counts the listed witness as a second disk, if it and the primary are still in that term. It first gives the routers 5.5 s to report a later one.
+| Regression | Could be fixed |
+|---|---|
+| A former member was returned to a deposed primary whose spare could not be listed, which lost a write | Yes, by removing that rule |
+| After the primary's loss, a witness that restarted on its former disk stopped the group | Mostly, by fencing it as soon as its primary is lost |
+| After `group recover` without the primary and the witness, old metadata let those two commit again | No |
 
-Every later term that follows this record has thus reached one of the two processes. A draft counted a witness that the primary's list had just superseded,
-and a scripted test then showed two primaries of one term. Seed 91100315 stopped a group whose primary died before it had reported such a list; the
-verification of the witness's successor now proves that list too.
+The third is inherent. A forced recovery must proceed without either process, and afterwards neither they nor old metadata can know of it. Waiting for a router's report only makes safety
+depend on a timeout. The commit is reverted, and the bug is open. The protocol models have no coordinator with old member lists, so none checked the rule.
 
-**Rejected.** Trusting the metadata if a coordinator has run since the confirmation: it can be cut off together with the primary while the other two return to old disks.
+A fix needs a proof that the metadata is current. Running the coordinators on other hosts than the storage nodes makes this a double failure.
 
-**Limits.** If every router has restarted too, old metadata can still hide a later term that the rule did not govern: a forced recovery, a term confirmed by a
-clone of the primary, or one appointed under still older metadata or by the previous release. A primary and an ordinary follower have the same limit.
-The protocol models have no coordinator with old member lists, so none checks this rule.
-
-**Cost.** If the primary and the blank process are both unreachable, the former member's return no longer resumes the group. It waits for either, or for
-`group recover`. Writes resume 5.5 s after the election at the earliest. `GroupRecord` has a new, skippable field.
-
-**Test.** `LostDiskTest.rebuildEndsAfterTheOtherFollowerFailsTogetherWithTheElectedCoordinator`, `ReplacementFaultMatrixTest`, `ReplacementOnOldMetadataTest`,
-and the mutants in `witness.toml`.
+**Test.** `LostDiskTest.rebuildEndsAfterTheOtherFollowerFailsTogetherWithTheElectedCoordinator`, an expected failure. `ReplacementOnOldMetadataTest` has the three regressions.

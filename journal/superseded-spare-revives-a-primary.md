@@ -7,8 +7,9 @@ stopped, and the coordinators returned to disks from the time of the replacement
 
 **Cause.** Commit edcdc399 stored the confirmation of a blank process for later coordinators. It holds only while that process keeps its position, and old metadata does not show that it has lost it.
 
-**Fix.** That commit was reverted, which brought its outage back. [A witness](host-crash-during-a-rebuild.md) now avoids both.
+**Fix.** That commit is reverted.
 
-**Cost.** The returned member takes no writes while both the primary and the spare are cut off, so the first schedule no longer has a write to lose.
+**Cost.** Its outage returns: one host's crash during a rebuild stops the group's writes, if it ran the other follower and the elected coordinator.
+`LostDiskTest.rebuildEndsAfterTheOtherFollowerFailsTogetherWithTheElectedCoordinator` is expected to fail. [A second attempt](host-crash-during-a-rebuild.md) failed too.
 
-**Test.** `ReplacementOnOldMetadataTest`. It asserts that refusal, and repeats the schedule with only the primary cut off, and with only the spare and the follower.
+**Test.** `ReplacementOnOldMetadataTest.supersededSpareDoesNotLetADeposedPrimaryCommit`.

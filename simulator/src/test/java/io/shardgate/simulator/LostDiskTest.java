@@ -22,6 +22,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.workload.SessionWrite;
 import io.shardgate.storage.runtime.ScrubSettings;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -338,6 +339,7 @@ class LostDiskTest extends RecoveryFixture {
     }
 
     @Test
+    @ExpectedFailure("the write after the crash")
     void rebuildEndsAfterTheOtherFollowerFailsTogetherWithTheElectedCoordinator() {
         scenario.submitDeposit();
         restartCoordinators(scenario.cluster.getMetadata().copyContents());
@@ -353,6 +355,18 @@ class LostDiskTest extends RecoveryFixture {
         assertThatCode(scenario::submitDeposit).as("the write after the crash").doesNotThrowAnyException();
 
         assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
+    }
+
+    /** A member with a damaged log or state file quarantines every file, which leaves an empty disk. */
+    @Test
+    @ExpectedFailure("Liveness")
+    void groupResumesAfterAPowerLossThatRevealsADamagedFile() {
+        scenario.submitDeposit();
+        members.forEach(Host::cutPower);
+        asyncFollower.replaceImage(new DiskImage());
+        members.forEach(Host::startProcess);
+
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
     }
 
     @Test

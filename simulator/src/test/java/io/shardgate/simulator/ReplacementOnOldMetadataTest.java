@@ -12,7 +12,6 @@ import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.MembershipUpdate;
-import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.simulator.cluster.StorageHost;
@@ -20,7 +19,6 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.simulator.workload.SessionWrite;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -66,7 +64,7 @@ class ReplacementOnOldMetadataTest {
     void supersededSpareDoesNotLetADeposedPrimaryCommit() {
         Fault copyLoss = startBlockedRebuild();
         Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
-        Fault partition = isolateHosts(primary);
+        Fault partition = isolateHosts(primary, spare);
         returnReplacedMember();
         scenario.submitDeposit();
 
@@ -122,62 +120,73 @@ class ReplacementOnOldMetadataTest {
         assertPrimaryCommitsNothing();
     }
 
-    /** The primary and the spare may resume without the other two, so those two must not resume without them. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void returnedMemberCommitsNothingWhileThePrimaryAndTheSpareAreUnreachable(boolean isMetadataRestored) {
+    @Test
+    void formerMemberDoesNotReturnToADeposedPrimary() {
         Fault copyLoss = startBlockedRebuild();
-        scenario.submitDeposit();
+        replaced.startProcess();
         Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
-        Fault partition = isolateHosts(primary, spare);
-        returnReplacedMember();
-        scenario.runForMillis(15_000);
-        SessionWrite deposit = scenario.createDeposit(scenario.player);
-        assertThat(scenario.awaitFirst(scenario.startWrite(deposit)).isError()).isTrue();
+        Fault heartbeatLoss = scenario.cutFromCoordinators(primary);
+        copyLoss.endFault();
+        scenario.runUntil(spare::isVerified);
+        Fault partition = isolateHosts(primary);
+        scenario.submitDeposit();
 
-        if (isMetadataRestored) {
-            List.of(follower, replaced).forEach(Host::killProcess);
-            restoreMetadataWithoutRouters(oldMetadata);
-        }
-        List.of(partition, copyLoss).forEach(Fault::endFault);
+        follower.killProcess();
+        spare.replaceImage(new DiskImage());
+        restoreMetadataWithoutRouters(oldMetadata);
+        spare.startProcess();
+        List.of(heartbeatLoss, partition).forEach(Fault::endFault);
+        scenario.runForMillis(30_000);
 
-        scenario.completeWrite(deposit);
-        assertThat(scenario.readGold(scenario.player)).isEqualTo(200);
+        assertPrimaryCommitsNothing();
     }
 
-    @Test
-    void restartOfTheSpareLetsTheReturnedMemberCommit() {
-        startBlockedRebuild();
-        List.of(primary, spare).forEach(Host::cutPower);
-        returnReplacedMember();
-
-        spare.startProcess();
-
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerDiskResumesAGroupThatLostItsPrimaryDuringARebuild(boolean isStoppedBeforeLoss) {
+        Fault copyLoss = scenario.network.dropMessages(hasType(Append.class).and(hasReceiver(replaced)));
+        DiskImage formerImage = replaced.getImage();
+        replaced.replaceImage(new DiskImage());
+        replaced.startProcess();
+        scenario.runForMillis(1_000);
         scenario.submitDeposit();
+        if (isStoppedBeforeLoss) {
+            replaced.beginShutdown();
+            scenario.runForMillis(1_000);
+            replaced.killProcess();
+        }
+        primary.killProcess();
+        scenario.runForMillis(2_000);
+
+        copyLoss.endFault();
+        replaced.replaceImage(formerImage);
+        replaced.startProcess();
+
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
     }
 
     @Test
-    void routerThatKnowsOfAForcedRecoveryKeepsTheSpareUnlisted() {
+    void primaryAndSpareDoNotUndoAForcedRecovery() {
         Fault copyLoss = startBlockedRebuild();
         Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
         Fault partition = isolateHosts(primary, spare);
         returnReplacedMember();
-        scenario.cluster.runCommand(
-                new RecoverGroup(0, List.of(primary.getNodeId()), List.of()), AdminResult.Done.class);
+        if (!scenario.fetchGroup(0).isServing()) {
+            // The status advises this if a rule keeps the returned member from resuming the group.
+            scenario.cluster.runCommand(
+                    new RecoverGroup(0, List.of(primary.getNodeId()), List.of()), AdminResult.Done.class);
+        }
         scenario.submitDeposit();
 
         List.of(follower, replaced).forEach(Host::killProcess);
-        Fault subscriptionDelay = scenario.network.holdMessages(hasType(MapSubscribe.class));
-        restoreMetadata(oldMetadata);
+        restoreMetadataWithoutRouters(oldMetadata);
         List.of(partition, copyLoss).forEach(Fault::endFault);
-        scenario.context.scheduler().scheduleAction(5 * Durations.SECOND, subscriptionDelay::endFault);
 
         assertPrimaryCommitsNothing();
     }
 
     @Test
-    void routerThatKnowsOfALaterTermEndsTheVerificationOfAReturningMember() {
+    void memberThatReturnsUnderAnotherCoordinatorIsNotVerified() {
         Fault partition = isolateHosts(replaced);
         Fault appendLoss = scenario.network.dropMessages(hasType(ReplicationMessage.class)
                 .or(hasType(MembershipUpdate.class))
@@ -191,7 +200,7 @@ class ReplacementOnOldMetadataTest {
         scenario.submitDeposit();
 
         List.of(primary, spare).forEach(Host::killProcess);
-        restoreMetadata(oldMetadata);
+        restoreMetadataWithoutRouters(oldMetadata);
         List.of(partition, appendLoss, followerPartition).forEach(Fault::endFault);
 
         assertGroupIsStoppedAfterReturn();

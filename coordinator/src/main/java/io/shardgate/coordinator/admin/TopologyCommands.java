@@ -194,7 +194,6 @@ public final class TopologyCommands {
     private static boolean isRebuiltByLonePrimary(Group group, String nodeId) {
         List<Node> activeNodes = group.listNodes(Node::isActive);
         return activeNodes.size() == 2
-                && !group.isListingBlocked()
                 && group.countActivePeers(nodeId) == 1
                 && activeNodes.stream().anyMatch(node -> node.isPrimaryOf(group.getAllocatedTerm()));
     }

@@ -219,7 +219,6 @@ final class FenceAttempt {
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);
         group.recordMemberReleases();
-        group.chooseWitness(appointeeId);
         group.updateRecord(stored -> stored.withAppointedTerm(fence.term(), appointee.incarnation(), exclusion));
         awaitMetadata();
         LOGGER.info(
@@ -262,7 +261,8 @@ final class FenceAttempt {
 
     private boolean isBlank(String nodeId) {
         Node node = state.getNodes().get(nodeId);
-        return node != null && !group.hasListedDisk(node);
+        return node != null
+                && !group.getMembership().hasDisk(nodeId, node.getHeartbeat().diskId());
     }
 
     private @Nullable FenceReply findReply(Node node) {

@@ -1,6 +1,5 @@
 package io.shardgate.coordinator.membership;
 
-import io.shardgate.coordinator.metadata.GroupRecord.TermWitness;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -30,12 +29,11 @@ final class MemberListManager {
     private final CoordinatorContext context;
     private final ClusterState state;
     private final Group group;
-    private final WitnessManager witnesses;
     /** The last entries of a serving primary's list that named another disk than the metadata. */
     private final Map<Integer, Member> conflictsByPosition = new HashMap<>();
     /**
-     * The most advanced log of the first two listed disks that have reported since the election, or of a primary and its witness. The
-     * metadata may be old, so a new disk without that log may have been verified by a deposed primary.
+     * The most advanced log of the first two listed disks that have reported since the election. The metadata may be old, so a new disk
+     * without that log may have been verified by a deposed primary.
      */
     private @Nullable LogPosition confirmedLogEnd;
 
@@ -43,7 +41,6 @@ final class MemberListManager {
         this.context = context;
         this.state = state;
         this.group = group;
-        this.witnesses = new WitnessManager(context, state, group);
     }
 
     /** Lets an admitted process join, lists its disk once it is verified, and keeps its list current. */
@@ -53,7 +50,6 @@ final class MemberListManager {
         if (confirmedLogEnd == null) {
             confirmedLogEnd = findConfirmedLogEnd();
         }
-        updateWitness();
         if (!heartbeat.hasJoined()) {
             handleJoinRequest(node, listed);
         } else if (heartbeat.isVerified()
@@ -75,38 +71,10 @@ final class MemberListManager {
     /** The position keeps its listed disk, so the new node is blank, and the former one can return until it is verified. */
     void replaceNode(String oldNodeId, Member newNode) {
         Membership membership = group.getMembership();
-        Member replaced = membership.getMember(oldNodeId);
+        long diskId = membership.getMember(oldNodeId).diskId();
         Member member = new Member(
-                newNode.nodeId(),
-                newNode.address(),
-                findKeptIncarnation(replaced, newNode.nodeId()),
-                replaced.diskId(),
-                membership.version() + 1,
-                newNode.location());
+                newNode.nodeId(), newNode.address(), 0, diskId, membership.version() + 1, newNode.location());
         state.setMembership(group, membership.withMember(membership.findPosition(oldNodeId), member));
-    }
-
-    /**
-     * Returns the incarnation of a returning process whose replacement has had no effect, and otherwise 0. It stays verified: only that
-     * replacement and its join have changed the list, and no member has an entry of a later term.
-     */
-    private long findKeptIncarnation(Member successor, String nodeId) {
-        Node node = state.getNodes().get(nodeId);
-        Membership reported = node == null ? null : node.getHeartbeat().membership();
-        if (node == null || reported == null) {
-            return 0;
-        }
-        Heartbeat former = node.getHeartbeat();
-        int changeCount = successor.incarnation() == 0 ? 1 : 2;
-        boolean isUnchanged = former.hasJoined()
-                && former.diskId() == successor.diskId()
-                && successor.listVersion() == reported.version() + changeCount
-                && group.listNodes(member -> member.getHeartbeat().lastTerm() > former.term())
-                        .isEmpty();
-        // A router's later term resets the appointed one.
-        boolean isMetadataCurrent =
-                context.getMillis() >= GroupSupervisor.ROUTER_DISCOVERY_MILLIS && group.getAppointedTerm() > 0;
-        return isUnchanged && isMetadataCurrent ? former.incarnation() : 0;
     }
 
     /**
@@ -154,29 +122,10 @@ final class MemberListManager {
         context.writer.runWhenDurable(() -> receiver.accept(update));
     }
 
-    private void updateWitness() {
-        witnesses.releaseWitness();
-        if (confirmedLogEnd != null && group.getWitness() == null) {
-            group.listNodes(node -> node.isActive() && node.isPrimaryOf(group.getAllocatedTerm()))
-                    .forEach(primary -> group.chooseWitness(primary.getId()));
-        }
-    }
-
-    /** A later term of a member or router has raised the allocated one. Only a router can report a forced recovery without both. */
-    private boolean isWitnessOfRunningPrimary(Node node) {
-        TermWitness witness = group.getWitness();
-        return witness != null
-                && group.hasListedWitness()
-                && node.getHeartbeat().incarnation() == witness.incarnation()
-                && witness.term() == group.getAllocatedTerm()
-                && context.getMillis() >= GroupSupervisor.ROUTER_DISCOVERY_MILLIS
-                && !group.listNodes(primary -> primary.isActive() && primary.isPrimaryOf(witness.term()))
-                        .isEmpty();
-    }
-
     private @Nullable LogPosition findConfirmedLogEnd() {
-        List<Node> listedNodes = group.listNodes(
-                node -> node.isActive() && (group.hasListedDisk(node) || isWitnessOfRunningPrimary(node)));
+        List<Node> listedNodes = group.listNodes(node -> node.isActive()
+                && group.getMembership()
+                        .hasDisk(node.getId(), node.getHeartbeat().diskId()));
         if (listedNodes.size() < 2) {
             return group.isRecovering() ? new LogPosition(group.getAllocatedTerm(), 0) : null;
         }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param appointeeIncarnation the process that was chosen for {@code appointedTerm}, or 0 if that is unknown
  * @param excludesBlankFollowers no member ran an earlier release when the group last had a primary
  * @param initialExclusion the exclusion with which {@code appointedTerm} begins, if one is known
- * @param witness the blank process that can confirm the current term to the next coordinator, if there is one
  * @param downtime how long successive coordinators have seen the excluded member down, if one is
  */
 @Tag(2)
@@ -40,30 +39,17 @@ public record GroupRecord(
         @Tag(21) long appointeeIncarnation,
         @Tag(22) boolean excludesBlankFollowers,
         @Tag(23) @Nullable InitialExclusion initialExclusion,
-        @Tag(25) @Nullable TermWitness witness,
         @Tag(26) @Nullable Downtime downtime)
         implements StoredMetadata.Entry {
     /** The appointee, whose log ended at {@code logEnd}, logs the exclusion of {@code position} as the second entry of its term. */
     public record InitialExclusion(
             @Tag(1) int position, @Tag(2) LogPosition logEnd) {}
 
-    /**
-     * A blank process that was listed while {@code primaryId} was the primary of the last term. While it is stored, an appointment
-     * needs that primary's fence reply. If both are still in {@code term}, no later term has begun, even if this record is old.
-     */
-    public record TermWitness(
-            @Tag(1) String nodeId,
-            @Tag(2) long incarnation,
-            @Tag(3) long diskId,
-            @Tag(4) String primaryId,
-            @Tag(5) long term,
-            @Tag(6) int position) {}
-
     public record Downtime(@Tag(1) String nodeId, @Tag(2) long downMillis) {}
 
     public static GroupRecord createInitial(int groupId, Membership membership) {
         return new GroupRecord(
-                groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null, null, null);
+                groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null, null);
     }
 
     @Override
@@ -87,7 +73,6 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness,
                 downtime);
     }
 
@@ -107,7 +92,6 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness,
                 downtime);
     }
 
@@ -127,7 +111,6 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness,
                 downtime);
     }
 
@@ -147,7 +130,6 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness,
                 downtime);
     }
 
@@ -167,7 +149,6 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness,
                 downtime);
     }
 
@@ -187,7 +168,6 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness,
                 downtime);
     }
 
@@ -208,7 +188,6 @@ public record GroupRecord(
                 newAppointeeIncarnation,
                 excludesBlankFollowers,
                 newInitialExclusion,
-                witness,
                 downtime);
     }
 
@@ -228,7 +207,6 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness,
                 downtime);
     }
 
@@ -248,7 +226,6 @@ public record GroupRecord(
                 appointeeIncarnation,
                 isSupported,
                 initialExclusion,
-                witness,
                 downtime);
     }
 
@@ -268,7 +245,6 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness,
                 downtime);
     }
 
@@ -288,27 +264,6 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                witness,
                 newDowntime);
-    }
-
-    public GroupRecord withWitness(@Nullable TermWitness newWitness) {
-        return new GroupRecord(
-                groupId,
-                membership,
-                allocatedTerm,
-                route,
-                isCreated,
-                isDraining,
-                isRecovering,
-                lastRequestId,
-                appointedTerm,
-                isRebuilding,
-                commitFloor,
-                appointeeIncarnation,
-                excludesBlankFollowers,
-                initialExclusion,
-                newWitness,
-                downtime);
     }
 }

@@ -145,8 +145,8 @@ final class SpareReplacer {
 
     /**
      * Gives a position back to its former member, whose disk is listed until the spare is verified, if the spare has
-     * failed, cannot be listed, or no primary can be appointed. After a failure of the spare, a group that has a primary also needs
-     * its other follower, because the return needs a new term.
+     * failed or no primary can be appointed. A group that has a primary also needs its other follower, because the return
+     * needs a new term.
      */
     private void returnFormerMembers() {
         Map<String, Long> neededSinceMillis = new HashMap<>();
@@ -165,7 +165,7 @@ final class SpareReplacer {
                                     former,
                                     (outages.isDown(successorId)
                                                     ? "it failed during its rebuild"
-                                                    : "its rebuild cannot finish")
+                                                    : "its rebuild has no primary")
                                             + ", and the former member is running")
                             .ifPresent(reason -> waitReasons.add(
                                     "group " + group.id + ": the return of " + former.getId() + " waits: " + reason));
@@ -179,7 +179,7 @@ final class SpareReplacer {
         return group.getMembership().members().stream()
                 .filter(member -> member.diskId() == former.getHeartbeat().diskId())
                 .map(Member::nodeId)
-                .filter(nodeId -> (group.isAppointmentBlocked() || group.isListingBlocked())
+                .filter(nodeId -> group.isAppointmentBlocked()
                         ? group.countActivePeers(nodeId) > 0
                         : outages.isDown(nodeId) && group.countActivePeers(nodeId) == 2)
                 .filter(nodeId -> group.isExcluded(nodeId) || !group.isServing())

@@ -2,14 +2,12 @@ package io.shardgate.coordinator.state;
 
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.GroupRecord.InitialExclusion;
-import io.shardgate.coordinator.metadata.GroupRecord.TermWitness;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The safety rule of failover: which members may become primary, given the fence replies of listed incarnations. */
 public final class AppointmentRule {
@@ -26,8 +24,6 @@ public final class AppointmentRule {
             return replies.stream()
                     .filter(reply -> replies.size() >= 2 && isMostAdvanced(reply, replies))
                     .toList();
-        } else if (!endsWitnessedTerm(replies, group.getWitness())) {
-            return List.of();
         }
         return replies.stream()
                 .filter(reply ->
@@ -77,12 +73,6 @@ public final class AppointmentRule {
                 .map(node -> predictReply(node.getHeartbeat()))
                 .toList();
         return group.isRebuilding() ? List.of() : listEligible(replies, group);
-    }
-
-    /** With old metadata, a primary and its witness would resume their term unless one of them has been fenced. */
-    private static boolean endsWitnessedTerm(List<FenceReply> replies, @Nullable TermWitness witness) {
-        return witness == null
-                || listVoters(replies).stream().anyMatch(voter -> voter.nodeId().equals(witness.primaryId()));
     }
 
     /** The second voter protects against old metadata, whose {@code appointedTerm} may not be the last. */

@@ -2,7 +2,6 @@ package io.shardgate.coordinator.state;
 
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.GroupRecord.Downtime;
-import io.shardgate.coordinator.metadata.GroupRecord.TermWitness;
 import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.ShardReport;
@@ -156,7 +155,7 @@ public final class Group {
         return stored.isRecovering();
     }
 
-    public long getAppointedTerm() {
+    long getAppointedTerm() {
         return stored.appointedTerm();
     }
 
@@ -166,43 +165,6 @@ public final class Group {
 
     public @Nullable Downtime getDowntime() {
         return stored.downtime();
-    }
-
-    public @Nullable TermWitness getWitness() {
-        return stored.witness();
-    }
-
-    public boolean hasListedWitness() {
-        TermWitness witness = stored.witness();
-        return witness != null && getMembership().hasIncarnation(witness.nodeId(), witness.incarnation());
-    }
-
-    /** Replaces the witness with a joined blank process, or with none. The caller has confirmed that the allocated term is the last. */
-    public void chooseWitness(String primaryId) {
-        TermWitness witness = listNodes(node -> node.isActive() && !hasListedDisk(node)).stream()
-                .map(Node::getHeartbeat)
-                .map(blank -> new TermWitness(
-                        blank.nodeId(),
-                        blank.incarnation(),
-                        blank.diskId(),
-                        primaryId,
-                        getAllocatedTerm(),
-                        getMembership().findPosition(blank.nodeId())))
-                .findFirst()
-                .orElse(null);
-        updateRecord(current -> current.withWitness(witness));
-    }
-
-    public boolean hasListedDisk(Node node) {
-        return getMembership().hasDisk(node.getId(), node.getHeartbeat().diskId());
-    }
-
-    /** Returns whether a blank member cannot be listed, because it is no witness and only one listed disk runs. */
-    public boolean isListingBlocked() {
-        List<Node> activeNodes = listNodes(Node::isActive);
-        return !hasListedWitness()
-                && activeNodes.size() >= 2
-                && activeNodes.stream().filter(this::hasListedDisk).count() == 1;
     }
 
     public List<String> listMemberIds() {
