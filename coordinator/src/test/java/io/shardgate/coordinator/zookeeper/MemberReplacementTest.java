@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.transport.Ports;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -167,8 +168,10 @@ class MemberReplacementTest extends EnsembleTestBase {
 
     /** Connects to member {@code index} as the first server of {@code ensemble}. */
     private void authenticatePeer(int index, Ensemble ensemble) throws IOException {
-        try (Socket socket = new Socket(
-                InetAddress.getLoopbackAddress(), members.get(index).settings.listenPort() + ELECTION_PORT_OFFSET)) {
+        int port = members.get(index).settings.listenPort() + ELECTION_PORT_OFFSET;
+        // ZooKeeper binds this port on another thread.
+        createAwait().until(() -> Ports.isListening(port));
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             new DataOutputStream(socket.getOutputStream()).writeLong(1);
             new SaslQuorumAuthLearner(
                             true,
