@@ -375,6 +375,7 @@ public final class ClientConnection {
         pipeline.closePipeline();
         if (multiplexedCalls != null) {
             multiplexedCalls.closeCalls();
+            closeIfDrained();
         }
     }
 

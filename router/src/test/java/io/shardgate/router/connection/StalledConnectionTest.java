@@ -197,6 +197,16 @@ class StalledConnectionTest {
         assertThat(fixture.takeRequests()).hasSize(expectedSendCount);
     }
 
+    @Test
+    void endsAClosedConnectionWhoseLastReplyHadUnsentFragments() {
+        client.sendCommands("MULTIPLEX FRAGMENTS", "CALL 1 -1 0  GET b", "QUIT");
+        fixture.sendReply(fixture.takeOnlyRequest(), "$200000\r\n" + "x".repeat(200_000) + "\r\n", 1);
+
+        client.connection.handleClose();
+
+        assertThat(client.isClosed).isTrue();
+    }
+
     private void closeAfterMillis(long delayMillis) {
         fixture.environment.advanceMillis(delayMillis);
         client.connection.handleClientShutdown();
