@@ -6,6 +6,12 @@ Recorded with the work on [stock clients](stock-clients.md): 50 connections with
 
 **Cause.** Each connection may start one command whatever the shared window holds, and its timeout starts then.
 
-**Not fixed.** Connections would have to wait for the window without a timeout. That window must then be one for each group, or a failed group would stop all others.
+**Fix.** Pipelined writes from 32 KiB wait in a `PipelinedWriteWindow` of 4 MiB for each group and event loop. Each answer of the group restarts their timeouts, so
+those of a failed group still end after one timeout. The wait counts as a stall.
 
-**Test.** `BackpressureTest.slowsDownMorePipelinesOfLargeWritesThanAPrimaryAnswersInOneTimeout` is expected to fail.
+On four busy cores, the 500 connections had 8,197 errors before, and none with the window. A window of 16 MiB left 4,546.
+
+**Cost.** That run took 104 s, or 10 MB/s, where 8 connections reach 22 to 25 MB/s. The probable reason is that a plain write keeps its share of the window while
+its connection looks for a close after the stall.
+
+**Tests.** `BackpressureTest.slowsDownMorePipelinesOfLargeWritesThanAPrimaryAnswersInOneTimeout`, `answersAllWaitingLargeWritesOfASilentGroupWithinOneTimeout`.

@@ -3,6 +3,7 @@ package io.shardgate.router.connection;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.UnknownPoolException;
+import io.shardgate.router.PipelinedWriteWindow;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestOrigin;
@@ -199,6 +200,12 @@ final class CommandPipeline {
 
     /** Ends {@code command} with the RESP3 value {@code reply}, which follows the bytes of {@code replyPrefix}. */
     void completeCommand(PendingCommand command, byte @Nullable [] replyPrefix, byte[] reply) {
+        if (command.writeWindow != null) {
+            if (!PipelineFailures.isRetryableError(reply)) {
+                command.writeWindow.renewDeadlines(router.computeDeadlineNanos());
+            }
+            command.writeWindow.finishWrite(command.bufferedBytes);
+        }
         command.action = null;
         command.batchableCommand = null;
         if (!command.isBatched) {
@@ -396,17 +403,29 @@ final class CommandPipeline {
             }
             readyCommands.remove();
             waitingCount--;
-            if (maxDeadlineNanos.isPresent() && maxDeadlineNanos.getAsLong() - command.deadlineNanos < 0) {
-                command.deadlineNanos = maxDeadlineNanos.getAsLong();
-            }
             command.startNanos = router.getEnvironment().getNanoTime();
             if (command.hasFailed) {
                 completeCommand(command, null, PipelineFailures.PREDECESSOR_ERROR);
+            } else if (command.isWrite
+                    && command.bufferedBytes >= PipelinedWriteWindow.MIN_WRITE_BYTES
+                    && command.writeWindow == null
+                    && isPipelining()) {
+                command.writeWindow = router.getPipelineWindow().getWriteWindow(router.getGroupId(command.slots[0]));
+                command.writeWindow.addWrite(command.bufferedBytes, command.deadlineNanos, deadlineNanos -> {
+                    stallGuard.recordWait(router.getEnvironment().getNanoTime() - command.startNanos);
+                    startCommand(command, deadlineNanos);
+                });
             } else {
-                Objects.requireNonNull(command.action).accept(command);
+                startCommand(command, command.deadlineNanos);
             }
         }
         outputWait.setWaiting(!readyCommands.isEmpty());
+    }
+
+    private void startCommand(PendingCommand command, long deadlineNanos) {
+        boolean isLimited = maxDeadlineNanos.isPresent() && maxDeadlineNanos.getAsLong() - deadlineNanos < 0;
+        command.deadlineNanos = isLimited ? maxDeadlineNanos.getAsLong() : deadlineNanos;
+        Objects.requireNonNull(command.action).accept(command);
     }
 
     /** A large reply that waits here instead of in the channel can still be discarded. */

@@ -4,6 +4,7 @@ import io.shardgate.core.message.DataMessage;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.FailedWrites.WriteHash;
+import io.shardgate.router.PipelinedWriteWindow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,6 +86,9 @@ final class PendingCommand {
 
     /** For the error of a discarded request, the slots of the arguments that may have been its first key. */
     int @Nullable [] discardedSlots;
+    /** The window in which this write counts until it has completed. */
+    @Nullable
+    PipelinedWriteWindow writeWindow;
     /** Set once this write has failed. */
     @Nullable
     WriteHash failedWriteHash;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.shardgate.router.RouterFixture;
-import io.shardgate.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,7 +56,6 @@ class BackpressureTest {
 
     /** The primary completes 200 writes in a second, and each connection may start one. */
     @Test
-    @ExpectedFailure("the replies of the pipelines")
     void slowsDownMorePipelinesOfLargeWritesThanAPrimaryAnswersInOneTimeout() {
         List<RecordingClient> clients = Stream.generate(() -> new RecordingClient(fixture.router))
                 .limit(400)
@@ -75,6 +73,22 @@ class BackpressureTest {
         assertThat(clients.stream().map(RecordingClient::takeOutput).distinct())
                 .as("the replies of the pipelines")
                 .allMatch(output -> output.startsWith("+OK"));
+    }
+
+    @Test
+    void answersAllWaitingLargeWritesOfASilentGroupWithinOneTimeout() {
+        List<RecordingClient> clients = Stream.generate(() -> new RecordingClient(fixture.router))
+                .limit(400)
+                .toList();
+        String value = "x".repeat(100_000);
+        clients.forEach(pipeliningClient -> pipeliningClient.sendCommands("SET b " + value, "PING"));
+        fixture.takeRequests();
+
+        client.sendCommands("SET a " + value, "PING");
+        fixture.takeOnlyRequest();
+        fixture.environment.advanceMillis(1_500);
+
+        assertThat(clients).map(RecordingClient::takeOutput).allMatch(output -> output.endsWith("+PONG\r\n"));
     }
 
     @Test
