@@ -9,11 +9,24 @@
 
 **Fix, in part.** That minimum ends at 48 MiB, so the planned parts fit from 768 MiB. Under the whole test, which ends with the largest writes,
 the nodes still peaked at 790, 845 and 860 MiB. An independent model tester reached 994 of 768 and 1,194 of 1,024 MiB with stored replies of 32 MB.
-That memory is outside the heap. Its cause is not traced; the suspects are RocksDB's copies of such a row in a batch, a memtable, a flush and a compaction.
 
-**Cost.** A node of 768 MiB caches 50 MiB instead of 96. Nodes of up to 384 MiB, or of 860 MiB and more, are unchanged.
+**The trace.** A preloaded `malloc` wrapper listed the large live allocations at the peak of a node of 1 GiB, whose RSS reached 1,710 MiB:
+
+| MiB | Cause | Fix |
+|---|---|---|
+| 445 | A request record was one RocksDB value. A compaction holds one of each input file, and a table builder copies it several times. | `RecordSplitter` stores it in parts of 128 KiB, from format level 3 |
+| 60 | Two copies of its write batch | The parts are written singly, before the batch with their header |
+| 122 | Memtables. RocksDB limits the immutable ones only for each store. | A write waits for flushes while all memtables exceed RocksDB's memory |
+| 368 | Free memory in glibc's arena, at the end of the run | The launcher fixes glibc's thresholds for mapping and trimming |
+| 64, and 184 beside the largest reads | Socket buffers of the entry for both followers, and of replies | 128 MiB more are planned for overhead |
+
+Splitting alone left 1,183 MiB, and the first four fixes 1,084. Splitting in the command layer was rejected, because it would change the log and the scrub's digests.
+
+**Cost.** The record cache is 128 MiB smaller, but at least 48 MiB: 125 instead of 253 MiB at 1 GiB. Level 3 has one more row layout.
 
 **What cannot be fixed.** `--memory` may be as small as 96 MiB, while a reply of 64 MiB needs a heap of 320 MiB, and the JVM about 240 MiB more.
 A smaller heap would lower the stated size limits. Refusing to start would stop small deployments at their upgrade, and local clusters of hundreds of processes.
 
-**Tests.** `ProcessSettingsTest.leavesOverheadAndGivesRestToRecordCache`. `SmallestMemoryTest` is an expected failure.
+A cluster at format level 2 keeps whole records, so that it can be rolled back.
+
+**Tests.** `PeakMemoryTest`, `LargeRequestRecordTest`, `ProcessSettingsTest.leavesOverheadAndGivesRestToRecordCache`. `SmallestMemoryTest` is an expected failure.

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The production {@link Disk}. docs/storage-format.md describes its files. */
@@ -189,6 +190,11 @@ public final class FileDisk implements Disk, AutoCloseable {
             log = openedLog;
             return openedLog;
         });
+    }
+
+    @Override
+    public void setFormatLevelSource(IntSupplier source) {
+        stores.setFormatLevelSource(source);
     }
 
     @Override

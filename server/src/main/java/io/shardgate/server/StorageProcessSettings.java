@@ -41,8 +41,9 @@ public record StorageProcessSettings(
     StorageSettings createStorageSettings() {
         long memoryBytes = process.memoryBytes();
         long tailBytes = Math.min(memoryBytes / 12, Math.min(48 * MEBIBYTE + memoryBytes / 64, GIBIBYTE));
-        // The JVM's classes, code and threads, the buffers of sockets and compactions, and malloc's free memory.
-        long overheadBytes = 240 * MEBIBYTE + memoryBytes / 32;
+        // The JVM's classes, code and threads, the buffers of compactions, malloc's free memory, and the socket
+        // buffers of the largest write and reply.
+        long overheadBytes = 368 * MEBIBYTE + memoryBytes / 32;
         long otherBytes = computeHeapBytes(memoryBytes) + getDiskMemoryBytes() + overheadBytes;
         long rowCacheBytes = Math.max(Math.min(memoryBytes / 8, MIN_ROW_CACHE_BYTES), memoryBytes - otherBytes);
         long logCacheBytes = Math.min(memoryBytes / 32, 256 * MEBIBYTE);

@@ -96,13 +96,13 @@ class ProcessSettingsTest {
         long heapBytes = StorageProcessSettings.computeHeapBytes(memoryBytes);
         assertThat(storage.tailBytes() + storage.logCacheBytes()).isLessThan(heapBytes / 4);
         assertThat(heapBytes + storage.rowCacheBytes() + settings.getDiskMemoryBytes())
-                .isBetween(memoryBytes * 7 / 10, memoryBytes);
+                .isBetween(memoryBytes * 6 / 10, memoryBytes);
         assertThat(storage.pinnedLogBytes()).isGreaterThan(storage.retainedLogBytes());
     }
 
     /** {@code overheadMebibytes} is the most that a saturated node was measured to use outside its heap and caches. */
     @ParameterizedTest
-    @CsvSource({"768, 264, 0.06", "1536, 264, 0.4", "2048, 302, 0.5", "24576, 302, 0.75"})
+    @CsvSource({"768, 264, 0.06", "1024, 400, 0.11", "1536, 400, 0.33", "2048, 400, 0.45", "24576, 400, 0.75"})
     void leavesOverheadAndGivesRestToRecordCache(long memoryMebibytes, long overheadMebibytes, double minCacheShare) {
         long memoryBytes = memoryMebibytes << 20;
         StorageProcessSettings settings = new StorageProcessSettings(

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
-import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +16,6 @@ import redis.clients.jedis.exceptions.JedisException;
 class PeakMemoryTest {
     /** Fills the record cache, and stores replies of 32 MB. The total gives each storage node 1 GiB. */
     @Test
-    @ExpectedFailure("the peak resident memory")
     void nodeStaysWithinItsMemoryUnderTheLargestWrites() throws IOException {
         try (ClusterFixture cluster = ClusterFixture.createUnstarted(Ports.reserveRange(42))) {
             cluster.runCommand(

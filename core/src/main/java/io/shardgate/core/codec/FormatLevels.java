@@ -13,6 +13,8 @@ public final class FormatLevels {
 
     /** The first level at which restarted groups and added pools skip the sequences that a restore may have undone. */
     public static final int RESTART_SKIPS = 3;
+    /** The first level at which a store may hold a large request record in parts. */
+    public static final int SPLIT_REQUEST_RECORDS = 3;
 
     private FormatLevels() {}
 

@@ -2,6 +2,7 @@ package io.shardgate.core.disk;
 
 import io.shardgate.core.topology.CheckpointLocation;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,12 @@ public interface Disk {
 
     /** Returns the last measurement, which {@link #getVolumeSpace} renews. Does not block. */
     DescriptorUsage getDescriptorUsage();
+
+    /**
+     * Lets the stores use the layouts of the format level that {@code source} returns on any thread. An outdated level is safe.
+     * Does not block.
+     */
+    default void setFormatLevelSource(IntSupplier source) {}
 
     /** Returns the content of a small named file, or null if it was never written. */
     byte @Nullable [] readStateFile(String name);

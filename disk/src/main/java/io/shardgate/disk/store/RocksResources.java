@@ -42,6 +42,7 @@ final class RocksResources implements AutoCloseable {
     private static final long UNREACHABLE_BYTES = 1L << 60;
 
     private final Deque<AbstractNativeReference> references = new ArrayDeque<>();
+    private final long memoryBytes;
     private final long memtableBudgetBytes;
     private final RateLimiter rateLimiter;
     private final SstFileManager fileManager;
@@ -57,6 +58,7 @@ final class RocksResources implements AutoCloseable {
     /** {@code volumeBytes} limits the sizes of flushes and compactions, which has an effect below about 10 GB. */
     RocksResources(long memoryBytes, long volumeBytes) throws IOException {
         NativeLibrary.loadLibrary();
+        this.memoryBytes = memoryBytes;
         memtableBudgetBytes = Math.min(memoryBytes / 2, Math.max(volumeBytes / 48, 1 << 20));
         int compactionThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
         Env.getDefault().setBackgroundThreads(compactionThreadCount, Priority.LOW);
@@ -85,6 +87,10 @@ final class RocksResources implements AutoCloseable {
         writeOptions = registerReference(new WriteOptions()).setDisableWAL(true);
         flushOptions =
                 registerReference(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
+    }
+
+    long getMemoryBytes() {
+        return memoryBytes;
     }
 
     /** Returns the size of all active memtables above which the largest should be flushed. */

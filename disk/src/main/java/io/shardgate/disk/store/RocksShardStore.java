@@ -184,6 +184,11 @@ final class RocksShardStore implements ShardStore {
         sizes.recordFlushStart();
     }
 
+    /** Waits for the flush. Its failure is left to the next write of this store. */
+    void releaseMemtables() {
+        calls.runBackgroundOperation(writer::flushRows);
+    }
+
     /** Records the damage that a flush or a compaction met, without waiting for the next write to fail. */
     void diagnoseBackgroundError() {
         calls.runBackgroundOperation(() -> {

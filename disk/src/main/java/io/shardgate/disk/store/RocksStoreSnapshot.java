@@ -119,8 +119,11 @@ final class RocksStoreSnapshot implements StoreSnapshot {
                 RocksIterator iterator = calls.getDatabase().newIterator(options)) {
             for (iterator.seek(fromKey); iterator.isValid(); iterator.next()) {
                 byte[] key = iterator.key();
+                if (RecordSplitter.isPartKey(key)) {
+                    continue;
+                }
                 if (Arrays.equals(key, SequenceRow.KEY)
-                        || !calls.callVisitor(visitor, key, loader.loadStoredValue(iterator, key))) {
+                        || !calls.callVisitor(visitor, key, loader.loadStoredValue(options, iterator, key))) {
                     return;
                 }
             }

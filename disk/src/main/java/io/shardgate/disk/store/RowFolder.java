@@ -78,7 +78,7 @@ final class RowFolder {
             int byteCount = 0;
             for (iterator.seek(fromKey); iterator.isValid() && byteCount < STEP_BYTES; iterator.next()) {
                 byte[] key = iterator.key();
-                byte[] row = compressor.decodeValue(key, loader.loadStoredValue(iterator, key));
+                byte[] row = compressor.decodeValue(key, loader.loadStoredValue(options, iterator, key));
                 byte[] foldedRow = foldIfSmaller(key, row);
                 if (foldedRow != null) {
                     changes.add(RowChange.createChange(key, foldedRow));

@@ -65,14 +65,22 @@ final class RowLoader {
         }
         ValueSource source = (arena, output) -> database.get(
                 options, arena.allocateFrom(ValueLayout.JAVA_BYTE, key).asByteBuffer(), output);
-        return compressor.decodeValue(key, takeStoredValue(key, storedBytes, source));
+        byte[] storedValue = takeStoredValue(key, storedBytes, source);
+        if (RecordSplitter.isHeader(key, storedValue)) {
+            sizeCheck.accept(RecordSplitter.getRecordBytes(storedValue));
+            return RecordSplitter.joinParts(database, options, key, storedValue);
+        }
+        return compressor.decodeValue(key, storedValue);
     }
 
     /** Returns the row of {@code key}, at which {@code iterator} is, for {@link ValueCompressor#decodeValue}. */
-    byte[] loadStoredValue(RocksIterator iterator, byte[] key) throws RocksDBException {
-        return RowTables.hasFields(key)
+    byte[] loadStoredValue(ReadOptions options, RocksIterator iterator, byte[] key) throws RocksDBException {
+        byte[] storedValue = RowTables.hasFields(key)
                 ? takeStoredValue(key, iterator.value(VALUE_BUFFERS.get()), (_, output) -> iterator.value(output))
                 : iterator.value();
+        return RecordSplitter.isHeader(key, storedValue)
+                ? RecordSplitter.joinParts(database, options, key, storedValue)
+                : storedValue;
     }
 
     /** Returns some of the rows that reads had to fold piece by piece since the last call. */

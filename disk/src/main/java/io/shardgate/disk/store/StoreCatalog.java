@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
@@ -73,11 +74,16 @@ public final class StoreCatalog implements AutoCloseable {
         context = new StoreContext(
                 resources,
                 new ValueCompressor(),
+                new RecordSplitter(),
                 new StoreMaintenance(openStoresById.values(), resources, deleter.getReserve(), settings.idleDelay()),
                 new Checkpoints(settings, resources, deleter, verifier, classifier),
                 verifier,
                 classifier,
                 new ReadHangs());
+    }
+
+    public void setFormatLevelSource(IntSupplier source) {
+        context.splitter().setFormatLevelSource(source);
     }
 
     public Checkpoints getCheckpoints() {

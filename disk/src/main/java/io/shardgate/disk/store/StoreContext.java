@@ -4,6 +4,7 @@ package io.shardgate.disk.store;
 record StoreContext(
         RocksResources resources,
         ValueCompressor compressor,
+        RecordSplitter splitter,
         StoreMaintenance maintenance,
         Checkpoints checkpoints,
         FileVerifier verifier,

@@ -5,8 +5,12 @@ import io.shardgate.disk.file.BackgroundThread;
 import io.shardgate.disk.file.SpaceReserve;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The background work that RocksDB does not start by itself. No timer runs while every store is clean. */
@@ -27,6 +31,7 @@ final class StoreMaintenance implements AutoCloseable {
     private final Duration idleDelay;
     private final AtomicLong uncheckedBytes = new AtomicLong();
     private final AtomicLong unflushedBytes = new AtomicLong();
+    private final AtomicInteger blockedWriterCount = new AtomicInteger();
     private final BackgroundThread memoryThread = new BackgroundThread("store-memory", this::enforceLimits);
     private final BackgroundThread cleanupThread = new BackgroundThread("store-cleanup", this::cleanStores);
     private final BackgroundThread diagnosisThread = new BackgroundThread("store-diagnosis", this::diagnoseStores);
@@ -69,6 +74,28 @@ final class StoreMaintenance implements AutoCloseable {
 
     void addUnflushedBytes(long byteCount) {
         unflushedBytes.addAndGet(byteCount);
+    }
+
+    /** Waits for flushes while the memtables exceed all of RocksDB's memory. RocksDB limits the immutable ones only for each store. */
+    void provideMemtableMemory() {
+        if (unflushedBytes.get() <= resources.getMemoryBytes()) {
+            return;
+        }
+        openStores.forEach(RocksShardStore::updateSizesIfStale);
+        blockedWriterCount.incrementAndGet();
+        try {
+            memoryThread.requestRun();
+            List<RocksShardStore> stores = new ArrayList<>(openStores);
+            while (unflushedBytes.get() > resources.getMemoryBytes() && !stores.isEmpty()) {
+                RocksShardStore largest = Collections.max(
+                        stores,
+                        Comparator.comparingLong(store -> store.getSizes().getUnflushedBytes()));
+                stores.remove(largest);
+                largest.releaseMemtables();
+            }
+        } finally {
+            blockedWriterCount.decrementAndGet();
+        }
     }
 
     /** Covers the memtables of all stores, because their flushes may be queued together. */
@@ -159,6 +186,7 @@ final class StoreMaintenance implements AutoCloseable {
                 .mapToInt(store -> store.getSizes().getBacklog())
                 .max()
                 .orElse(0);
+        backlog += blockedWriterCount.get() * WRITE_DELAY_BACKLOG;
         resources.getRates().setWriteRate(CompactionRate.computeBytesPerSecond(backlog));
         if (backlog > 0) {
             memoryThread.requestDelayedRun(SIZE_UPDATE_DELAY);

@@ -55,9 +55,7 @@ final class StoreWriter {
     synchronized void applyBatch(List<RowChange> changes, long sequence) throws RocksDBException {
         StoreMaintenance maintenance = context.maintenance();
         byte[] encodedBatch = WriteBatchEncoder.encodeBatch(prepareChanges(changes, sequence));
-        // Any write may make RocksDB start a flush.
-        sizes.addUnflushedBytes(encodedBatch.length);
-        maintenance.provideFlushSpace();
+        prepareWrite(encodedBatch.length);
         try (WriteBatch batch = new WriteBatch(encodedBatch)) {
             database.write(context.resources().getWriteOptions(), batch);
         }
@@ -91,7 +89,21 @@ final class StoreWriter {
         }
     }
 
-    /** Coalesces and folds the rows, compresses their values, trims the ranges and appends the sequence. */
+    private void prepareWrite(int byteCount) {
+        context.maintenance().provideMemtableMemory();
+        // Any write may make RocksDB start a flush.
+        sizes.addUnflushedBytes(byteCount);
+        context.maintenance().provideFlushSpace();
+    }
+
+    private void writePart(byte[] key, byte[] value) throws RocksDBException {
+        prepareWrite(key.length + value.length);
+        database.put(context.resources().getWriteOptions(), key, value);
+        sizes.markStale();
+        context.maintenance().recordWrite(key.length + value.length);
+    }
+
+    /** Coalesces and folds the rows, compresses or splits their values, trims the ranges and appends the sequence. */
     private List<RowChange> prepareChanges(List<RowChange> changes, long sequence) throws RocksDBException {
         List<RowChange> prepared = new ArrayList<>();
         for (RowKey key : loader.takeOversizedKeys()) {
@@ -105,7 +117,11 @@ final class StoreWriter {
             switch (change.kind()) {
                 case DISCARD_RANGE -> discardedRanges.addRange(change).ifPresent(prepared::add);
                 case DELETE -> prepared.add(change);
-                default -> prepared.add(encodeChange(isFoldDue(change, random) ? foldChange(change) : change));
+                default ->
+                    prepared.add(
+                            context.splitter().shouldSplit(change)
+                                    ? RecordSplitter.writeParts(change, sequence, this::writePart)
+                                    : encodeChange(isFoldDue(change, random) ? foldChange(change) : change));
             }
         }
         prepared.add(SequenceRow.createChange(sequence));

@@ -57,6 +57,7 @@ public record MemberData(
         GroupState state = new GroupState(
                 log, replicas, member, listener, context.environment().getMaxFormatLevel());
         state.restoreSnapshot(saved);
+        context.disk().setFormatLevelSource(state::getFormatLevel);
         Exclusion exclusion = saved.exclusion();
         long index = saved.replayIndex();
         while (index <= store.getLastIndex()) {
