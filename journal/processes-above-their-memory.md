@@ -29,4 +29,4 @@ A smaller heap would lower the stated size limits. Refusing to start would stop 
 
 A cluster at format level 2 keeps whole records, so that it can be rolled back.
 
-**Tests.** `PeakMemoryTest`, `LargeRequestRecordTest`, `ProcessSettingsTest.leavesOverheadAndGivesRestToRecordCache`. `SmallestMemoryTest` is an expected failure.
+**Tests.** `PeakMemoryTest`, `LargeRequestRecordTest`, `ProcessSettingsTest.leavesOverheadAndGivesRestToRecordCache`. `SmallestMemoryTest` and `TlsMemoryTest` are expected failures.

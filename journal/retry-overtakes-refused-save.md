@@ -7,8 +7,12 @@
 judged only by their own errors. The same happened without a hold on a [connection without gaps](busy-connection-stays-refused.md), and behind the
 16th failed write of a slot.
 
-**Fix.** A retry must be received after the slot's last error, and no new write may have been refused since the retry's own error. A write that the hold refuses
-replaces the earlier failures, and only its exact repetition ends the hold. The first rule alone fails if the pipeline arrives in several segments.
+**Fix.** A retry must be received after the slot's last error, and no new write may have been refused since the retry's own error. A hold that has refused a write
+admits none until it ends. The first rule alone fails if the pipeline arrives in several segments.
+
+**The attempt that failed** let the exact repetition of that refused write end the hold. Another model tester showed that this write can be the unlock
+(`doesNotRunARepeatedUnlockThatTheHoldHasRefused`), and that a save which was refused for another slot's timeout started no hold (`holdsTheSlotOfASaveThatWasRefusedForAnotherSlotsTimeout`).
+`runsNoWriteThatWasReceivedBeforeAnEarlierErrorOfItsSlot` checks random inputs.
 
 A migration to another event loop also lost the hold, and the fact that the connection pipelines. It now waits for the first and keeps the second.
 
@@ -21,7 +25,7 @@ The tester found three more ways past the refusals, and a review a fourth:
 | A save that the router discarded for lack of memory held no slot | It holds the slots of its first arguments | `refusesADelayedUnlockBehindADiscardedSave` |
 | The first retry ended the refusal, so a new write overtook the second | All must be repeated | `refusesANewWriteBetweenTwoRetries` |
 
-**Cost.** A client that changes the first write of its retry twice gets `TRYAGAIN` for the rest of the second. A connection without gaps that mixes new writes
+**Cost.** A client that begins its retry with another key gets `TRYAGAIN` for the rest of the second. A connection without gaps that mixes new writes
 and retries on one slot stays refused for longer.
 
 **Tests.** `PipelineFailureTest.doesNotRunARetryBehindARefusedSaveOfItsOwnPipeline`, `doesNotUnlockBehindTheRefusedRetriesOfALongPipeline`, and

@@ -25,8 +25,7 @@ public final class FailedWrites {
         private final List<Long> errorOffsets = new ArrayList<>(1);
 
         private boolean isTruncated;
-        /** Whether the first write was refused by the hold, so that it may have begun a new pipeline. */
-        private boolean isRestarted;
+        private boolean hasHoldRefusedWrite;
         /** The end in the input of the last failed write that repeats none of {@link #writeHashes}. */
         private long lastNewInputOffset;
 
@@ -35,6 +34,8 @@ public final class FailedWrites {
 
         /** Until this time, a write of another key counts as the delayed rest of the pipeline. */
         public long holdEndNanos;
+
+        public boolean hasHoldStarted;
 
         /** The number of refusals of all slots, or of all unsafe writes, before the first failure. */
         public int priorRefusalCount;
@@ -64,20 +65,12 @@ public final class FailedWrites {
         }
 
         /**
-         * Returns whether a write that follows a gap in the input ends the hold. If not, its own pipeline may continue with any
-         * key, and with retries of the earlier writes, so only its exact repetition does.
+         * Returns whether a write that follows a gap in the input ends the hold. Once the hold has refused a write, any later one
+         * may follow that write in its pipeline, so none does.
          */
         public boolean admitAfterGap(WriteHash writeHash) {
-            if (isRestarted) {
-                return writeHashes.indexOf(writeHash) == 0;
-            } else if (writeHashes.stream().anyMatch(failed -> failed.keyHash() == writeHash.keyHash())) {
-                return true;
-            }
-            isRestarted = true;
-            isTruncated = false;
-            writeHashes.clear();
-            errorOffsets.clear();
-            return false;
+            hasHoldRefusedWrite |= writeHashes.stream().noneMatch(failed -> failed.keyHash() == writeHash.keyHash());
+            return !hasHoldRefusedWrite;
         }
 
         /**

@@ -412,7 +412,8 @@ final class CommandPipeline {
                     && isPipelining()) {
                 command.writeWindow = router.getPipelineWindow().getWriteWindow(router.getGroupId(command.slots[0]));
                 command.writeWindow.addWrite(command.bufferedBytes, command.deadlineNanos, deadlineNanos -> {
-                    stallGuard.recordWait(router.getEnvironment().getNanoTime() - command.startNanos);
+                    long windowWaitNanos = router.getEnvironment().getNanoTime() - command.startNanos;
+                    stallGuard.recordWait(windowWaitNanos);
                     startCommand(command, deadlineNanos);
                 });
             } else {

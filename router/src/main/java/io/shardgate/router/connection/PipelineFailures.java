@@ -153,7 +153,7 @@ final class PipelineFailures {
         SlotWrites writes = failedWrites.findWrites(connectionId, write.slots[0]);
         if (writes != null && write.failedWriteHash != null) {
             writes.setErrorOffset(write.failedWriteHash, channel.getReceivedBytes());
-            if (write.isFailureCause && hasPipelined) {
+            if ((write.isFailureCause || !writes.hasHoldStarted) && hasPipelined) {
                 startHold(writes);
             }
         }
@@ -168,6 +168,7 @@ final class PipelineFailures {
 
     private void startHold(SlotWrites writes) {
         writes.holdEndNanos = router.getEnvironment().getNanoTime() + SLOT_HOLD_NANOS;
+        writes.hasHoldStarted = true;
         lastHoldEndNanos = writes.holdEndNanos;
     }
 

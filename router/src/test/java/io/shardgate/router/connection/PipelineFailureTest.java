@@ -14,6 +14,7 @@ import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.RouterFixture;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.Collections;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -233,6 +234,7 @@ class PipelineFailureTest {
         assertThat(fixture.takeRequests()).isEmpty();
 
         client.hasIncompleteRequest = false;
+        fixture.environment.advanceMillis(1_000);
         client.sendCommands(commands);
         assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("HSET {b}:items sword 1");
     }
@@ -296,6 +298,75 @@ class PipelineFailureTest {
         client.sendCommands("SET a 1");
 
         assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET a 1");
+    }
+
+    @Test
+    void doesNotRunARepeatedUnlockThatTheHoldHasRefused() {
+        client.sendCommands("SET {b}:save 1", "PING");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+
+        Stream.of("DEL {b}:lock", "SET {b}:save 1", "DEL {b}:lock").forEach(client::sendCommands);
+
+        assertThat(fixture.takeRequests()).map(RouterFixture::formatCommand).doesNotContain("DEL {b}:lock");
+    }
+
+    @Test
+    void holdsTheSlotOfASaveThatWasRefusedForAnotherSlotsTimeout() {
+        client.sendCommands("GET c");
+        client.queueCommands("SET {b}:save 1", "PING");
+        fixture.environment.advanceMillis(1_500);
+        client.parseQueuedCommands();
+        fixture.takeRequests();
+
+        client.sendCommands("DEL {b}:lock");
+
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    /** Few distinct writes make many of them resemble retries. */
+    @Test
+    void runsNoWriteThatWasReceivedBeforeAnEarlierErrorOfItsSlot() {
+        int successCount = 0;
+        for (int seed = 0; seed < 500; seed++) {
+            Random random = new Random(seed);
+            RouterFixture seedFixture = new RouterFixture();
+            RecordingClient writer = new RecordingClient(seedFixture.router);
+            long errorOffset = 0;
+            long replyCount = 0;
+            for (int stepIndex = 0; stepIndex < 200; stepIndex++) {
+                switch (random.nextInt(7)) {
+                    case 0, 1 -> {
+                        int keyIndex = random.nextInt(3);
+                        String prefix = seed % 2 == 0 ? "SESSION NEW REQID id" + keyIndex + " " : "";
+                        writer.queueCommands(prefix + "SET {b}:" + keyIndex + " 1");
+                        writer.hasIncompleteRequest = random.nextBoolean();
+                    }
+                    case 2, 3 -> writer.parseQueuedCommands();
+                    case 4 -> seedFixture.environment.advanceMillis(random.nextInt(600));
+                    case 5 ->
+                        seedFixture.takeRequests().forEach(request -> seedFixture.sendRefusal(request, THROTTLED));
+                    default ->
+                        seedFixture
+                                .takeRequests()
+                                .forEach(request -> seedFixture.sendReply(
+                                        request,
+                                        formatCommand(request).startsWith("SET") ? "+OK\r\n" : "-UNBATCH\r\n",
+                                        1));
+                }
+                for (String line : writer.takeOutput().lines().toList()) {
+                    if (line.startsWith("-T")) {
+                        replyCount++;
+                        errorOffset = writer.getReceivedBytes();
+                    } else if (line.equals("+OK")) {
+                        successCount++;
+                        assertThat(++replyCount)
+                                .as("the write's offset with seed=%d", seed)
+                                .isGreaterThan(errorOffset);
+                    }
+                }
+            }
+        }
+        assertThat(successCount).isGreaterThan(500);
     }
 
     /** RESP does not mark the end of a pipeline, so this input equals an unlock that the client sends after the error. */
