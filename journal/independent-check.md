@@ -723,6 +723,57 @@ two removed regression seeds, whose rules `FailoverRuleTest` checks. Of four del
 `LogStaleWorkerResult` and `IgnoreOlderTailSegments` replace the others. `InjectedFaultTest` now expects a switchover after a sync delay of the
 primary. It still requires that a commit waits for the primary's sync, because a fast write before that switchover fails it.
 
+## Check after the round of fixes
+
+Each run had 8 virtual cores of a host that other builds saturated; one sample showed 22% of stolen time. The first 20 s of the usual load had 5,000 to 30,000 attempts,
+depending on that. A `*` marks a commit of the branch before its rebase. "Early errors" are those of the rule "error without a fault", which is unchanged.
+
+| Faults and options | Seed | Commit | Minutes | Attempts | Moves | Result |
+|---|---|---|---|---|---|---|
+| `identity`, 6 shards | 1605 | a56bfad4 | 5 | 139,137 | 52 | **2 early errors** |
+| `recovery`, 6 shards, 13 forced recoveries | 1607 | a56bfad4 | 5 | 288,631 | 301 | Passed |
+| `random`, full disks, 6 shards | 1601 | 65403bbe* | 5 | 85,757 | 41 | **Findings 1 and 2**; stopped before the final reads |
+| `random`, TLS, a second pool | 1602 | 85c97589* | 5 | 117,924 | 33 | **1 early error** |
+| `damage`, 6 shards | 1606 | 85c97589* | 5 | 83,859 | 23 | **Finding 3**; no final reads |
+| Upgrade from 9a8acca, 6 shards, 2,000 cold players | 1608 | 99ffed59* | 5 | 142,985 | 41 | **8 early errors**, all on 9a8acca |
+| `identity`, 6 shards | 1605 | a734ba4c | 5 | 163,356 | 55 | Passed |
+| `handoffs`, 4 shards | 1604 | a734ba4c | 3 | 83,070 | 143 | Passed |
+| `random`, full disks, 6 shards | 1601 | a734ba4c | 5 | 133,605 | 44 | **Finding 1; 2 early errors** |
+| A driver changed to fill volumes and to pause coordinators and routers only, 6 shards | 1601 | 120b07a5 | 3 | 98,786 | 33 | Passed, with 11 faults of volumes |
+| `random`, 128 shards, 2,000 cold players | 1603 | 120b07a5 | 3 | 74,680 | 31 | **13 early errors** |
+| `recovery`, 6 shards, 3 forced recoveries | 1607 | 120b07a5 | 2 | 100,719 | 52 | Passed |
+| `damage`, 6 shards | 1616 | 120b07a5 | 3 | 122,251 | 32 | **19 early errors** |
+
+No history of this table has a lost or repeated write or a wrong read. These runs of 4 or 20 s had no fault, and served to trace [the early errors](errors-in-new-processes.md):
+
+| Commit | Cores | Early errors of each run |
+|---|---|---|
+| a56bfad4, on the busiest host | 8 | 0, 53, 1 |
+| a56bfad4 | 8 | 0, 0, 0 |
+| a56bfad4 | 4 | 1, 0, 1 |
+| 65403bbe*, which resends reads | 4 | 1, 1 |
+| 8a961903*, whose large writes catch up too | 4 | 0, 1, 1, 1; in 4 s: 1, 0, 21 |
+| The same for 4 s, with the optimizing compilers at nice 19 | 4 | 0, 0, 1 |
+
+### Findings
+
+1. **A node hung for 60 s while it closed its stores on a full volume**, and then exited. The former driver hid that by restarting each filled node. 306cd26e addresses it.
+2. **Empty coordinators cannot rebuild a group whose primary is gone for good.** That is [by design](rebuild-beside-a-lost-disk.md), so the driver now follows the runbook there.
+   No later run reached that forced recovery.
+3. **One flipped bit in a follower's state file, and then a restart of all three members, left the group without a primary.** The follower became blank before any exclusion, which is a
+   documented limit. The driver still produces that combination, and fails on it.
+4. The check's client took the documented push of the pool list for a wrong reply. In two short runs on a56bfad4 that caused 15 "unexpected reply", two of them with "refused write applied".
+
+### Changes of the check
+
+Empty coordinators overlap with any storage fault again, and one fault aims them at a join. `NOSPACE` is accepted only from a group with two full volumes. Two volumes are filled too, a filled node has to
+resume without a restart, and each shard must take a write at the end.
+
+### A shard that stays hot
+
+`HotShardMoveTest` moves one shard six times at 8,000 writes/s. On 120b07a5, `bench hot-shard --shard 0 --move-count 30 --after-switch 200ms` completed every move without an error or a violation, and
+the longest freeze was 7.2 ms. On that busy host it **missed three required latencies**: the slowest write took 55 ms, against 31 ms without a move. A shard that has been hot for an hour was not tested.
+
 ## Not covered
 
 The check of the row layer did not add or bind a pool under load, and had no regions, no `DEADLINES` and no fault that only makes a primary

@@ -1,6 +1,6 @@
 # The retry budget delayed the writes of a throttled shard
 
-**Found by** an independent model tester: throttled writes took 6 to 9 s of their 10 s, although a throttle refuses one for only 3 s.
+**Found by** an earlier run of a hot move: throttled writes took 6 to 9 s of their 10 s, although a throttle refuses one for only 3 s.
 
 **Cause.** An I/O thread got 5,000 retries a second and one for every four answers, so it completed at most 6,667 refused writes a second. At 8,000 writes/s its backlog grew.
 
