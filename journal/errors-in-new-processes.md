@@ -6,8 +6,7 @@
 
 **Causes.**
 
-1. A node lets a read wait for 450 ms. The router took that expiry for an overload, and failed the read with two thirds of its timeout left. This was
-   found by reading: no run on the test machine had such a burst.
+1. A node lets a read wait for 450 ms. The router took that expiry for an overload, and failed the read with two thirds of its timeout left.
 2. A large write advanced by one step in each iteration of the primary's event loop: 256 KiB from the socket, and then one chunk of 128 KiB. In a new
    process on 4 cores an iteration took about 10 ms. A traced write of 15 MiB took 508 ms to arrive and 1,188 ms to log its chunks.
 
@@ -20,5 +19,8 @@ iteration, and up to eight late chunks follow each other at once.
 it took 0.9 to 1.6 s after the fix, or never got a reply in two runs, against 1.6 and 1.9 s before; [the runs](independent-check.md#check-after-the-round-of-fixes) vary more with the host's load than with the commit.
 The optimizing compilers used 1.0 to 1.7 of those cores. Three runs with their threads at nice 19 were not distinguishable from three without. A longer timeout for large
 requests would remove the errors, but would weaken the promise that a router answers within `--request-timeout`.
+
+One later run (seed 1616) still had a burst: reads of many players, all on one router, expired in every send for 1.5 s. The untested guess is that `WorkerQueues` holds even small reads while
+a large reply keeps that router's connection unwritable, and that `Connection` sends only 192 KiB of it in each slow iteration.
 
 **Tests.** `ExpiredRequestTest`, `SlowReceiverTest` and `SlowWriteTest.slowIterationsOfThePrimaryCauseNoTimeout`.
