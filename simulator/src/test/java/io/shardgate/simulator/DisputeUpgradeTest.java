@@ -11,12 +11,14 @@ import io.shardgate.simulator.disk.StateFileEditor;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.storage.runtime.ScrubSettings;
 import io.shardgate.storage.state.GroupSnapshot;
+import io.shardgate.storage.state.ScrubResult;
 import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Members start on a group state that commit 48bf49c7 has saved, which lacks the dispute of shard 0. */
+/** Members start on a group state that commit 48bf49c7 has saved, which lacks the dispute of shard 0 or its disks. */
 class DisputeUpgradeTest {
     private final Scenario scenario = DamageScenario.createScenario(2, 3, new ScrubSettings(2_000, 1_000));
     private final DamageScenario damage = new DamageScenario(scenario);
@@ -77,6 +79,50 @@ class DisputeUpgradeTest {
         damage.assertShardIsRefused();
     }
 
+    @Test
+    void rebuildsCountBeforeTheFirstScrubAfterAnUpgrade() {
+        StorageHost correctHost = damage.copyAlteredStore();
+        Fault reportLoss = scenario.network.dropMessages(hasType(StoreReport.class));
+        damage.submitDeposits(2, 60);
+
+        members.forEach(StorageHost::killProcess);
+        members.forEach(DisputeUpgradeTest::saveMismatchWithoutDisks);
+        members.forEach(StorageHost::startProcess);
+        Fault digestLoss = scenario.network.dropMessages(
+                envelope -> envelope.message() instanceof StoreReport report && report.digest() != 0);
+        reportLoss.endFault();
+        scenario.runUntil(() -> members.stream().allMatch(StorageHost::isVerified));
+        scenario.runForMillis(3_000);
+        damage.assertShardIsRefused();
+
+        digestLoss.endFault();
+        damage.rebuildPeersFrom(correctHost);
+        scenario.runForMillis(30_000);
+
+        assertThat(damage.listProblems()).noneMatch(problem -> problem.contains("majority"));
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
+    }
+
+    @Test
+    void outdatedStateOfALaggingFollowerReopensNoDispute() {
+        damage.rebuildPeersFrom(damage.copyAlteredStore());
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
+        damage.submitDeposits(2, 60);
+        StorageHost follower = scenario.getAsyncFollower(0);
+
+        follower.killProcess();
+        saveMismatchWithoutDisks(follower);
+        damage.submitDeposits(2, 1);
+        damage.holdReplication(follower);
+        follower.startProcess();
+        scenario.runUntilSent(envelope -> envelope.message() instanceof StoreReport report
+                && !report.disputes().isEmpty());
+        scenario.runForMillis(5_000);
+
+        assertThat(follower.getImage().readStateFile("lineage")).isNull();
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
+    }
+
     /** That release serves every store whose group state it can decode. The build lacks its code, so this runs only its check of the state. */
     @Test
     @ExpectedFailure("the earlier release's refusal")
@@ -94,7 +140,16 @@ class DisputeUpgradeTest {
                 .isNotNull();
     }
 
+    private static void saveMismatchWithoutDisks(StorageHost host) {
+        replaceScrubResults(host, Map.of(0, new ScrubResult(0, true, List.of(), 0, 0)));
+        StateFileEditor.deleteStateFile(host.getImage(), "lineage");
+    }
+
     private static void removeScrubResults(StorageHost host) {
+        replaceScrubResults(host, Map.of());
+    }
+
+    private static void replaceScrubResults(StorageHost host, Map<Integer, ScrubResult> resultsByShardId) {
         StateFileEditor.updateStateFile(host.getImage(), GroupSnapshot.FILE_NAME, content -> {
             GroupSnapshot state = GroupSnapshot.decodeSnapshot(content, Integer.MAX_VALUE);
             return new GroupSnapshot(
@@ -103,7 +158,7 @@ class DisputeUpgradeTest {
                             state.replayIndex(),
                             state.recoveryTerm(),
                             state.shards().stream()
-                                    .map(DisputeUpgradeTest::removeScrubResult)
+                                    .map(shard -> replaceScrubResult(shard, resultsByShardId))
                                     .toList(),
                             state.recoveries(),
                             state.formatLevel(),
@@ -113,7 +168,8 @@ class DisputeUpgradeTest {
         });
     }
 
-    private static GroupSnapshot.Shard removeScrubResult(GroupSnapshot.Shard shard) {
+    private static GroupSnapshot.Shard replaceScrubResult(
+            GroupSnapshot.Shard shard, Map<Integer, ScrubResult> resultsByShardId) {
         return new GroupSnapshot.Shard(
                 shard.route(),
                 shard.owner(),
@@ -126,7 +182,7 @@ class DisputeUpgradeTest {
                 shard.pinIndex(),
                 shard.finalWrites(),
                 shard.lastMove(),
-                null,
+                resultsByShardId.get(shard.route().shardId()),
                 shard.restartSequence());
     }
 }

@@ -130,7 +130,10 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
             copies.lastDigestIndex = report.scrubIndex();
         }
         for (ShardDispute dispute : report.disputes()) {
-            if (!justifiedDisputes.contains(new DisputeId(dispute.shardId(), dispute.diskIds()))) {
+            // After an upgrade, a member collects the disks one by one, in its own order.
+            if (justifiedDisputes.stream()
+                    .noneMatch(justified -> justified.shardId() == dispute.shardId()
+                            && justified.diskIds().containsAll(dispute.diskIds()))) {
                 throw new InvariantViolation(
                         "JustifiedDispute", host + " reports " + dispute + ", which the faults do not justify");
             }

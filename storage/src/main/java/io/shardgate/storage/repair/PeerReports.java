@@ -78,6 +78,14 @@ public final class PeerReports {
         return listReports(SILENCE_NANOS);
     }
 
+    /** Lists the disks of this member and of {@code reports}. An earlier release reports none. */
+    public List<Long> listDiskIds(List<StoreReport> reports) {
+        return Stream.concat(
+                        Stream.of(data.member().getDiskId()), reports.stream().map(StoreReport::diskId))
+                .filter(diskId -> diskId != 0)
+                .toList();
+    }
+
     /** {@code latencyNanos} is positive exactly while this member is a serving primary. */
     public void setCommitLatencyNanos(long latencyNanos) {
         commitLatencyNanos = latencyNanos;
@@ -265,6 +273,34 @@ public final class PeerReports {
         List<StoreReport> recentReports = listRecentReports();
         for (ShardState shard : data.state().listShards()) {
             shard.setPeerDamage(classifyDamage(shard.getShardId(), reports, recentReports));
+            if (shard.isDisputed() && hasCurrentState()) {
+                addDisputedDisks(shard, recentReports);
+            }
+        }
+    }
+
+    /** Returns false during a replay, in which a later entry may end a dispute. */
+    private boolean hasCurrentState() {
+        StoreReport primaryReport = findPrimaryReport();
+        return commitLatencyNanos > 0
+                || (primaryReport != null
+                        && !data.member().isBlank()
+                        && data.state().getCommitIndex() >= primaryReport.commitIndex());
+    }
+
+    /** Records the disks of newly upgraded members, so that their rebuilds count even before the next ScrubEnd. */
+    private void addDisputedDisks(ShardState shard, List<StoreReport> reports) {
+        ShardDispute dispute = shard.describeDispute();
+        // A report from before the dispute can name a disk that was already replaced.
+        List<Long> diskIds = listDiskIds(reports.stream()
+                .filter(report -> !report.isBlank() && report.commitIndex() >= dispute.verdictIndex())
+                .toList());
+        if (diskIds.size() > dispute.diskIds().size()) {
+            shard.mergeDispute(new ShardDispute(
+                    dispute.shardId(), dispute.storeMoveId(), data.state().getCommitIndex(), diskIds));
+            if (data.replicas().findReplica(shard.getStoreId()) != null) {
+                data.replicas().getLineage().recordDispute(shard.getStoreId(), shard.describeDispute());
+            }
         }
     }
 

@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,7 +154,7 @@ public final class Scrubber {
         boolean hasCopiedMajority = !hasCommonOrigin
                 && copiedDigests.stream().anyMatch(digest -> Collections.frequency(digests, digest) == 2);
         ShardState scrubbedShard = data.state().findShard(current.shardId());
-        List<Long> diskIds = listDiskIds(reports);
+        List<Long> diskIds = peerReports.listDiskIds(reports);
         return digests.contains(0L) || scrubbedShard == null
                 ? Optional.empty()
                 : Optional.of(new ScrubEnd(
@@ -166,13 +165,6 @@ public final class Scrubber {
                         hasCopiedMajority,
                         diskIds,
                         scrubbedShard.getScrubResult().selectDisputedDiskIds(diskIds)));
-    }
-
-    private List<Long> listDiskIds(List<StoreReport> reports) {
-        return Stream.concat(
-                        Stream.of(data.member().getDiskId()), reports.stream().map(StoreReport::diskId))
-                .filter(diskId -> diskId != 0)
-                .toList();
     }
 
     private void stopScrub() {

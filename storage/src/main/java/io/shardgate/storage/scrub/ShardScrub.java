@@ -81,7 +81,10 @@ final class ShardScrub {
             return;
         }
         if (shard.isDisputed()) {
-            replicas.getLineage().recordDispute(replica.getStoreId(), shard.describeDispute());
+            // Otherwise this member replays a mismatch that an earlier release may have resolved.
+            if (getDigest() != 0 || !shard.getScrubResult().disputedDiskIds().isEmpty()) {
+                replicas.getLineage().recordDispute(replica.getStoreId(), shard.describeDispute());
+            }
         } else if (end.digests().stream().allMatch(other -> other == digest)) {
             replicas.getLineage().forgetStore(replica.getStoreId());
         } else {

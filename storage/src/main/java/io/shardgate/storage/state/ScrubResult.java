@@ -10,9 +10,10 @@ import java.util.List;
  *
  * @param timeMillis when three digests were last equal, or 0
  * @param isMismatched a scrub found different digests without a majority of independent stores, and that dispute has not ended
- * @param disputedDiskIds the members' disks when the dispute began, except those of an earlier release
+ * @param disputedDiskIds the members' disks when the dispute began. A member of an earlier release is added after its upgrade, so the list is
+ *     empty while only that release has observed the mismatch
  * @param differenceIndex the log index of the last ScrubEnd if its digests differ, or 0
- * @param verdictIndex the log index of the last ScrubEnd that left a dispute or proved that there is none, or 0
+ * @param verdictIndex the last log index at which a dispute was found open, or a ScrubEnd proved that there is none; or 0
  */
 public record ScrubResult(
         @Tag(1) long timeMillis,
@@ -35,7 +36,9 @@ public record ScrubResult(
         long newDifferenceIndex = distinctCount == 1 ? 0 : index;
         // A member of an earlier release reports neither its disk nor its copies.
         boolean isComplete = entry.diskIds().size() == MEMBER_COUNT;
-        if (isComplete ? continuesDispute(entry, distinctCount) : isMismatched) {
+        boolean isResolvedByEarlierRelease =
+                disputedDiskIds.isEmpty() && entry.diskIds().isEmpty() && distinctCount == 1;
+        if (isComplete ? continuesDispute(entry, distinctCount) : isMismatched && !isResolvedByEarlierRelease) {
             return new ScrubResult(
                     timeMillis,
                     true,
@@ -53,8 +56,12 @@ public record ScrubResult(
                 isComplete ? index : verdictIndex);
     }
 
+    /** A dispute without disks may come from the replay of a mismatch that an earlier release has resolved, and is ignored. */
     ScrubResult mergeDispute(ShardDispute dispute) {
-        return dispute.verdictIndex() > verdictIndex && disputedDiskIds.size() < MEMBER_COUNT
+        boolean isNewer = dispute.verdictIndex() == verdictIndex
+                ? dispute.diskIds().size() > disputedDiskIds.size()
+                : dispute.verdictIndex() > verdictIndex;
+        return isNewer && !dispute.diskIds().isEmpty() && disputedDiskIds.size() < MEMBER_COUNT
                 ? new ScrubResult(timeMillis, true, dispute.diskIds(), differenceIndex, dispute.verdictIndex())
                 : this;
     }

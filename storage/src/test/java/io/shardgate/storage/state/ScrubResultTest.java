@@ -56,6 +56,33 @@ class ScrubResultTest {
                 .isFalse();
     }
 
+    @Test
+    void replayEndsAMismatchThatAnEarlierReleaseHasResolved() {
+        ScrubResult result = applyScrub(ScrubResult.NONE, List.of(7L, 8L, 9L));
+        result = applyScrub(result, DIFFERENT_DIGESTS);
+        assertThat(result.isMismatched()).isTrue();
+
+        assertThat(applyScrub(result, EQUAL_DIGESTS).isMismatched()).isFalse();
+    }
+
+    @Test
+    void reportOfAReplayedMismatchOpensNoDispute() {
+        assertThat(ScrubResult.NONE.mergeDispute(new ShardDispute(0, 0, 2, List.of())))
+                .isEqualTo(ScrubResult.NONE);
+    }
+
+    @Test
+    void earlierReleaseEndsNoDisputeThatAnUpgradedMemberHasObserved() {
+        ScrubResult mismatched = applyScrub(ScrubResult.NONE, List.of(7L, 8L, 9L));
+        ShardDispute dispute = new ShardDispute(0, 0, mismatched.verdictIndex(), List.of(1L));
+
+        assertThat(applyScrub(mismatched.mergeDispute(dispute), EQUAL_DIGESTS).isMismatched())
+                .isTrue();
+        assertThat(applyScrub(mismatched, EQUAL_DIGESTS).mergeDispute(dispute).isMismatched())
+                .isTrue();
+        assertThat(applyScrub(mismatched, EQUAL_DIGESTS, 1L).isMismatched()).isTrue();
+    }
+
     private static ScrubResult beginDispute(List<Long> diskIds) {
         return ScrubResult.NONE.applyEntry(new ScrubEnd(0, 1, 1, DIFFERENT_DIGESTS, true, diskIds, List.of()), 2);
     }
