@@ -15,3 +15,6 @@ of the earlier release end it, and peers ignore its report.
 
 **Test.** In `ScrubResultTest`: `replayEndsAMismatchThatAnEarlierReleaseHasResolved`, `reportOfAReplayedMismatchOpensNoDispute` and
 `earlierReleaseEndsNoDisputeThatAnUpgradedMemberHasObserved`. `DisputeUpgradeTest.outdatedStateOfALaggingFollowerReopensNoDispute`, and four mutants in `dispute_resolution.toml`.
+
+**Not fixed.** An upgrade between the rebuilds and the scrub with equal digests still needs two more rebuilds. That release logs no disks, so its rebuilds cannot be distinguished from
+lost stores. `ScrubResultTest.rebuildsUnderAnEarlierReleaseCountAfterTheUpgrade` is expected to fail.

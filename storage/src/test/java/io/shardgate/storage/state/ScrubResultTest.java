@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.RepairMessage.ShardDispute;
 import io.shardgate.storage.log.ControlEntry.ScrubEnd;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +82,16 @@ class ScrubResultTest {
         assertThat(applyScrub(mismatched, EQUAL_DIGESTS).mergeDispute(dispute).isMismatched())
                 .isTrue();
         assertThat(applyScrub(mismatched, EQUAL_DIGESTS, 1L).isMismatched()).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("the dispute after the upgrade")
+    void rebuildsUnderAnEarlierReleaseCountAfterTheUpgrade() {
+        ScrubResult mismatched = applyScrub(ScrubResult.NONE, List.of(7L, 8L, 9L));
+
+        assertThat(applyScrub(mismatched, EQUAL_DIGESTS, 1L, 4L, 5L).isMismatched())
+                .as("the dispute after the upgrade")
+                .isFalse();
     }
 
     private static ScrubResult beginDispute(List<Long> diskIds) {
