@@ -10,6 +10,8 @@ store's flush fails before the next poll, it adds itself and joins that thread w
 
 **Fix.** The disk ends the calls and the background work of all stores before it closes the first. The loop then completed 33 closes. The original run was not repeated.
 
-**Not fixed.** The same deadlock should be possible if a running node deletes the only failed store, and another fails within 5 s. The watchdog would then end the process. That case was not reproduced.
+**Not fixed.** If an open disk closes and deletes the only failed store, and another fails within 5 s, that flush blocks in RocksDB. It was still blocked 12 s after space returned.
+The watchdog should then end the process; that was not tried on a whole node.
 
 **Test.** `FullVolumeCloseTest`. It has no mutant, because the deadlock also blocks the exit of the test's JVM.
+`FullVolumeDeletionTest.flushEndsAfterTheDeletionOfAStoreWhoseFlushFailed` is expected to fail, in a child process that it kills. It passes if the failed stores stay open.

@@ -23,4 +23,7 @@ requests would remove the errors, but would weaken the promise that a router ans
 One later run (seed 1616) still had a burst: reads of many players, all on one router, expired in every send for 1.5 s. The untested guess is that `WorkerQueues` holds even small reads while
 a large reply keeps that router's connection unwritable, and that `Connection` sends only 192 KiB of it in each slow iteration.
 
+The remainder has no deterministic test, because the simulator models no compilation or contention for cores. With every host running for 0.5 ms between pauses of 12, 25 or 50 ms,
+a simulated write of 15 MiB succeeded. It got `TIMEOUT` with pauses of 100 ms, ten times the traced iteration, so such a test would show only its own delay.
+
 **Tests.** `ExpiredRequestTest`, `SlowReceiverTest` and `SlowWriteTest.slowIterationsOfThePrimaryCauseNoTimeout`.

@@ -29,4 +29,5 @@ That ends when it starts or its shards are abandoned. If all three disks of a mo
 No storage node records a removal, so waiting would stop such a cluster for good. They serve until the restored group starts. A later group that keeps running through a
 rebuild is also believed until the restored owner reports, and a router that has had no map since the restore still knows its former routes.
 
-**Tests.** `AbandonedHistoryCases` and `tools/mutants/ownership_claims.toml`. `AbandonedHistoryTest.laterGroupWithEveryShardOfAnAbsentGroupServesNothing` is expected to fail.
+**Tests.** `AbandonedHistoryCases` and `tools/mutants/ownership_claims.toml`. `AbandonedHistoryTest.laterGroupWithEveryShardOfAnAbsentGroupServesNothing` and
+`laterGroupThatKeepsRunningThroughARebuildServesNothing` are expected to fail. The latter passes if the later group restarts with the others.

@@ -16,4 +16,4 @@ its disk. If the serving primary still had the refused disk's own entry, no othe
 
 **Cost.** None.
 
-**Test.** `LostDiskTest.diskThatOldMetadataHasUnlistedJoinsAgain`, and the test after it.
+**Test.** `LostDiskTest.diskThatOldMetadataHasUnlistedJoinsAgain`, and the test after it. `diskThatOldMetadataHasUnlistedJoinsAfterAFurtherElection` is expected to fail, and passes without that election.

@@ -92,6 +92,40 @@ class AbandonedHistoryTest extends AbandonedHistoryCases {
                 .isNotEqualTo("undone");
     }
 
+    /** Group 0 keeps shard 2, so a later group that had restarted would wait for its report. */
+    @Test
+    @ExpectedFailure("the value before the restored owner reports")
+    void laterGroupThatKeepsRunningThroughARebuildServesNothing() {
+        cluster.runCommand(new AdminCommand.MoveShard(2, 0), AdminResult.Move.class);
+        cluster.waitUntilHealthy();
+        writeValue("saved");
+        Backup laterBackup = takeBackup();
+        startServers();
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        writeValue("undone");
+        List<Host> restoredHosts = cluster.getHosts().stream()
+                .filter(host -> !laterHosts.contains(host))
+                .toList();
+        restoredHosts.forEach(Host::killProcess);
+        restoreFiles(laterBackup);
+        restoredHosts.forEach(Host::startProcess);
+        runForSeconds(10);
+        writeValue("new");
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+
+        restoredHosts.forEach(Host::killProcess);
+        cluster.getMetadata().restoreContents(Map.of());
+        restoredHosts.stream()
+                .filter(host -> !cluster.getGroupHosts(0).contains(host))
+                .forEach(Host::startProcess);
+        runForSeconds(20);
+
+        assertThat(runCommand("GET", KEY))
+                .as("the value before the restored owner reports")
+                .isNotEqualTo("undone");
+    }
+
     /** Groups that keep running through a rebuild report in any order. */
     @ParameterizedTest
     @ValueSource(ints = {0, 3})

@@ -4,13 +4,17 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Host;
+import io.shardgate.testing.ExpectedFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +55,33 @@ class FormerOwnerLogTest extends RecoveryFixture {
         scenario.checkRecovery();
 
         assertThat(scenario.runCommand("MGET", key, secondKey)).hasToString("[200, 200]");
+    }
+
+    /** Only the old disk's log has the first write. Rebuilt coordinators cannot prove a log of an earlier term. */
+    @Test
+    @ExpectedFailure("the write in the former owner's log")
+    void logContinuesACopyWhoseOwnLogIsUncertain() {
+        StorageHost holder = scenario.getAsyncFollower(0);
+        scenario.runForMillis(1_000);
+        scenario.runCommand("SET", key, "100");
+        scenario.runForMillis(100);
+        DiskImage oldImage = holder.getImage().createCopy();
+        scenario.completeMove(0, 2);
+        assertThat(scenario.runCommand("SET", key, "200").getText()).isEqualTo("OK");
+        scenario.completeMove(0, 0);
+        scenario.runForMillis(5_000);
+        scenario.cluster.runCommand(new SwitchPrimary(0, ""), AdminResult.Done.class);
+        rebuildCoordinators();
+        List<StorageHost> members = scenario.cluster.getGroupHosts(0);
+        members.forEach(host -> host.replaceImage(host.equals(holder) ? oldImage : new DiskImage()));
+        members.forEach(Host::startProcess);
+        scenario.runForMillis(5_000);
+
+        runRecovery(new RecoverGroup(0));
+
+        assertThat(scenario.runCommand("GET", key))
+                .as("the write in the former owner's log")
+                .hasToString("200");
     }
 
     private void delayEachFetch() {

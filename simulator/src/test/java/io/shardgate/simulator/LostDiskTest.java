@@ -284,7 +284,27 @@ class LostDiskTest extends RecoveryFixture {
         assertRejoinAfterTwoRollbacks(3);
     }
 
+    @Test
+    @ExpectedFailure("was replaced by diskId")
+    void diskThatOldMetadataHasUnlistedJoinsAfterAFurtherElection() {
+        unlistDiskByTwoRollbacks(3);
+        restartCoordinators(scenario.cluster.getMetadata().copyContents());
+        scenario.runForMillis(3_000);
+
+        asyncFollower.startProcess();
+        scenario.runForMillis(30_000);
+
+        assertThat(scenario.fetchGroup(0).problem()).isEmpty();
+        assertThat(asyncFollower.isVerified()).isTrue();
+    }
+
     private void assertRejoinAfterTwoRollbacks(int undoneJoinCount) {
+        unlistDiskByTwoRollbacks(undoneJoinCount);
+
+        scenario.checkRecovery();
+    }
+
+    private void unlistDiskByTwoRollbacks(int undoneJoinCount) {
         Map<String, byte[]> firstMetadata = scenario.cluster.getMetadata().copyContents();
         Fault loss =
                 scenario.network.dropMessages(hasType(MembershipUpdate.class).or(hasType(JoinGrant.class)));
@@ -304,8 +324,6 @@ class LostDiskTest extends RecoveryFixture {
         asyncFollower.killProcess();
         restartCoordinators(secondMetadata);
         scenario.runForMillis(3_000);
-
-        scenario.checkRecovery();
     }
 
     @Test
