@@ -142,7 +142,7 @@ public final class ClientConnection {
 
     /** Returns the measurement for input that the channel withholds from this connection. */
     public OutputWait createOutputWait() {
-        return new OutputWait(router.getEnvironment(), pipeline.getStallGuard());
+        return pipeline.createOutputWait();
     }
 
     /** Reports, before any input, that the connection may have waited in the accept queue through a stall. */

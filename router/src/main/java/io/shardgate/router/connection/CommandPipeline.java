@@ -49,6 +49,7 @@ final class CommandPipeline {
     private final Runnable progressListener;
     private final PipelineFailures failures;
     private final StallGuard stallGuard;
+    private final CumulativeOutputWait cumulativeWait;
     private final OutputWait outputWait;
     private final CongestionWindow congestionWindow;
     private final ArrayDeque<PendingCommand> pendingCommands = new ArrayDeque<>();
@@ -81,7 +82,13 @@ final class CommandPipeline {
                 TimeUnit.MILLISECONDS.toNanos(router.getSettings().requestTimeoutMillis()) / LATENCY_LIMIT_DIVISOR);
         failures = new PipelineFailures(router, channel);
         stallGuard = new StallGuard(router, channel, this::resumeCommands);
-        outputWait = new OutputWait(router.getEnvironment(), stallGuard);
+        cumulativeWait = new CumulativeOutputWait(
+                router.getEnvironment(), channel, stallGuard, this::findOldestUnansweredOffset);
+        outputWait = createOutputWait();
+    }
+
+    OutputWait createOutputWait() {
+        return new OutputWait(router.getEnvironment(), stallGuard, cumulativeWait);
     }
 
     StallGuard getStallGuard() {
@@ -329,6 +336,16 @@ final class CommandPipeline {
         isClosed = true;
         stallGuard.recordClientClose();
         resumeCommands();
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if all input has its reply. */
+    private long findOldestUnansweredOffset() {
+        for (PendingCommand command : pendingCommands) {
+            if (command.reply == null) {
+                return command.inputOffset;
+            }
+        }
+        return channel.hasUnparsedInput() ? channel.getParsedBytes() + 1 : Long.MAX_VALUE;
     }
 
     /** Returns the time since the timeout of {@code command} began. */

@@ -7,16 +7,19 @@ import io.shardgate.router.dispatch.StallObserver;
 public final class OutputWait {
     private final Environment environment;
     private final StallObserver stallObserver;
+    private final CumulativeOutputWait cumulativeWait;
     private long startNanos;
     private boolean wasWaiting;
 
-    OutputWait(Environment environment, StallObserver stallObserver) {
+    OutputWait(Environment environment, StallObserver stallObserver, CumulativeOutputWait cumulativeWait) {
         this.environment = environment;
         this.stallObserver = stallObserver;
+        this.cumulativeWait = cumulativeWait;
     }
 
     /** The end of a wait must be reported before the command continues. */
     public void setWaiting(boolean isWaiting) {
+        cumulativeWait.sampleChannel();
         if (isWaiting == wasWaiting) {
             return;
         }

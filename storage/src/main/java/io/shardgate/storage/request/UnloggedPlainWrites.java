@@ -2,7 +2,6 @@ package io.shardgate.storage.request;
 
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StallDetector;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,9 +21,9 @@ final class UnloggedPlainWrites {
 
     /**
      * @param writes in arrival order
-     * @param arrivalNanosByKeyHash for the keys of writes that were logged meanwhile, when the newest of those arrived
+     * @param arrivalNanosByKeyHash for the keys and fields of writes that were logged meanwhile, when the newest of those arrived
      */
-    private record SlotWrites(SequencedSet<StorageRequest> writes, SequencedMap<Integer, Long> arrivalNanosByKeyHash) {}
+    private record SlotWrites(SequencedSet<StorageRequest> writes, SequencedMap<Long, Long> arrivalNanosByKeyHash) {}
 
     private final Map<Integer, SlotWrites> writesBySlot = new HashMap<>();
     private final SequencedSet<Send> abandonedSends = new LinkedHashSet<>();
@@ -45,12 +44,11 @@ final class UnloggedPlainWrites {
         if (slot == null || call.readNanos <= slot.writes.getFirst().readNanos) {
             return;
         }
-        SequencedMap<Integer, Long> arrivals = slot.arrivalNanosByKeyHash;
+        SequencedMap<Long, Long> arrivals = slot.arrivalNanosByKeyHash;
         while (!arrivals.isEmpty() && arrivals.firstEntry().getValue() <= slot.writes.getFirst().readNanos) {
             arrivals.pollFirstEntry();
         }
-        for (byte[] key : call.getWriteRequest().listKeys()) {
-            int keyHash = Arrays.hashCode(key);
+        for (long keyHash : WriteConflicts.listWrittenHashes(call)) {
             arrivals.putLast(keyHash, Math.max(call.readNanos, arrivals.getOrDefault(keyHash, call.readNanos)));
         }
     }
@@ -88,9 +86,9 @@ final class UnloggedPlainWrites {
         SlotWrites slot = writesBySlot.get(getSlot(call));
         return slot != null
                 && !slot.arrivalNanosByKeyHash.isEmpty()
-                && call.getWriteRequest().listKeys().stream()
-                        .anyMatch(key -> slot.arrivalNanosByKeyHash.getOrDefault(Arrays.hashCode(key), call.readNanos)
-                                > call.readNanos);
+                && WriteConflicts.listConflictingHashes(call).stream()
+                        .anyMatch(keyHash ->
+                                slot.arrivalNanosByKeyHash.getOrDefault(keyHash, call.readNanos) > call.readNanos);
     }
 
     private static int getSlot(StorageRequest call) {
