@@ -85,6 +85,10 @@ final class PipelineFailures {
     /** Refuses the commands on {@code slots} in the input that the connection has not handled yet. */
     void refuseSlots(int[] slots) {
         for (int slot : slots) {
+            if (hasFailedWrite && findFailedWrites(slot) == null) {
+                // The refusal would make the entry of an earlier outage current again.
+                failedWrites.removeWrites(connectionId, slot);
+            }
             getRefusedSlots().set(slot);
         }
     }

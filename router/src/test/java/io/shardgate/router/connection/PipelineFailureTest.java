@@ -323,6 +323,41 @@ class PipelineFailureTest {
         assertThat(fixture.takeRequests()).isEmpty();
     }
 
+    @Test
+    void holdsTheSlotOfASaveBehindARefusedReadInASecondOutage() {
+        client.sendCommands("SET {b}:lock 1", "PING");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+        fixture.environment.advanceMillis(1_500);
+        client.sendCommands("GET c");
+        client.queueCommands("GET {b}:lock", "SET {b}:save 1");
+        fixture.environment.advanceMillis(1_500);
+        client.parseQueuedCommands();
+        fixture.takeRequests();
+
+        client.sendCommands("DEL {b}:lock");
+
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    /** This input equals a failed write and a retry that puts another write ahead of it, whose next retry must be able to run. */
+    @Test
+    @ExpectedFailure("the requests after the hold")
+    void refusesAnUnlockWhoseSaveWasRefusedAtTheEndOfTheHold() {
+        client.sendCommands("SET {b}:save 1", "PING");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), THROTTLED);
+        client.sendCommands("DEL {b}:lock");
+        fixture.environment.advanceMillis(995);
+        client.sendCommands("SET {b}:save 1");
+        fixture.environment.advanceMillis(10);
+
+        client.sendCommands("DEL {b}:lock");
+
+        assertThat(fixture.takeRequests())
+                .map(RouterFixture::formatCommand)
+                .as("the requests after the hold")
+                .doesNotContain("DEL {b}:lock");
+    }
+
     /** Few distinct writes make many of them resemble retries. */
     @Test
     void runsNoWriteThatWasReceivedBeforeAnEarlierErrorOfItsSlot() {
