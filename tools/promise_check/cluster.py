@@ -23,8 +23,9 @@ PORT = 19400
 RECOVERY_TIMEOUT_SECONDS = 120
 
 
-def wait_until(condition: Callable[[], bool], description: str) -> None:
-    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+def wait_until(condition: Callable[[], bool], description: str, start_time: float | None = None) -> None:
+    """The timeout begins at `start_time`, a value of time.monotonic(), or by default now."""
+    deadline = (time.monotonic() if start_time is None else start_time) + RECOVERY_TIMEOUT_SECONDS
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"timed out after {RECOVERY_TIMEOUT_SECONDS} s waiting until {description}")
@@ -184,10 +185,10 @@ class Cluster:
         except TimeoutError as error:
             raise TimeoutError(f"{error}; a further attempt printed {self.run_command(*arguments).stderr!r}") from None
 
-    def wait_until_recovered(self, nodes: list[Node]) -> None:
+    def wait_until_recovered(self, nodes: list[Node], start_time: float | None = None) -> None:
         """Waits until all `nodes` are ready, and every group that contains one of them is healthy."""
         for node in nodes:
-            wait_until(node.is_ready, f"{node.node_id} is ready")
+            wait_until(node.is_ready, f"{node.node_id} is ready", start_time)
         group_ids = [index for index, group in enumerate(self.groups) if group[0] in nodes]
 
         def is_healthy() -> bool:
@@ -195,7 +196,7 @@ class Cluster:
             return bool(status) and set(group_ids) <= {group["id"] for group in status["groups"] if group["healthy"]}
 
         if group_ids:
-            wait_until(is_healthy, f"groups {group_ids} are healthy")
+            wait_until(is_healthy, f"groups {group_ids} are healthy", start_time)
 
     def kill_processes(self) -> None:
         for node in list(self.nodes.values()):

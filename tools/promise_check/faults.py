@@ -33,6 +33,7 @@ DISK_LOSS_FAULTS = (
     *("empty disk", "empty coordinators during a join", "replace"),
     *("duplicate process", "cloned disk", "unmounted volume"),
 )
+COORDINATOR_LOSS_FAULTS = ("three empty disks", "three empty disks with restarts", "empty coordinators during a join")
 # This exceeds the duration of each fault that stops a process.
 UNAIDED_REBUILD_SECONDS = 20
 FAULTS_BY_ROLE = {
@@ -53,6 +54,7 @@ class FaultDriver:
         self.failures: list[str] = []
         # The intervals that the checker needs. Their times are those of time.monotonic().
         self.fault_intervals: list[Attempt] = []
+        # Contains a group only until it has recovered from its fault.
         self.faults_by_group_id: dict[int, str] = {}
         self.node_sets = (*cluster.groups, cluster.coordinators, cluster.routers)
         # A fault that starts a process holds the lock of its set until that set has recovered.
@@ -197,7 +199,14 @@ class FaultDriver:
                 self.faults_by_group_id[self.cluster.groups.index(nodes)] = fault
             self.apply_fault(fault, node, nodes, duration, generator)
             start_time = time.monotonic()
-            self.cluster.wait_until_recovered([member for members in node_sets for member in members])
+            recovering_nodes = [member for members in node_sets for member in members]
+            if fault in COORDINATOR_LOSS_FAULTS:
+                self.complete_rebuilds(start_time)
+                self.cluster.wait_until_recovered(recovering_nodes, start_time)
+            else:
+                self.cluster.wait_until_recovered(recovering_nodes)
+            if node.role == "storage":
+                self.faults_by_group_id.pop(self.cluster.groups.index(nodes), None)
             self.check_quarantines(fault, node, nodes)
         self.log_event("recovered", json.dumps({node.node_id: round(time.monotonic() - start_time, 1)}))
 
@@ -245,11 +254,10 @@ class FaultDriver:
         time.sleep(min(duration, 4))
         for node in killed_nodes:
             self.cluster.start_node(node)
-        self.complete_rebuilds()
 
-    def complete_rebuilds(self) -> None:
+    def complete_rebuilds(self, start_time: float) -> None:
         """Forces a recovery only where the runbook requires one. The checker excuses no loss in that recovery."""
-        deadline = time.monotonic() + UNAIDED_REBUILD_SECONDS
+        deadline = start_time + UNAIDED_REBUILD_SECONDS
 
         def are_groups_rebuilt() -> bool:
             groups = (self.cluster.get_status() or {}).get("groups", [])
@@ -265,7 +273,7 @@ class FaultDriver:
                     self.log_event("forced recovery without a loss", f"{group['problem']} {result.stderr.strip()}")
             return len(groups) == len(self.cluster.groups) and not rebuilding_groups
 
-        wait_until(are_groups_rebuilt, "the coordinators have rebuilt every group")
+        wait_until(are_groups_rebuilt, "the coordinators have rebuilt every group", start_time)
 
     def fill_disks(self, nodes: list[Node], duration: float) -> None:
         """Restarts each node that exits, as a supervisor would, also while its disk is still full."""
