@@ -94,10 +94,14 @@ class RepairTest {
     }
 
     /** The damaged follower's disk still has the entries that the stopped one lacks, but not their terms. */
-    @Test
-    void discardedEntriesOfARestartedFollowerAreNoSecondCopy() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardedEntriesOfARestartedFollowerAreNoSecondCopy(boolean isOtherFollowerKilled) {
         damage.submitDeposits(1);
-        Fault lag = damage.holdReplication(asyncFollower);
+        if (isOtherFollowerKilled) {
+            asyncFollower.killProcess();
+        }
+        Fault lag = isOtherFollowerKilled ? () -> {} : damage.holdReplication(asyncFollower);
         Map<Long, LogEntry> entriesByIndex = new HashMap<>();
         DiskImage image = syncFollower.getImage();
         scenario.network.addObserver(_ -> LongStream.rangeClosed(image.getFirstLogIndex(), image.getLastLogIndex())
