@@ -12,3 +12,6 @@ a damaged store, so the disputes never ended.
 **Cost.** With several disputed shards, each waits for one other scrub for each of them.
 
 **Test.** `DisputedShardTest.twoDisputedShardsDoNotStopTheScrubsOfOtherShards`, and the mutant `ScrubOnlyDisputedShards`.
+
+**Rerun.** All three seeds pass at the fix, 22b394a9, and at 43bf51b6 and ca550c21. `SelfHealingSeedTest` keeps them. Their event counts differ between these commits, so
+only the scripted test is certain to reach the case.

@@ -12,3 +12,5 @@
 **Cost.** If the other follower fails before the readmission, the primary needs a new term, as after any exclusion.
 
 **Test.** `BlankFollowerExclusionTest`, and the mutant `ExcludeBlankFollowerOnlyWithCoordinator`.
+
+**Rerun.** The seed still fails `TimelyExclusion` at 22b394a9. It passes at the fix, 43bf51b6, and with a different event count at ca550c21. `SelfHealingSeedTest` keeps it.
