@@ -42,6 +42,7 @@ final class CommandPipeline {
 
     private static final int MIN_DISCARDED_REPLY_BYTES = 64 << 10;
     private static final int MAX_INLINE_CONVERSION_BYTES = 256 << 10;
+    private static final long QUEUE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Router router;
     private final ClientChannel channel;
@@ -433,11 +434,20 @@ final class CommandPipeline {
                     stallGuard.recordWait(windowWaitNanos);
                     startCommand(command, deadlineNanos);
                 });
+                scheduleQueueCheck(command);
             } else {
                 startCommand(command, command.deadlineNanos);
             }
         }
         outputWait.setWaiting(!readyCommands.isEmpty());
+    }
+
+    /** Reports the wait of a queued {@code write} periodically, as the dispatcher does for a submitted one. */
+    private void scheduleQueueCheck(PendingCommand write) {
+        if (!write.isSubmitted && write.reply == null) {
+            stallGuard.recordWait(router.getEnvironment().getNanoTime() - write.startNanos);
+            router.getEnvironment().scheduleTask(QUEUE_CHECK_INTERVAL_NANOS, () -> scheduleQueueCheck(write));
+        }
     }
 
     private void startCommand(PendingCommand command, long deadlineNanos) {
