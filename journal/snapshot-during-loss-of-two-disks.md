@@ -9,3 +9,7 @@ The check required that log's writes, because it had read the disks at the momen
 also excuses a log that an earlier snapshot replaces within one second. Whatever that disk holds afterwards is still required.
 
 **Cost.** None; the product is unchanged.
+
+**Correction.** An independent model review found that the first version checked no peer report, and excused every store of that disk. The exception now requires that
+both peers' last reports to the follower showed neither a blank disk nor a damaged store. A store that the snapshot does not replace must keep its own sequence. With
+this checker, the seed passes at acf5aa83.

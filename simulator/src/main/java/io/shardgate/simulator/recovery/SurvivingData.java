@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ControlMessage.DeletionGrant;
+import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
@@ -18,6 +19,8 @@ import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.log.ControlEntry.RecoveredShard;
 import io.shardgate.storage.log.ControlEntry.RecoveryBegin;
 import io.shardgate.storage.log.ShardWrite;
+import io.shardgate.storage.state.GroupSnapshot;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +30,8 @@ import java.util.TreeMap;
 
 /** Finds on the disks, independently of the nodes' own reports, how much of each shard's history still exists. */
 final class SurvivingData implements NetworkObserver {
+    private static final int PEER_COUNT = 2;
+
     private record CommittedEntry(int groupId, long term, long index) {}
 
     private record HeldStore(DiskImage image, int shardId) {}
@@ -34,10 +39,24 @@ final class SurvivingData implements NetworkObserver {
     private final Scheduler scheduler;
     private final Set<CommittedEntry> committedEntries = new HashSet<>();
     private final Map<HeldStore, Long> grantNanosByStore = new HashMap<>();
-    private final Map<DiskImage, Long> snapshotIndexesByImage = new HashMap<>();
+    private final Map<DiskImage, GroupSnapshot> snapshotsByImage = new HashMap<>();
+    private final Map<Host, List<StoreReport>> peerReportsByReceiver = new HashMap<>();
 
     SurvivingData(Scheduler scheduler) {
         this.scheduler = scheduler;
+    }
+
+    @Override
+    public void handleDelivery(Envelope envelope) {
+        if (envelope.message() instanceof StoreReport report) {
+            List<StoreReport> reports =
+                    peerReportsByReceiver.computeIfAbsent(envelope.receiver(), _ -> new ArrayList<>());
+            reports.removeIf(previous -> previous.nodeId().equals(report.nodeId()));
+            reports.add(report);
+            if (reports.size() > PEER_COUNT) {
+                reports.removeFirst();
+            }
+        }
     }
 
     @Override
@@ -49,8 +68,9 @@ final class SurvivingData implements NetworkObserver {
         }
         if (envelope.message() instanceof FollowReply reply
                 && reply.snapshot() != null
-                && envelope.receiver() instanceof StorageHost host) {
-            snapshotIndexesByImage.put(host.getImage(), reply.matchIndex());
+                && envelope.receiver() instanceof StorageHost host
+                && hasIntactPeers(host)) {
+            snapshotsByImage.put(host.getImage(), GroupSnapshot.decodeSnapshot(reply.snapshot(), Integer.MAX_VALUE));
         }
         if (envelope.message() instanceof Append append && envelope.sender() instanceof StorageHost primary) {
             for (long index = append.commitIndex(); ; index--) {
@@ -66,21 +86,24 @@ final class SurvivingData implements NetworkObserver {
     /**
      * Runs for three seconds after a loss of disks, and returns the sequences that a recovery must keep. They include the copies
      * that have disappeared meanwhile, unless an operator removed the disk, the deletion was granted before the loss was known, or
-     * a snapshot from before the loss replaced the log within the same time.
+     * a snapshot that began beside two intact peers replaced that log or store within the same time.
      */
     Map<Integer, Long> awaitRequiredSequences(List<StorageHost> hosts) {
         Map<HeldStore, Long> sequencesAtLoss = findStoreSequences(hosts);
         // A node may act on a grant for one second, and the coordinator needs less to notice the loss.
         long minGrantNanos = scheduler.getNowNanos() - SECOND;
-        Map<DiskImage, Long> pendingSnapshotIndexes = new HashMap<>(snapshotIndexesByImage);
-        pendingSnapshotIndexes
+        Map<DiskImage, GroupSnapshot> pendingSnapshots = new HashMap<>(snapshotsByImage);
+        pendingSnapshots
                 .entrySet()
-                .removeIf(entry -> entry.getValue() <= entry.getKey().getLastLogIndex());
+                .removeIf(entry -> entry.getValue().index() <= entry.getKey().getLastLogIndex());
+        Map<HeldStore, Long> retainedSequences = findRetainedSequences(pendingSnapshots);
         scheduler.runFor(SECOND);
-        sequencesAtLoss
-                .keySet()
-                .removeIf(store -> pendingSnapshotIndexes.getOrDefault(store.image(), -1L) + 1
-                        == store.image().getFirstLogIndex());
+        pendingSnapshots
+                .entrySet()
+                .removeIf(
+                        entry -> entry.getValue().index() + 1 != entry.getKey().getFirstLogIndex());
+        sequencesAtLoss.keySet().removeIf(store -> pendingSnapshots.containsKey(store.image()));
+        retainedSequences.forEach(sequencesAtLoss::putIfAbsent);
         sequencesAtLoss
                 .keySet()
                 .removeIf(store -> grantNanosByStore.getOrDefault(store, Long.MIN_VALUE) >= minGrantNanos);
@@ -102,6 +125,29 @@ final class SurvivingData implements NetworkObserver {
         findStoreSequences(hosts)
                 .forEach((store, sequence) -> sequencesByShardId.merge(store.shardId(), sequence, Math::max));
         return sequencesByShardId;
+    }
+
+    private boolean hasIntactPeers(StorageHost host) {
+        List<StoreReport> reports = peerReportsByReceiver.getOrDefault(host, List.of());
+        return reports.size() == PEER_COUNT
+                && reports.stream()
+                        .allMatch(report ->
+                                !report.isBlank() && report.damagedShardIds().isEmpty());
+    }
+
+    /** Returns the sequences, without the logged writes, of the stores that {@code snapshots} do not replace. */
+    private static Map<HeldStore, Long> findRetainedSequences(Map<DiskImage, GroupSnapshot> snapshots) {
+        Map<HeldStore, Long> sequencesByStore = new HashMap<>();
+        snapshots.forEach((image, snapshot) -> {
+            for (StoreId storeId : image.listStores()) {
+                long sequence = image.getStoreSequence(storeId);
+                if (snapshot.listStoredShards().stream()
+                        .noneMatch(shard -> shard.getStoreId().equals(storeId) && shard.sequence() > sequence)) {
+                    sequencesByStore.merge(new HeldStore(image, storeId.shardId()), sequence, Math::max);
+                }
+            }
+        });
+        return sequencesByStore;
     }
 
     private Map<HeldStore, Long> findStoreSequences(List<StorageHost> hosts) {
