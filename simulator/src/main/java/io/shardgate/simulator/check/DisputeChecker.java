@@ -152,7 +152,8 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
 
     private void checkScrubEnd(StorageHost primary, long index, long term, ScrubEnd end) {
         long distinctCount = end.digests().stream().distinct().count();
-        boolean isJustified = alteredShardIds.contains(end.shardId()) && (distinctCount == 3 || hasCopiedMajority(end));
+        boolean isJustified =
+                alteredShardIds.contains(end.shardId()) && (distinctCount == 3 || hasCopiedMajority(primary, end));
         if (end.disputedDiskIds().isEmpty() && isJustified) {
             justifiedDisputes.add(new DisputeId(end.shardId(), end.diskIds()));
         } else if (end.disputedDiskIds().isEmpty() && distinctCount == 1) {
@@ -163,11 +164,15 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
         }
     }
 
-    /** A primary that could send no report has no recorded vote, and counts as a copy. */
-    private boolean hasCopiedMajority(ScrubEnd end) {
+    /** A primary that could send no report has no recorded vote, and counts as a copy only if its disk has installed one. */
+    private boolean hasCopiedMajority(StorageHost primary, ScrubEnd end) {
+        Vote defaultVote = new Vote(
+                primary.getImage().listCopiedStores().stream()
+                        .map(StoreId::shardId)
+                        .toList(),
+                Map.of());
         List<Vote> endVotes = end.diskIds().stream()
-                .map(diskId -> votes.getOrDefault(
-                        new VoteId(diskId, end.beginIndex()), new Vote(List.of(end.shardId()), Map.of())))
+                .map(diskId -> votes.getOrDefault(new VoteId(diskId, end.beginIndex()), defaultVote))
                 .toList();
         List<String> checkpointIds = endVotes.stream()
                 .map(vote -> vote.checkpointIdsByShardId().getOrDefault(end.shardId(), ""))
