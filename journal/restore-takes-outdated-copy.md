@@ -11,3 +11,6 @@
 **Cost.** The former owner's group waits too. If `group recover` is interrupted and the coordinator fails, such a recovery needs the command again.
 
 **Test.** `IncompleteBackupTest`. A second lead did not repeat: a pool that only the backup's metadata has accepted reuses no sequence (`PoolAfterRestoreTest`).
+
+**Open.** An independent model tester showed two gaps: a backup with only a group's outdated member, and one with only a former owner's copy at sequence 0. A rule is left to
+test: `RecoveryPlan.listIncompleteShardIds` also lists a restored shard whose owner has fewer than two members that are not blank.
