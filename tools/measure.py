@@ -85,9 +85,10 @@ def create_generator(launcher: Path, bench_launcher: Path, directory: Path) -> P
     """
     # With the build script, the launcher would treat directory as a checkout.
     shutil.copytree(launcher.resolve().parent, directory / "bin", ignore=shutil.ignore_patterns("build.sh"))
-    ignore_files = shutil.ignore_patterns(BENCH_JAR_PATTERN, "*.jsa")
-    shutil.copytree(find_library_directory(launcher), directory / "lib", ignore=ignore_files)
-    shutil.copy(next(find_library_directory(bench_launcher).glob(BENCH_JAR_PATTERN)), directory / "lib")
+    shutil.copytree(find_library_directory(launcher), directory / "lib", ignore=shutil.ignore_patterns("*.jsa"))
+    # The jar keeps its file name, because the release's manifest lists it with the release's version.
+    (bench_jar,) = (directory / "lib").glob(BENCH_JAR_PATTERN)
+    shutil.copy(next(find_library_directory(bench_launcher).glob(BENCH_JAR_PATTERN)), bench_jar)
     return directory / "bin" / "shardgate"
 
 
