@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class LargeRequestRecordTest {
     private static final StoreId STORE_ID = new StoreId(0, 0);
@@ -67,23 +68,31 @@ class LargeRequestRecordTest {
         }
     }
 
+    /** A write starts while the memtables are within their memory, so they may exceed it by that one batch. */
     @Test
-    void keepsTheMemtablesOfAllStoresWithinTheirMemory(@TempDir Path directory) throws IOException {
-        List<RowChange> changes = List.of(RowChange.createChange(KEY, createValue(4_000_000)));
+    void keepsTheMemtablesOfAllStoresWithinTheirMemory(@TempDir Path directory) throws Exception {
+        List<RowChange> changes = List.of(RowChange.createChange(KEY, createValue(2_000_000)));
         try (CatalogFixture fixture = CatalogFixture.openCatalog(directory)) {
             List<RocksShardStore> stores = new ArrayList<>();
-            for (int shardId = 0; shardId < 32; shardId++) {
+            for (int shardId = 0; shardId < 64; shardId++) {
                 stores.add((RocksShardStore) fixture.catalog().openStore(new StoreId(shardId, 0)));
             }
 
-            stores.forEach(store -> store.applyBatch(changes, 1));
+            for (RocksShardStore store : stores) {
+                store.applyBatch(changes, 1);
 
-            stores.forEach(RocksShardStore::updateSizesIfStale);
-            assertThat(stores.stream()
-                            .mapToLong(store -> store.getSizes().getUnflushedBytes())
-                            .sum())
-                    .isLessThan(CatalogFixture.MEMORY_BYTES + (2 << 20));
+                assertThat(measureUnflushedBytes(stores)).isLessThan(CatalogFixture.MEMORY_BYTES + (2 << 20));
+            }
         }
+    }
+
+    private static long measureUnflushedBytes(List<RocksShardStore> stores) throws RocksDBException {
+        long totalBytes = 0;
+        for (RocksShardStore store : stores) {
+            store.getSizes().updateSizes();
+            totalBytes += store.getSizes().getUnflushedBytes();
+        }
+        return totalBytes;
     }
 
     private static List<byte[]> listValues(StoreSnapshot snapshot) {

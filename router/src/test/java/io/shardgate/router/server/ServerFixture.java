@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.DataMessage.RouteReply;
+import io.shardgate.core.message.DataMessage.RouteRequest;
 import io.shardgate.core.message.MapMessage.MapUpdate;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
@@ -28,6 +30,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -64,6 +67,7 @@ final class ServerFixture implements AutoCloseable {
     /** Gives the routers a map with one shard, whose members answer every request with {@code reply}. */
     void publishReplyingGroup(byte[] reply) {
         NettyEnvironment node = createEnvironment("node", "node");
+        CompletableFuture<String> address = new CompletableFuture<>();
         node.startStateMachine(() -> new StateMachine() {
             @Override
             public void handleStart() {}
@@ -73,13 +77,17 @@ final class ServerFixture implements AutoCloseable {
                 if (message instanceof DataRequest request) {
                     answeredWriteCount.addAndGet(request.requestId() == null ? 0 : 1);
                     sender.sendMessage(new DataReply(request.callId(), reply, 1, false, RouterFixture.HINTS));
+                } else if (message instanceof RouteRequest) {
+                    // A node that has exceeded the silence timeout gets no read until it answers.
+                    sender.sendMessage(new RouteReply(RouterFixture.CLUSTER_ID, createRoute(address.join())));
                 }
             }
 
             @Override
             public void handleDisconnect(Peer peer) {}
         });
-        publishGroup(node.startListener(new HostPort("127.0.0.1", 0)).toString());
+        address.complete(node.startListener(new HostPort("127.0.0.1", 0)).toString());
+        publishGroup(address.join());
     }
 
     private NettyEnvironment createEnvironment(String name, String nodeId) {
@@ -93,8 +101,12 @@ final class ServerFixture implements AutoCloseable {
         return environments.getLast();
     }
 
-    private void publishGroup(String address) {
+    private static GroupRoute createRoute(String address) {
         Member member = new Member("node", address);
+        return new GroupRoute(0, 1, 0, member, member, member, 0);
+    }
+
+    private void publishGroup(String address) {
         MapUpdate map = new MapUpdate(
                 RouterFixture.CLUSTER_ID,
                 1,
@@ -102,7 +114,7 @@ final class ServerFixture implements AutoCloseable {
                 0,
                 10,
                 List.of(new ShardRoute(0, 1, 0)),
-                List.of(new GroupRoute(0, 1, 0, member, member, member, 0)),
+                List.of(createRoute(address)),
                 List.of(),
                 PoolCatalog.EMPTY);
         for (RouterLoop loop : loops) {
