@@ -49,6 +49,7 @@ def list_tests(node_memory_mib: int, is_quick: bool) -> dict[str, Test]:
     players = f"--players {player_count} {active}"
     real_shard = f"--player-size {PLAYER_BYTES}B --shard-size {player_count * PLAYER_BYTES}B {active}"
     saturation = "--players 200000 --concurrency 4096 --warm-up 15s --duration 15s"
+    resending = "--resend-after 100ms,500ms"
     return {
         "rows": Test(1, True, f"real-players {players} --duration {10 if is_quick else 180}s"),
         "moves": Test(2, True, f"hot-shard {real_shard} --warm-up 15s --move-count {1 if is_quick else 3}"),
@@ -61,6 +62,9 @@ def list_tests(node_memory_mib: int, is_quick: bool) -> dict[str, Test]:
         "key-listing": Test(1, False, "key-listing"),
         "small-moves": Test(2, False, f"hot-shard --warm-up 8s --move-count {30 if is_quick else 200}"),
         "small-moves-2gb": Test(2, False, "hot-shard --warm-up 8s --shard-size 2GB --move-count 3"),
+        "large-write-moves": Test(
+            2, True, f"hot-shard {resending} --value-size 4KB --shard-size 100MB --warm-up 15s --move-count 1"
+        ),
         "small-moves-lag": Test(2, False, "hot-shard --lag 5s --move-count 5", "--enable-fault-injection"),
         "small-purchases": Test(1, False, f"game --write-share 1 {saturation}"),
         "small-game": Test(3, False, f"game --moves {saturation}", "--routers 2"),

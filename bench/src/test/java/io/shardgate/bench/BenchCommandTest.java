@@ -56,6 +56,16 @@ class BenchCommandTest {
         assertThat(runBench().output).as("a second run on the same players").contains("Verdict: OK");
     }
 
+    @Test
+    void resendsUntilEveryPurchaseIsAnswered() {
+        createDatabase(Defect.NONE);
+        Result result = runBench("--resend-after=PT0.01S,PT0.05S", "--json");
+        assertThat(result.exitCode).as(result.toString()).isZero();
+        assertThat(result.parseJson().at("/phases/0/retryCounts/RESEND").asLong())
+                .isPositive();
+        assertThat(result.parseJson().get("errorCount").asLong()).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "DROPS_WRITES, LOST_WRITE",

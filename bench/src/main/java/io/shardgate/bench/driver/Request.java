@@ -118,4 +118,7 @@ public abstract class Request {
 
     /** Ends the request. The session must already include the reply. Does not block. */
     public abstract void completeRequest(Answer answer);
+
+    /** Receives the answer of another attempt, after the request has ended. Does not block. */
+    public void recordLateAnswer(Answer answer) {}
 }

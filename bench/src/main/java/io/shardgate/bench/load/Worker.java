@@ -247,6 +247,14 @@ abstract class Worker {
             }
         }
 
+        @Override
+        public void recordLateAnswer(Answer answer) {
+            if (isWrite()) {
+                history.accept(context.createOperation(
+                        Kind.RESEND, this, shardId, session.id(), startNanos, System.nanoTime(), answer));
+            }
+        }
+
         private void recordAnswer(Answer reply, long endNanos) {
             Answer answer = listener.apply(reply);
             history.accept(context.createOperation(kind, this, shardId, session.id(), startNanos, endNanos, answer));

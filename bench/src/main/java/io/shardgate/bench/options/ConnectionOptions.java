@@ -4,6 +4,7 @@ import io.shardgate.bench.ClusterControl;
 import io.shardgate.bench.ClusterControl.ServerProcess;
 import io.shardgate.bench.driver.Dataset;
 import io.shardgate.bench.driver.Driver;
+import io.shardgate.bench.driver.ResendingDriver;
 import io.shardgate.client.ClientSettings;
 import io.shardgate.transport.security.Secret;
 import io.shardgate.transport.security.SecuritySettings;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
@@ -45,6 +47,19 @@ public final class ConnectionOptions {
 
     @Option(names = "--operation-timeout", description = "Limit of one operation with its retries. Default: 10s.")
     private Duration callTimeout = Duration.ofSeconds(10);
+
+    @Option(
+            names = "--resend-after",
+            split = ",",
+            paramLabel = "DELAY",
+            description = "Resend an unanswered call with its request ID after DELAY, or after a random delay between"
+                    + " two, such as 100ms,500ms.")
+    private List<Duration> resendDelays = new ArrayList<>();
+
+    @Option(
+            names = "--attempt-timeout",
+            description = "With --resend-after: limit of each attempt. Default: the longest DELAY.")
+    private @Nullable Duration attemptTimeout;
 
     @Option(names = "--no-retry-refused", description = "Count TRYAGAIN as an error instead of retrying it.")
     private boolean isRefusalFinal;
@@ -103,7 +118,43 @@ public final class ConnectionOptions {
 
     public Driver openDriver(List<String> routerAddresses, int threadCount, Dataset dataset) throws IOException {
         OptionChecks.checkRange("--connections", connectionCount, 0, 60_000);
-        ClientSettings settings = createSettings(routerAddresses).setThreadCount(threadCount);
-        return Driver.findFactory(driverName).openDriver(settings, connectionCount, dataset);
+        int minDelayCount = attemptTimeout == null ? 0 : 1;
+        OptionChecks.checkRange("the number of --resend-after delays", resendDelays.size(), minDelayCount, 2);
+        resendDelays.forEach(
+                delay -> OptionChecks.checkRange("--resend-after in milliseconds", delay.toMillis(), 10, 3_600_000));
+        Driver.Factory factory = Driver.findFactory(driverName);
+        Driver driver = factory.openDriver(
+                createSettings(routerAddresses).setThreadCount(threadCount), connectionCount, dataset);
+        if (resendDelays.isEmpty()) {
+            return driver;
+        }
+        try {
+            Duration maxDelay = Collections.max(resendDelays);
+            ClientSettings attemptSettings = createSettings(routerAddresses)
+                    .setThreadCount(threadCount)
+                    .setCallTimeout(Objects.requireNonNullElse(attemptTimeout, maxDelay));
+            return new ResendingDriver(
+                    driver,
+                    openAttemptDriver(factory, attemptSettings, dataset),
+                    new ResendingDriver.Schedule(Collections.min(resendDelays), maxDelay, callTimeout));
+        } catch (IOException | RuntimeException e) {
+            driver.close();
+            throw e;
+        }
+    }
+
+    /** The timeout of an attempt also limits the first connection, so that is repeated like any other attempt. */
+    private Driver openAttemptDriver(Driver.Factory factory, ClientSettings settings, Dataset dataset)
+            throws IOException {
+        long deadlineNanos = System.nanoTime() + callTimeout.toNanos();
+        while (true) {
+            try {
+                return factory.openDriver(settings, connectionCount, dataset);
+            } catch (IOException e) {
+                if (System.nanoTime() - deadlineNanos >= 0) {
+                    throw e;
+                }
+            }
+        }
     }
 }
