@@ -1,6 +1,5 @@
 package io.shardgate.acceptance.upgrade;
 
-import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,13 +13,6 @@ class Format2DataTest extends ReleasedDataTestBase {
     @ParameterizedTest
     @ValueSource(strings = {"killed-under-load", "converting", "pools"})
     void keepsWritesOfKilledCluster(String fixtureName) throws IOException {
-        try (ClusterFixture cluster = openFixture(fixtureName)) {
-            cluster.startAllNodes();
-            checkContent(cluster);
-
-            cluster.killAllNodes();
-            cluster.startAllNodes();
-            checkContent(cluster);
-        }
+        checkContentAcrossKill(fixtureName);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.acceptance.fixture.RunningCommand;
+import io.shardgate.core.codec.FormatLevels;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -17,40 +18,41 @@ import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /**
- * Builds a release that supports format level 4, by compiling edited copies of a few source files. At every level it adds an
- * optional field to the group state and to heartbeats. At level 4 it also stores another field, and logs a new kind of entry.
+ * Builds a release that supports the next format level, by compiling edited copies of a few source files. At every level it adds an
+ * optional field to the group state and to heartbeats. At the next level it also stores another field, and logs a new kind of entry.
  */
 final class NextRelease {
+    static final int NEXT_LEVEL = FormatLevels.MAX_SUPPORTED + 1;
     static final String OPTIONAL_TEXT = "optional text of the next release";
-    static final String LEVEL_4_TEXT = "text of format level 4";
+    static final String NEXT_LEVEL_TEXT = "text of the next format level";
 
     private record Edit(String fileName, String pattern, String replacement) {}
 
     private static final List<Edit> EDITS = List.of(
-            new Edit("FormatLevels.java", "MAX_SUPPORTED = 3", "MAX_SUPPORTED = 4"),
+            new Edit("FormatLevels.java", "MAX_SUPPORTED = \\d+", "MAX_SUPPORTED = NEXT_LEVEL"),
             new Edit("ControlMessage.java", "record Heartbeat\\(", "$0@Tag(900) String optionalText,"),
             new Edit("StatusReporter.java", "new Heartbeat\\(", "$0\"%s\",".formatted(OPTIONAL_TEXT)),
             new Edit(
                     "GroupSnapshot.java",
                     "record GroupSnapshot\\(",
-                    "$0@Tag(900) String optionalText, @Tag(value = 901, level = 4) String level4Text,"),
+                    "$0@Tag(900) String optionalText, @Tag(value = 901, level = NEXT_LEVEL) String nextLevelText,"),
             new Edit("MemberData.java", "new GroupSnapshot\\(", "$0\"\", \"\","),
             new Edit(
                     "GroupState.java",
                     "new GroupSnapshot\\(",
-                    "$0\"%s\", formatLevel == 4 ? \"%s\" : \"\",".formatted(OPTIONAL_TEXT, LEVEL_4_TEXT)),
+                    "$0\"%s\", formatLevel == NEXT_LEVEL ? \"%s\" : \"\",".formatted(OPTIONAL_TEXT, NEXT_LEVEL_TEXT)),
             new Edit(
                     "ControlEntry.java",
                     "interface ControlEntry \\{",
-                    "$0@Tag(value = 900, level = 4) record Level4Entry(@Tag(1) String text) implements ControlEntry {}"),
-            new Edit("GroupState.java", "case FormatLevelRaise ", "case ControlEntry.Level4Entry _ -> {} $0"),
+                    "$0@Tag(value = 900, level = NEXT_LEVEL) record NextLevelEntry(@Tag(1) String text) implements ControlEntry {}"),
+            new Edit("GroupState.java", "case FormatLevelRaise ", "case ControlEntry.NextLevelEntry _ -> {} $0"),
             new Edit("RunningNode.java", "void handleTick\\(\\) \\{", """
                     $0
-                    if (roles.findServingPrimary() != null && data.state().getFormatLevel() == 4) {
+                    if (roles.findServingPrimary() != null && data.state().getFormatLevel() == NEXT_LEVEL) {
                         roles.findServingPrimary().appendControlEntry(
-                                new io.shardgate.storage.log.ControlEntry.Level4Entry("%s"));
+                                new io.shardgate.storage.log.ControlEntry.NextLevelEntry("%s"));
                     }
-                    """.formatted(LEVEL_4_TEXT)));
+                    """.formatted(NEXT_LEVEL_TEXT)));
 
     private NextRelease() {}
 
@@ -93,7 +95,8 @@ final class NextRelease {
                 for (Edit edit : EDITS) {
                     if (file.endsWith(edit.fileName())
                             && Pattern.compile(edit.pattern()).matcher(edited).find()) {
-                        edited = edited.replaceAll(edit.pattern(), edit.replacement());
+                        edited = edited.replaceAll(
+                                edit.pattern(), edit.replacement().replace("NEXT_LEVEL", String.valueOf(NEXT_LEVEL)));
                         unusedEdits.remove(edit);
                     }
                 }

@@ -126,6 +126,17 @@ abstract class ReleasedDataTestBase {
         }
     }
 
+    void checkContentAcrossKill(String fixtureName) throws IOException {
+        try (ClusterFixture cluster = openFixture(fixtureName)) {
+            cluster.startAllNodes();
+            checkContent(cluster);
+
+            cluster.killAllNodes();
+            cluster.startAllNodes();
+            checkContent(cluster);
+        }
+    }
+
     ClusterFixture openFixture(String name) throws IOException {
         ClusterFixture cluster = ClusterFixture.createUnstarted(format.basePort);
         format.extractArchive(name, cluster.getDirectory());

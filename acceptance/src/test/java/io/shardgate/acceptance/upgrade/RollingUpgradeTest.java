@@ -1,6 +1,8 @@
 package io.shardgate.acceptance.upgrade;
 
 import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
+import static io.shardgate.acceptance.upgrade.NextRelease.NEXT_LEVEL;
+import static io.shardgate.core.codec.FormatLevels.MAX_SUPPORTED;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -32,17 +34,17 @@ class RollingUpgradeTest {
 
                 restartNodes(cluster, nextLauncher, nodeIds);
                 assertThat(cluster.getStatus().get("nodes"))
-                        .allMatch(node -> node.get("maxFormatLevel").asInt() == 4);
+                        .allMatch(node -> node.get("maxFormatLevel").asInt() == NEXT_LEVEL);
                 assertThat(readFiles(cluster, "state"))
                         .contains(NextRelease.OPTIONAL_TEXT)
-                        .doesNotContain(NextRelease.LEVEL_4_TEXT);
+                        .doesNotContain(NextRelease.NEXT_LEVEL_TEXT);
 
                 restartNodes(cluster, RunningCommand.LAUNCHER, nodeIds.reversed());
                 load.waitForRecovery();
 
                 restartNodes(cluster, nextLauncher, nodeIds.subList(0, nodeIds.size() - 1));
                 cluster.runCommand("cluster", "upgrade")
-                        .assertFailure("formatLevel=4 needs a later release on " + STORAGE_NODE_ID);
+                        .assertFailure("formatLevel=" + NEXT_LEVEL + " needs a later release on " + STORAGE_NODE_ID);
                 restartNodes(cluster, nextLauncher, List.of(STORAGE_NODE_ID));
                 raiseLevel(cluster);
 
@@ -58,15 +60,15 @@ class RollingUpgradeTest {
     }
 
     private static void raiseLevel(ClusterFixture cluster) {
-        assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(3);
+        assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(MAX_SUPPORTED);
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(cluster.runCommand("cluster", "upgrade").assertSuccess().stdout())
-                    .contains("format level 4");
+                    .contains("format level " + NEXT_LEVEL);
         }
-        assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(4);
+        assertThat(cluster.getStatus().get("formatLevel").asInt()).isEqualTo(NEXT_LEVEL);
         for (String directoryName : List.of("state", "log")) {
             await().atMost(WAIT_TIMEOUT)
-                    .until(() -> readFiles(cluster, directoryName).contains(NextRelease.LEVEL_4_TEXT));
+                    .until(() -> readFiles(cluster, directoryName).contains(NextRelease.NEXT_LEVEL_TEXT));
         }
     }
 
@@ -81,7 +83,8 @@ class RollingUpgradeTest {
         Path logDirectory = cluster.getDirectory().resolve("logs");
         assertThat(Files.readString(logDirectory.resolve(nodeId + ".out"))
                         + Files.readString(logDirectory.resolve(nodeId + ".log")))
-                .contains("has formatLevel=4, but this release supports only up to formatLevel=3")
+                .contains("has formatLevel=%d, but this release supports only up to formatLevel=%d"
+                        .formatted(NEXT_LEVEL, MAX_SUPPORTED))
                 .doesNotContainIgnoringCase("quarantine");
     }
 

@@ -9,7 +9,7 @@ public final class FormatLevels {
     public static final int MIN_SUPPORTED = 2;
 
     /** The newest level that this build can read and write. */
-    public static final int MAX_SUPPORTED = 3;
+    public static final int MAX_SUPPORTED = 4;
 
     /** The first level at which restarted groups and added pools skip the sequences that a restore may have undone. */
     public static final int RESTART_SKIPS = 3;
