@@ -13,7 +13,11 @@ from .scenarios import SCENARIOS, kill_while_converting
 
 INTERFACE = "interface"
 CONVERTING = "converting"
-OMITTED_FIXTURES_BY_FORMAT = {1: {"pools", CONVERTING}, 2: {"handoff-lost"}}
+OMITTED_FIXTURES_BY_FORMAT = {
+    1: {"pools", "restarted", CONVERTING},
+    2: {"handoff-lost", "restarted"},
+    3: {"handoff-lost", CONVERTING},
+}
 JSON_COMMANDS = (
     "cluster up --detach",
     "cluster init --shards 4",
@@ -61,13 +65,14 @@ async def write_data(cluster: Cluster, name: str, launcher: Path, archive: zipfi
 
 def write_fixtures() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("format_version", type=int, choices=OMITTED_FIXTURES_BY_FORMAT)
     parser.add_argument("checkout", type=Path, help="a checkout of the release")
     parser.add_argument("output_directory", type=Path)
     names = [*SCENARIOS, CONVERTING, INTERFACE]
-    parser.add_argument("--format-1-checkout", type=Path, help="required if checkout writes format 2")
+    parser.add_argument("--format-1-checkout", type=Path, help="required if format_version is 2")
     parser.add_argument("--only", action="append", choices=names)
     arguments = parser.parse_args()
-    format_version = 2 if arguments.format_1_checkout else 1
+    format_version = arguments.format_version
     launcher = arguments.checkout / "bin/shardgate"
     for name in arguments.only or sorted(set(names) - OMITTED_FIXTURES_BY_FORMAT[format_version]):
         with (

@@ -13,7 +13,7 @@ from typing import Any
 
 from promise_check.resp import Command, ErrorReply, Router
 
-BASE_PORTS_BY_FORMAT = {1: 10400, 2: 10500}
+BASE_PORTS_BY_FORMAT = {1: 10400, 2: 10500, 3: 10600}
 WAIT_TIMEOUT_SECONDS = 90
 
 

@@ -6,10 +6,11 @@ import signal
 from pathlib import Path
 
 from .cluster import Cluster, wait_until
-from .content import HASH_TAGS, Content, create_text
+from .content import HASH_TAGS, Content, create_text, encode_transaction
 
 START_MOVE = "move --shard 0 --to-group 1 --no-wait"
 IDLE_FLUSH_SECONDS = 45
+MIN_RESTART_SEQUENCE = 10**15
 
 
 async def stop_after_move(cluster: Cluster, content: Content) -> None:
@@ -134,6 +135,24 @@ async def kill_with_pools(cluster: Cluster, content: Content) -> None:
     await cluster.stop_nodes("")
 
 
+async def kill_after_restart(cluster: Cluster, content: Content) -> None:
+    """Uses what format level 3 adds: a request record that the store splits, and a skip of sequences at a restart."""
+    for hash_tag in HASH_TAGS:
+        steps = encode_transaction(["INCR", f"{hash_tag}:logins"], ["GET", f"{hash_tag}:initial:chunked"])
+        await content.execute_checked(["REQID", content.create_request_id(), *steps], [1, [1, create_text(400_000)]])
+    await asyncio.sleep(IDLE_FLUSH_SECONDS)
+    cluster.run_command("cluster down")
+    cluster.run_command("cluster up --detach")
+    await cluster.wait_until_healthy()
+    await content.write_to_all_shards("restarted")
+    key_version = await cluster.execute_command(["KEYVERSION", f"{HASH_TAGS[0]}:restarted:counter"])
+    if key_version < MIN_RESTART_SEQUENCE:
+        raise ValueError(f"key_version={key_version} shows no skipped sequences")
+    content.start_load()
+    await asyncio.sleep(1)
+    await cluster.stop_nodes("")
+
+
 async def kill_while_converting(cluster: Cluster, content: Content, launcher: Path) -> None:
     """`cluster` runs format 1, and is upgraded to `launcher`. The large hashes make each conversion take many steps."""
     pairs = [text for index in range(40) for text in (f"field-{index}", create_text(10_000 + index))]
@@ -169,4 +188,5 @@ SCENARIOS = {
     "recovered": kill_after_forced_recovery,
     "handoff-lost": kill_after_lost_handoff,
     "pools": kill_with_pools,
+    "restarted": kill_after_restart,
 }

@@ -10,7 +10,8 @@ import java.util.zip.ZipInputStream;
 /** The archives that the release of each format wrote; fixtures/README.md describes them. */
 enum ReleasedFormat {
     FORMAT_1("format-1", 10_400),
-    FORMAT_2("format-2", 10_500);
+    FORMAT_2("format-2", 10_500),
+    FORMAT_3("format-3", 10_600);
 
     /** The data directories hold their peers' addresses, so they run on the ports at which they were written. */
     final int basePort;
