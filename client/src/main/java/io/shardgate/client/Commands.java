@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,15 @@ public final class Commands {
 
     /** One step of a scan. {@code cursor} continues it, and is {@code "0"} after the last step. */
     public record ScanPage<T>(String cursor, T elements) {}
+
+    /**
+     * The reply that a shard has stored for a request ID.
+     *
+     * @param result null if the write ended in an error
+     * @param errorText that error, such as {@code TXNABORT ...}, or null
+     */
+    public record StoredReply<T extends @Nullable Object>(
+            @Nullable T result, @Nullable String errorText) {}
 
     /** {@code HSET}; the result is the number of new fields. */
     public static Command<Long> setField(String key, String field, String value) {
@@ -193,6 +203,26 @@ public final class Commands {
         return createCommand(RespReplyParser::readInteger, "KEYVERSION", key);
     }
 
+    /** {@code CANCELREQUEST}; the result is true if no write has run with {@code requestId}, and then none ever will. */
+    public static Command<Boolean> cancelRequest(String key, String requestId) {
+        return createCommand(Commands::readBoolean, "CANCELREQUEST", key, requestId);
+    }
+
+    /** {@code GETREPLY}, as a fresh read. The result is empty if the hash tag of {@code key} has no reply for {@code requestId}. */
+    public static <T extends @Nullable Object> Command<Optional<StoredReply<T>>> getStoredReply(
+            String key, String requestId, ReplyDecoder<T> decoder) {
+        return createReplyRead(encodeText(key), requestId, decoder);
+    }
+
+    /** {@code GETREPLY} with the first key and the decoder of {@code write}, which is not sent. */
+    public static <T extends @Nullable Object> Command<Optional<StoredReply<T>>> getStoredReply(
+            Command<T> write, String requestId) {
+        if (!write.data.needsRequestId()) {
+            throw new IllegalArgumentException("write=" + write.data.type() + " stores no reply");
+        }
+        return createReplyRead(Objects.requireNonNull(write.data.findFirstKey()), requestId, write.decoder);
+    }
+
     /** Creates any command from text arguments, starting with its name. */
     public static <T extends @Nullable Object> Command<T> createCommand(ReplyDecoder<T> decoder, String... arguments) {
         return Command.wrapArguments(encodeArguments(arguments), decoder);
@@ -216,6 +246,26 @@ public final class Commands {
             }
         }
         return text.getBytes(UTF_8);
+    }
+
+    private static <T extends @Nullable Object> Command<Optional<StoredReply<T>>> createReplyRead(
+            byte[] key, String requestId, ReplyDecoder<T> decoder) {
+        byte[][] arguments = {encodeText("GETREPLY"), key, encodeText(requestId)};
+        return Command.wrapArguments(arguments, reply -> readStoredReply(reply, decoder))
+                .withFreshRead();
+    }
+
+    private static <T extends @Nullable Object> Optional<StoredReply<T>> readStoredReply(
+            RespReplyParser reply, ReplyDecoder<T> decoder) {
+        if (reply.isNull()) {
+            reply.skipValue();
+            return Optional.empty();
+        }
+        reply.readElementCount();
+        return Optional.of(
+                reply.isError()
+                        ? new StoredReply<>(null, reply.readError())
+                        : new StoredReply<>(decoder.decodeReply(reply), null));
     }
 
     private static <T> Command<T> createBinaryCommand(ReplyDecoder<T> decoder, byte[] lastArgument, String... prefix) {

@@ -20,9 +20,12 @@ import io.shardgate.commands.migration.Format1Layout;
 import io.shardgate.core.row.RecordReader;
 import io.shardgate.core.row.RowChange;
 import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.CommandTable;
+import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
 import java.util.Collection;
@@ -62,7 +65,11 @@ public final class CommandEngine {
         } catch (CommandException error) {
             return new ReadResult(RespWriter.encodeError(error.getMessage()), reader.getSequence(), 0);
         }
-        CommandExecution execution = new CommandExecution(createKeyspace(new RowBuffer(reader, false)));
+        RowBuffer rows = new RowBuffer(reader, false);
+        if (command.type() == CommandType.GETREPLY) {
+            return new ReadResult(readStoredReply(rows, arguments[1], arguments[2]), reader.getSequence(), 0);
+        }
+        CommandExecution execution = new CommandExecution(createKeyspace(rows));
         byte[] reply = execution.executeCommand(command);
         return new ReadResult(reply, execution.getObservedSequence(), execution.getScannedKeyCount());
     }
@@ -142,14 +149,18 @@ public final class CommandEngine {
         CommandExecution execution = new CommandExecution(keyspace);
         try {
             DataCommand command = request.getCommand();
-            Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
-            if (lookup.storedRecord() != null) {
-                return answerDuplicate(lookup.storedRecord(), request);
+            if (command.type() == CommandType.CANCELREQUEST) {
+                reply = cancelRequest(rows, request, time);
+            } else {
+                Lookup lookup = admission.admitRequestId(rows, request.requestId, command, time);
+                if (lookup.storedRecord() != null) {
+                    return answerDuplicate(lookup.storedRecord(), request);
+                }
+                reply = RequestBatch.isBatch(command)
+                        ? executeBatch(rows, execution, command, time)
+                        : execution.executeCommand(command);
+                lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
             }
-            reply = RequestBatch.isBatch(command)
-                    ? executeBatch(rows, execution, command, time)
-                    : execution.executeCommand(command);
-            lookup.saveRecord(rows, new RequestRecord(request.getDigest(), rows.getSequence() + 1, reply));
         } catch (CommandException refusal) {
             reply = RespWriter.encodeError(refusal.getMessage());
         }
@@ -159,6 +170,26 @@ public final class CommandEngine {
         boolean dependsOnSequence = keyspace.hasExposedWriteSequence()
                 || (!execution.getSequenceOffsets().isEmpty() && RequestBatch.isBatch(request.getCommand()));
         return new WriteResult(reply, changes, sequence, false, dependsOnSequence, execution.getSequenceOffsets());
+    }
+
+    private static byte[] readStoredReply(RowBuffer rows, byte[] key, byte[] requestId) {
+        RequestRecord record = RequestAdmission.findStoredRecord(rows, Slots.getHashTag(key), requestId);
+        return record != null && record.hasResult() ? RespValues.joinArray(List.of(record.reply())) : RespValues.NULL;
+    }
+
+    /** The record of the cancelled ID makes a repetition reply the same, so the ID of {@code request} itself is not used. */
+    private byte[] cancelRequest(RowBuffer rows, WriteRequest request, TimeBounds time) {
+        DataCommand command = request.getCommand();
+        Lookup lookup = admission.admitRequestId(rows, command.arguments()[2], command, time);
+        RequestRecord record = lookup.storedRecord();
+        if (record == null) {
+            record = RequestRecord.createCancellation(request.getDigest(), rows.getSequence() + 1);
+            lookup.saveRecord(rows, record);
+        } else if (!record.hasResult() && !record.isCancellation()) {
+            // A stored refusal may have replaced a result, so neither 0 nor 1 is certain.
+            return record.reply();
+        }
+        return new RespWriter().writeInteger(record.isCancellation() ? 1 : 0).toByteArray();
     }
 
     private byte[] executeBatch(RowBuffer rows, CommandExecution execution, DataCommand command, TimeBounds time) {
@@ -179,9 +210,10 @@ public final class CommandEngine {
     private static WriteResult answerDuplicate(RequestRecord original, WriteRequest request) {
         // A stored refusal may have replaced the record of this command, which REQIDREUSED would report as not applied.
         if (!original.hasDigest(request.getDigest())
-                && RequestIds.findTimeRefusal(original.reply()) == null
+                && original.hasResult()
                 && !RequestDigests.matchesFormat1Digest(request.getCommand(), original.digest())) {
-            throw new CommandException("REQIDREUSED the request ID was already used for a different command");
+            throw new CommandException(
+                    RequestIds.REUSED_ERROR_PREFIX + "the request ID was already used for a different command");
         }
         return new WriteResult(original.reply(), List.of(), original.sequence(), true, false, List.of());
     }

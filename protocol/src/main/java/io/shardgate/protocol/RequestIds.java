@@ -13,6 +13,9 @@ public final class RequestIds {
     /** Makes a request ID permanent. It is not part of the ID. */
     public static final String PERMANENT_PREFIX = "permanent:";
 
+    /** The start of the error for an ID that another command has used, or that was cancelled. */
+    public static final String REUSED_ERROR_PREFIX = "REQIDREUSED ";
+
     /** The start of the error for a UUIDv7 that is too old. */
     public static final String EXPIRED_ERROR_PREFIX = "REQIDEXPIRED ";
 

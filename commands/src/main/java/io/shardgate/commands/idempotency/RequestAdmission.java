@@ -82,6 +82,26 @@ public final class RequestAdmission {
                 : admitPrefixedId(rows, removePrefix(requestId), hashTag, time);
     }
 
+    /** Returns the record that {@link #admitRequestId} would find, without a clock and without a change. */
+    public static @Nullable RequestRecord findStoredRecord(RowBuffer rows, byte[] hashTag, byte[] requestId) {
+        Uuid uuid = Uuid.parseText(requestId);
+        if (uuid != null && uuid.hasTime()) {
+            return uuid.getTimeMillis() < RetentionState.loadState(rows).watermarkMillis()
+                    ? null
+                    : findExpiringRecord(rows, hashTag, uuid).storedRecord();
+        }
+        RequestRecord record = findPermanentRecord(rows, hashTag, requestId).storedRecord();
+        if (record != null || RequestIds.getPrefixLength(requestId) == 0) {
+            return record;
+        }
+        byte[] bareId = removePrefix(requestId);
+        Uuid bareUuid = Uuid.parseText(bareId);
+        if (bareUuid != null && bareUuid.hasTime()) {
+            record = findPermanentRecord(rows, hashTag, bareUuid.encodeText()).storedRecord();
+        }
+        return record != null ? record : findStoredRecord(rows, hashTag, bareId);
+    }
+
     /** Frees the records that are older than the retention at {@code confirmedTimeMillis}. */
     public void discardExpiredRecords(RowBuffer rows, long confirmedTimeMillis) {
         RetentionState.loadState(rows).discardBatches(rows, confirmedTimeMillis - retentionMillis);

@@ -2,6 +2,8 @@ package io.shardgate.commands.idempotency;
 
 import io.shardgate.core.row.RowNumbers;
 import io.shardgate.core.row.RowTables;
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.RespWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -17,6 +19,14 @@ import java.util.Arrays;
  * @param digest identifies the command, so that a retry can be distinguished from another use of the request ID
  */
 public record RequestRecord(long digest, long sequence, byte[] reply) {
+    /** The reply of a cancelled ID. A release without cancellation finds another digest, and also replies {@code REQIDREUSED}. */
+    private static final byte[] CANCELLED_REPLY =
+            RespWriter.encodeError(RequestIds.REUSED_ERROR_PREFIX + "the request ID was cancelled");
+
+    public static RequestRecord createCancellation(long digest, long sequence) {
+        return new RequestRecord(digest, sequence, CANCELLED_REPLY);
+    }
+
     public static RequestRecord decodeRow(byte[] key, byte[] row) {
         ByteBuffer input = ByteBuffer.wrap(row);
         long digest = isShort(key) ? Integer.toUnsignedLong(input.getInt()) : input.getLong();
@@ -37,6 +47,15 @@ public record RequestRecord(long digest, long sequence, byte[] reply) {
     /** Sets the sequence in a result of {@link #encodeRow}. */
     public static void replaceSequence(byte[] key, byte[] row, long sequence) {
         ByteBuffer.wrap(row).putLong(isShort(key) ? Integer.BYTES : Long.BYTES + 1, sequence);
+    }
+
+    public boolean isCancellation() {
+        return Arrays.equals(reply, CANCELLED_REPLY);
+    }
+
+    /** Returns whether {@code reply} is the result of a command. Otherwise it refuses every command with this ID. */
+    public boolean hasResult() {
+        return !isCancellation() && RequestIds.findTimeRefusal(reply) == null;
     }
 
     public boolean hasDigest(long commandDigest) {

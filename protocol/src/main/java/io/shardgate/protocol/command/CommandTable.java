@@ -41,7 +41,7 @@ public final class CommandTable {
      * returns null gets {@code ERR unknown command}.
      */
     public static DataCommand parseCommand(byte[][] arguments) {
-        DataCommand command = parseQueuedCommand(arguments);
+        DataCommand command = parseArguments(getClientType(arguments), arguments);
         checkSyntax(command);
         return command;
     }
@@ -51,11 +51,7 @@ public final class CommandTable {
      * an element of the reply of {@code EXEC}.
      */
     public static DataCommand parseQueuedCommand(byte[][] arguments) {
-        CommandType type = findClientCommand(getName(arguments));
-        if (type == null) {
-            throw new CommandException(Arguments.formatUnknownCommandError(arguments));
-        }
-        return parseArguments(type, arguments);
+        return parseStepArguments(getClientType(arguments), arguments);
     }
 
     /** Like {@link #parseCommand}, but also accepts {@link InternalCommands}. Never call it on a client's input. */
@@ -92,9 +88,25 @@ public final class CommandTable {
                 ScanCursors.parseKeyCursor(arguments[1]);
                 ScanOptions.parseKeyScanOptions(arguments, 2);
             }
+            case GETREPLY, CANCELREQUEST -> Arguments.checkRequestId(arguments[2]);
             case REQUIRE -> GuardOperator.parseOperator(arguments);
             default -> {}
         }
+    }
+
+    private static CommandType getClientType(byte[][] arguments) {
+        CommandType type = findClientCommand(getName(arguments));
+        if (type == null) {
+            throw new CommandException(Arguments.formatUnknownCommandError(arguments));
+        }
+        return type;
+    }
+
+    private static DataCommand parseStepArguments(CommandType type, byte[][] arguments) {
+        if (type.isRequestIdCommand()) {
+            throw new CommandException("ERR " + type + " inside a transaction is not allowed");
+        }
+        return parseArguments(type, arguments);
     }
 
     private static DataCommand parseArguments(CommandType type, byte[][] arguments) {
@@ -176,7 +188,7 @@ public final class CommandTable {
                 throw new CommandException(
                         "ERR " + Arguments.quoteArgument(arguments[0]) + " is not a data command or a guard");
             }
-            DataCommand step = parseArguments(type, arguments);
+            DataCommand step = parseStepArguments(type, arguments);
             checkSyntax(step);
             if (type == CommandType.HSCAN) {
                 ScanOptions.parseFieldScanOptions(arguments);

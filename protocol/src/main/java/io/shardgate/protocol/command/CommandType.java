@@ -29,6 +29,8 @@ public enum CommandType {
     EXISTS(-2, Category.READ, Layout.KEYS),
     TYPE(2, Category.READ, Layout.KEY),
     KEYVERSION(2, Category.READ, Layout.KEY),
+    GETREPLY(3, Category.READ, Layout.KEY),
+    CANCELREQUEST(3, Category.WRITE, Layout.KEY),
     SCAN(-2, Category.READ, Layout.NO_KEY),
     TXN(-3, Category.TRANSACTION, Layout.NO_KEY),
     REQUIRE(-4, Category.GUARD, Layout.KEY_FIELD),
@@ -93,6 +95,11 @@ public enum CommandType {
     /** Returns whether a client may send this type as a command of its own. */
     public boolean isClientCommand() {
         return category != Category.GUARD && category != Category.INTERNAL;
+    }
+
+    /** Returns whether this command acts on the record of a request ID. It cannot be part of a transaction or a batch. */
+    public boolean isRequestIdCommand() {
+        return this == GETREPLY || this == CANCELREQUEST;
     }
 
     /** Returns whether a repetition of this command changes the data again. */

@@ -57,9 +57,16 @@ public record DataCommand(CommandType type, byte[][] arguments, int slot, boolea
         return steps.isEmpty() ? type.isIncrement() : steps.stream().anyMatch(DataCommand::hasIncrement);
     }
 
-    /** Returns whether the command, or one of its steps, is a write other than a deletion. */
+    /** Returns whether the command is a write whose reply is stored. A cancellation is idempotent without that. */
+    public boolean needsRequestId() {
+        return isWrite && type != CommandType.CANCELREQUEST;
+    }
+
+    /** Returns whether the command, or one of its steps, is a write other than a deletion or a cancellation. */
     public boolean mayAddData() {
-        return steps.isEmpty() ? isWrite && !type.isDeletion() : steps.stream().anyMatch(DataCommand::mayAddData);
+        return steps.isEmpty()
+                ? needsRequestId() && !type.isDeletion()
+                : steps.stream().anyMatch(DataCommand::mayAddData);
     }
 
     static int getKeyCount(CommandType type, byte[][] arguments) {

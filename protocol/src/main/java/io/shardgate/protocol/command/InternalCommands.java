@@ -2,11 +2,14 @@ package io.shardgate.protocol.command;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.shardgate.protocol.RequestIds;
+import io.shardgate.protocol.RespValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Builds the commands that only routers send. A client that sends their names gets {@code ERR unknown command}. */
 public final class InternalCommands {
@@ -60,6 +63,30 @@ public final class InternalCommands {
             addStep(arguments, encodeName(CommandType.REQUESTID), key, requestIds.get(index));
         }
         return completeExec(arguments, writes);
+    }
+
+    /**
+     * Returns a write without effect. Sent with the request ID of {@code write}, it uses that ID up, so that a delayed send of
+     * {@code write} cannot run. Unlike {@code CANCELREQUEST}, the storage nodes of every release execute it.
+     */
+    public static DataCommand createCancellation(DataCommand write) {
+        byte[] key = Objects.requireNonNull(write.findFirstKey());
+        List<byte[]> arguments = new ArrayList<>(List.of(encodeName(CommandType.TXN)));
+        // No key has a negative version. The deletion makes this a write that a group accepts when it is short of
+        // space.
+        addStep(arguments, encodeName(CommandType.REQUIREVERSION), key, Arguments.formatInteger(-1));
+        addStep(arguments, encodeName(CommandType.DEL), key);
+        return CommandTable.parseRouterCommand(arguments.toArray(new byte[0][]));
+    }
+
+    /**
+     * Returns whether a node's {@code reply} to {@link #createCancellation} proves that the write has run or never will. An ID that is
+     * too far in the future is not recorded, and may be accepted later.
+     */
+    public static boolean isCancellationFinal(byte[] reply) {
+        return reply[0] != '-'
+                || Stream.of(RequestIds.REUSED_ERROR_PREFIX, RequestIds.EXPIRED_ERROR_PREFIX)
+                        .anyMatch(prefix -> RespValues.hasPrefix(reply, ("-" + prefix).getBytes(US_ASCII)));
     }
 
     /** {@code arguments} holds the steps that precede {@code commands}. */

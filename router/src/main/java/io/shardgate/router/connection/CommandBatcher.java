@@ -51,7 +51,7 @@ final class CommandBatcher {
     /** The writes of a batch share one key version, so a write that reports a version is not batched. */
     static boolean isBatchable(DataCommand command) {
         return command.steps().isEmpty()
-                ? command.getKeys().size() == 1
+                ? command.getKeys().size() == 1 && !command.type().isRequestIdCommand()
                 : command.findFirstKey() != null
                         && command.steps().size() <= MAX_BATCHED_STEP_COUNT
                         && command.steps().stream().noneMatch(step -> step.type() == CommandType.KEYVERSION);

@@ -78,7 +78,7 @@ final class DataCommands {
         checkReady(router);
         SessionOptions session = SessionOptions.parseOptions(arguments, router.getClusterId());
         DataCommand command = parser.parseCommand(arguments, session.commandIndex());
-        if (command.isWrite() && session.requestId() == null) {
+        if (command.needsRequestId() && session.requestId() == null) {
             throw new CommandException("REQIDREQUIRED a write inside SESSION needs REQID <request-id>");
         }
         addCommand(command, session, isResp3);
