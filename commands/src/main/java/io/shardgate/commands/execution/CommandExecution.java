@@ -72,7 +72,7 @@ public final class CommandExecution {
                 scannedKeyCount += KeyCommands.executeCommand(command, getSavedKeyspace(), reply);
             case TXN -> executeTxn(command.steps());
             case SHARDEXEC -> executeQueuedCommands(command.steps());
-            case REQUIRE, REQUIREVERSION, WATCHED, REQUESTID, SHARDPOOLS ->
+            case REQUIRE, REQUIREVERSION, WATCHED, REQUESTID, SHARDPOOLS, GETREPLY, CANCELREQUEST ->
                 throw new CommandException("ERR " + type + " is not valid at this position");
         }
         reply.checkSize(0);
