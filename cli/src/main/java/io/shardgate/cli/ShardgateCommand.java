@@ -1,6 +1,7 @@
 package io.shardgate.cli;
 
 import io.shardgate.bench.ByteSize;
+import io.shardgate.cli.admin.BackupCommand;
 import io.shardgate.cli.admin.BalancerCommand;
 import io.shardgate.cli.admin.BenchCommands;
 import io.shardgate.cli.admin.ClusterCommand;
@@ -59,6 +60,7 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
             PoolCommand.class,
             GroupCommand.class,
             NodeCommand.class,
+            BackupCommand.class,
             FaultCommand.class,
             BenchCommands.ClusterBenchCommand.class,
             BenchCommands.ClusterVerifyCommand.class,
