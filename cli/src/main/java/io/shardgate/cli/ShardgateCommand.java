@@ -11,6 +11,7 @@ import io.shardgate.cli.admin.LocateCommand;
 import io.shardgate.cli.admin.MoveCommand;
 import io.shardgate.cli.admin.NodeCommand;
 import io.shardgate.cli.admin.PoolCommand;
+import io.shardgate.cli.admin.ShardCommand;
 import io.shardgate.cli.admin.StatusCommand;
 import io.shardgate.cli.local.DemoCommand;
 import io.shardgate.cli.process.ServerCommand;
@@ -60,6 +61,7 @@ public final class ShardgateCommand implements CommandLine.IVersionProvider, Dem
             PoolCommand.class,
             GroupCommand.class,
             NodeCommand.class,
+            ShardCommand.class,
             BackupCommand.class,
             FaultCommand.class,
             BenchCommands.ClusterBenchCommand.class,

@@ -21,6 +21,7 @@ public final class ShardDigest {
     private final ByteBuffer lengths = ByteBuffer.allocate(2 * Integer.BYTES);
     private byte[] nextKey = {0};
     private long remainingBytes;
+    private long rowCount;
 
     public ShardDigest() {
         try {
@@ -42,6 +43,10 @@ public final class ShardDigest {
         return ByteBuffer.wrap(hash.digest()).getLong() | 1;
     }
 
+    public long getRowCount() {
+        return rowCount;
+    }
+
     private boolean addRow(byte[] key, byte[] storedRow) {
         byte[] value = Records.normalizeRow(key, storedRow);
         hash.update(lengths.putInt(0, key.length)
@@ -49,6 +54,7 @@ public final class ShardDigest {
                 .array());
         hash.update(key);
         hash.update(value);
+        rowCount++;
         remainingBytes -= ROW_COST_BYTES + key.length + value.length;
         if (remainingBytes < 0) {
             nextKey = Arrays.copyOf(key, key.length + 1);

@@ -4,6 +4,7 @@ import io.shardgate.coordinator.admin.AdminService;
 import io.shardgate.coordinator.admin.BalancerCommands;
 import io.shardgate.coordinator.admin.CoordinatorRegistry;
 import io.shardgate.coordinator.admin.CoordinatorStopCheck;
+import io.shardgate.coordinator.admin.DisputeCommands;
 import io.shardgate.coordinator.admin.ElectionCandidate;
 import io.shardgate.coordinator.admin.FormatLevelManager;
 import io.shardgate.coordinator.admin.LinkFaultService;
@@ -134,6 +135,7 @@ final class ElectedCoordinator {
                         new CoordinatorStopCheck(context, store, coordinators),
                         new StopCheck(context)),
                 new RecoveryCommands(context, state, supervisors, recoveries),
+                new DisputeCommands(state),
                 new MoveCommands(state, tracker, scheduler),
                 new BalancerCommands(state, tracker, balancer),
                 statusBuilder,

@@ -3,8 +3,11 @@ package io.shardgate.simulator;
 import static io.shardgate.simulator.Scenario.hasReceiver;
 import static io.shardgate.simulator.Scenario.hasSender;
 import static io.shardgate.simulator.Scenario.hasType;
+import static io.shardgate.simulator.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.DataMessage.DataReply;
@@ -20,6 +23,7 @@ import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.TimingSettings;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.runtime.ScrubSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -135,6 +139,19 @@ record DamageScenario(Scenario scenario) {
             }
         }
         requestLoss.endFault();
+    }
+
+    /** Sends {@code shard resolve} for shard 0. The returned list receives the result. */
+    List<AdminResult> startResolution(String keptNodeId) {
+        List<AdminResult> results = new ArrayList<>();
+        scenario.cluster
+                .getAdmin()
+                .sendCommand(new AdminCommand.ResolveShard(0, keptNodeId), 300 * SECOND, results::add);
+        return results;
+    }
+
+    void resolveDispute(StorageHost keptHost) {
+        assertThat(scenario.awaitFirst(startResolution(keptHost.getNodeId()))).isInstanceOf(AdminResult.Done.class);
     }
 
     void assertShardIsRefused() {

@@ -10,9 +10,9 @@ import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.ControlMessage.DeletionGrant;
 import io.shardgate.core.message.MoveMessage.ImportStatus;
 import io.shardgate.core.message.RepairMessage.StoreReport;
-import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
@@ -25,6 +25,7 @@ import io.shardgate.storage.runtime.ScrubSettings;
 import io.shardgate.storage.state.GroupSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,12 +43,12 @@ class DisputedShardTest {
     }
 
     @Test
-    void shardIsRefusedUntilTheUntrustedMembersAreRebuilt() {
+    void shardIsRefusedUntilAnOperatorChoosesAStore() {
         StorageHost correctHost = damage.copyAlteredStore();
         damage.assertShardIsRefused();
         damage.submitDeposits(2, 1);
 
-        damage.rebuildPeersFrom(correctHost);
+        damage.resolveDispute(correctHost);
 
         assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
         scenario.checkRecovery();
@@ -84,15 +85,7 @@ class DisputedShardTest {
 
         assertThat(results).isEmpty();
         damage.assertShardIsRefused();
-        Fault sourceSelection = scenario.network.dropMessages(hasType(StoreRequest.class)
-                .and(Scenario.hasReceiver(correctHost).negate()));
-        for (StorageHost host : scenario.cluster.getGroupHosts(0)) {
-            if (!host.getImage().listAlteredStores().isEmpty()) {
-                damage.rebuildMember(host);
-                scenario.runUntil(() -> host.getImage().listStores().size() == 2);
-            }
-        }
-        sourceSelection.endFault();
+        damage.resolveDispute(correctHost);
         assertThat(scenario.awaitFirst(results)).isInstanceOf(AdminResult.Done.class);
         assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
     }
@@ -108,10 +101,7 @@ class DisputedShardTest {
         scenario.runForMillis(30_000);
 
         damage.assertShardIsRefused();
-        damage.rebuildMember(scenario.cluster.getGroupHosts(0).stream()
-                .filter(host -> !host.equals(correctHost))
-                .findFirst()
-                .orElseThrow());
+        damage.resolveDispute(correctHost);
         scenario.checkRecovery();
     }
 
@@ -241,7 +231,7 @@ class DisputedShardTest {
     }
 
     @Test
-    void repairOfTheCorrectStoreEndsTheDisputeOnlyOnceItsQuarantineIsArchived() {
+    void replacementOfEveryStoreDoesNotEndTheDispute() {
         StorageHost correctHost = damage.copyAlteredStore();
         damage.damageShard(correctHost, 0);
         scenario.runForMillis(60_000);
@@ -253,7 +243,10 @@ class DisputedShardTest {
 
         DiskImage image = correctHost.getImage();
         image.deleteQuarantine(image.listQuarantines().getFirst().name());
+        scenario.runForMillis(30_000);
+        damage.assertShardIsRefused();
 
+        damage.resolveDispute(correctHost);
         scenario.checkRecovery();
     }
 
@@ -292,6 +285,36 @@ class DisputedShardTest {
         scenario.checkRecovery();
 
         assertThat(host.getImage().listAlteredStores()).isEmpty();
+    }
+
+    @Test
+    void scrubOfAFormerStoreDoesNotDisputeAShardThatHasMovedBack() {
+        StorageHost primary = scenario.getPrimary(0);
+        StorageHost syncFollower = scenario.getSyncFollower(0);
+        Predicate<Envelope> beginsScrub = hasType(ScrubBegin.class)
+                .and(Scenario.hasSender(primary))
+                .and(envelope -> ((Append) envelope.message())
+                        .entries().stream()
+                                .anyMatch(entry -> ControlEntry.decodePayload(entry.payload())
+                                        .equals(new ScrubBegin(0))));
+        scenario.runUntilSent(beginsScrub);
+        primary.alterStore(findStoreId(primary, 0), 0);
+        syncFollower.alterStore(findStoreId(syncFollower, 0), 1);
+        // The followers complete their digests, which reach the primary only after both moves.
+        Fault reportDelay =
+                scenario.network.holdMessages(hasType(StoreReport.class).and(Scenario.hasReceiver(primary)));
+        // The former stores stay, as they do until a coordinator grants their deletion.
+        Fault grantLoss = scenario.network.dropMessages(hasType(DeletionGrant.class));
+        scenario.runForMillis(10_000);
+        scenario.completeMove(0, 1);
+        scenario.completeMove(0, 0);
+
+        reportDelay.endFault();
+        scenario.runForMillis(3_000);
+        grantLoss.endFault();
+
+        assertThat(damage.listProblems()).noneMatch(problem -> problem.contains("no majority decides"));
+        assertThat(scenario.readGold(scenario.player)).isEqualTo(3_000);
     }
 
     @Test

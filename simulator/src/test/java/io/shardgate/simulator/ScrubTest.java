@@ -95,7 +95,7 @@ class ScrubTest {
         StorageHost correctHost = damage.copyAlteredStore();
 
         DiskImage disputedImage = correctHost.getImage().createCopy();
-        damage.rebuildPeersFrom(correctHost);
+        damage.resolveDispute(correctHost);
         scenario.checkRecovery();
         correctHost.replaceImage(disputedImage);
         damage.submitDeposits(60);

@@ -169,10 +169,6 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                 requests.handleRequest(sender, request);
             }
             case ReplicationMessage replication -> {
-                if (replication instanceof ReplicationMessage.FollowRequest
-                        || replication instanceof ReplicationMessage.PrimaryAnnouncement) {
-                    repairs.getPeerReports().announceDisputes();
-                }
                 roles.handleMessage(sender, replication);
                 continueSwitchover();
             }
@@ -251,6 +247,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             }
             case StartMove start when moves != null -> moves.startMove(start.plan());
             case AbortMove abort when moves != null -> moves.abortMove(abort.plan(), abort.reason());
+            case ControlMessage.DecisionNotice notice -> scrubber.logDecision(notice, roles.findServingPrimary());
             case PoolNotice notice -> pools.handleNotice(notice);
             case FormatNotice notice -> adoptFormatLevel(notice.formatLevel());
             default -> {}

@@ -50,6 +50,7 @@ public final class AdminSession implements AutoCloseable {
     public <R extends AdminResult> R executeCommand(AdminCommand command, Class<R> resultType) {
         var request = ElectedCoordinatorClient.createRequest(command);
         boolean copiesData = command instanceof AdminCommand.DrainGroup
+                || command instanceof AdminCommand.ResolveShard
                 || command instanceof AdminCommand.ReplaceNode
                 || command instanceof AdminCommand.RecoverGroup;
         Duration pendingTimeout = Objects.requireNonNullElse(timeout, copiesData ? NO_TIMEOUT : PENDING_TIMEOUT);

@@ -28,6 +28,7 @@ import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.admin.AdminCommand.RemoveGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
+import io.shardgate.core.admin.AdminCommand.ResolveShard;
 import io.shardgate.core.admin.AdminCommand.RestoreCluster;
 import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import io.shardgate.core.admin.AdminCommand.SetLag;
@@ -69,6 +70,7 @@ public final class AdminService {
     private final TopologyCommands topology;
     private final MaintenanceCommands maintenance;
     private final RecoveryCommands recovery;
+    private final DisputeCommands disputes;
     private final MoveCommands moves;
     private final BalancerCommands balancer;
     private final StatusBuilder statusBuilder;
@@ -85,6 +87,7 @@ public final class AdminService {
             TopologyCommands topology,
             MaintenanceCommands maintenance,
             RecoveryCommands recovery,
+            DisputeCommands disputes,
             MoveCommands moves,
             BalancerCommands balancer,
             StatusBuilder statusBuilder,
@@ -99,6 +102,7 @@ public final class AdminService {
         this.topology = topology;
         this.maintenance = maintenance;
         this.recovery = recovery;
+        this.disputes = disputes;
         this.moves = moves;
         this.balancer = balancer;
         this.statusBuilder = statusBuilder;
@@ -239,6 +243,7 @@ public final class AdminService {
             case RestoreCluster _ -> recovery.restoreCluster();
             case PreviewRecovery preview -> recovery.previewRecovery(preview);
             case CheckStop check -> maintenance.checkStop(requestId, check);
+            case ResolveShard resolve -> disputes.resolveShard(requestId, resolve);
             case SetLag lag -> maintenance.setLag(requestId, lag);
             case SetLinkFault fault -> linkFaults.setLinkFault(requestId, fault);
             case DrainGroup drain -> moves.drainGroup(drain);
@@ -260,6 +265,7 @@ public final class AdminService {
     private static boolean dependsOnDiscovery(AdminCommand command) {
         return switch (command) {
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
+            case ResolveShard _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;
             case SetLinkFault _, AddPool _, BindPool _, RestoreCluster _ -> true;
             default -> false;

@@ -30,8 +30,7 @@ record StoreProblems(ClusterState state) {
                 }
             }
             health.mismatchedShardIds()
-                    .forEach(shardId -> problems.add(
-                            "shard " + shardId + " has different content on its members, and no majority decides"));
+                    .forEach(shardId -> problems.add(new DisputeCommands(state).describeDispute(shardId)));
             for (QuarantinedFiles files : health.quarantines()) {
                 problems.add(files.name() + " on " + node.getId() + " " + judgeQuarantine(node, files) + "; cause: "
                         + files.reason());

@@ -171,7 +171,7 @@ public final class TopologyCommands {
         } else if (formerMember == null && hasDisputedShard(group)) {
             return new Pending(
                     oldNodeId
-                            + " may have the only correct store of a shard whose replicas differ; choose a store first, and start a lost member under its own node ID with an empty data directory");
+                            + " may have the only correct store of a shard whose replicas differ; run 'shard resolve' first, and start a lost member under its own node ID with an empty data directory");
         } else if (formerMember != null && isRebuiltByLonePrimary(group, oldNodeId)) {
             return new Pending("groupId=" + group.id + " could not appoint a primary after the return of " + newNodeId
                     + "; start its third member, or let the rebuild of " + oldNodeId + " finish");

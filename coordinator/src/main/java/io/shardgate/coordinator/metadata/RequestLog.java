@@ -3,6 +3,7 @@ package io.shardgate.coordinator.metadata;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Failed;
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.ShardDispute;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +47,13 @@ public final class RequestLog {
 
     @Tag(10)
     public record Binding(@Tag(1) String poolName) implements Operation {}
+
+    /** {@code changeIndex} is that of the dispute when the request began. */
+    @Tag(value = 450, level = ShardDispute.DECISION_FORMAT_LEVEL)
+    public record Resolution(
+            @Tag(1) int shardId,
+            @Tag(2) long changeIndex,
+            @Tag(3) ShardDispute.Decision decision) implements Operation {}
 
     /**
      * One request.

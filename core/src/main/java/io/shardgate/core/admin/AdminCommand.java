@@ -129,6 +129,10 @@ public sealed interface AdminCommand {
         }
     }
 
+    /** Chooses the store of {@code keptNodeId} for a disputed shard. Pending until all three members have its content. */
+    @Tag(450)
+    record ResolveShard(@Tag(1) int shardId, @Tag(2) String keptNodeId) implements AdminCommand {}
+
     /** Succeeds if stopping the storage node or coordinator is safe now, and otherwise fails with the reason. */
     @Tag(10)
     record CheckStop(@Tag(1) String nodeId) implements AdminCommand {}

@@ -11,6 +11,7 @@ import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.core.topology.NodeCapacity;
 import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.core.topology.ShardDispute;
 import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.core.topology.StoreHealth;
 import java.util.List;
@@ -282,6 +283,14 @@ public sealed interface ControlMessage extends Message {
     /** The cluster's durable format level. A primary logs it, and a storage node or router that does not support it stops. */
     @Tag(119)
     record FormatNotice(@Tag(1) int formatLevel) implements ControlMessage {}
+
+    /** Asks the primary of {@code term} to log {@code decision}, if the shard's dispute still has {@code changeIndex}. */
+    @Tag(value = 450, level = ShardDispute.DECISION_FORMAT_LEVEL)
+    record DecisionNotice(
+            @Tag(1) long term,
+            @Tag(2) int shardId,
+            @Tag(3) long changeIndex,
+            @Tag(4) ShardDispute.Decision decision) implements ControlMessage {}
 
     /** Asks the primary of {@code term} to merge {@code pools} into its group's catalog. {@code listVersion} is that of the sender's member list, or 0 from an earlier release. */
     @Tag(400)

@@ -2,8 +2,10 @@ package io.shardgate.core.message;
 
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.CheckpointLocation;
+import io.shardgate.core.topology.ShardDispute;
 import io.shardgate.core.topology.SpaceLevel;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Messages with which the members of a group compare and copy their stores. Any member may send them to any other. */
@@ -22,6 +24,7 @@ public sealed interface RepairMessage extends Message {
      * @param storeBytes the total size of the intact stores that the group state uses
      * @param copiedShardIds the shards whose store is a copy that no scrub has confirmed
      * @param copyOrigins the checkpoints of those copies that a move has made
+     * @param disputes replaces tag 44 of release 0.2.0
      */
     @Tag(200)
     record StoreReport(
@@ -42,19 +45,13 @@ public sealed interface RepairMessage extends Message {
             @Tag(41) List<Integer> copiedShardIds,
             @Tag(42) List<CopyOrigin> copyOrigins,
             @Tag(43) long diskId,
-            @Tag(44) List<ShardDispute> disputes)
-            implements RepairMessage {}
-
-    /**
-     * A dispute that was open after the ScrubEnd at {@code verdictIndex}. A member that has run an earlier release lacks it in its group state.
-     *
-     * @param diskIds the members' disks when the dispute began
-     */
-    record ShardDispute(
-            @Tag(1) int shardId,
-            @Tag(2) long storeMoveId,
-            @Tag(3) long verdictIndex,
-            @Tag(4) List<Long> diskIds) {}
+            @Tag(72) List<ShardDispute> disputes)
+            implements RepairMessage {
+        /** Returns the content of the sender's store of a disputed shard, if it is known. */
+        public Optional<ShardDispute.StoreContent> findDisputedContent(int shardId) {
+            return ShardDispute.findDispute(disputes, shardId).map(ShardDispute::content);
+        }
+    }
 
     record CopyOrigin(@Tag(1) long moveId, @Tag(2) String checkpointId) {}
 

@@ -10,14 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param mismatchedShardIds the shards whose last scrub found different digests, and outvoted none
  * @param rebuild absent unless the node lacks a store
  * @param firstLogIndex the first entry that the node can send to another; 0 unless it has a damaged store
+ * @param disputes the details of {@code mismatchedShardIds}; empty unless the node has joined its group
  */
 public record StoreHealth(
         @Tag(1) List<DamagedStore> damagedStores,
         @Tag(2) List<QuarantinedFiles> quarantines,
         @Tag(3) List<Integer> mismatchedShardIds,
         @Tag(4) @Nullable RebuildProgress rebuild,
-        @Tag(5) long firstLogIndex) {
-    public static final StoreHealth INTACT = new StoreHealth(List.of(), List.of(), List.of(), null, 0);
+        @Tag(5) long firstLogIndex,
+        @Tag(72) List<ShardDispute> disputes) {
+    public static final StoreHealth INTACT = new StoreHealth(List.of(), List.of(), List.of(), null, 0, List.of());
 
     /** A shard that the node refuses until it has copied it from a peer. */
     public record DamagedStore(@Tag(1) int shardId, @Tag(2) String reason) {}

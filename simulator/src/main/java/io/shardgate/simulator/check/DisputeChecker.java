@@ -1,11 +1,11 @@
 package io.shardgate.simulator.check;
 
 import io.shardgate.core.disk.StoreId;
-import io.shardgate.core.message.RepairMessage.ShardDispute;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.message.ReplicationMessage.FollowReply;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
+import io.shardgate.core.topology.ShardDispute;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskHost;
 import io.shardgate.simulator.disk.DiskObserver;
@@ -52,7 +52,7 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
 
     private record EqualScrub(long index, long term, ScrubEnd end) {}
 
-    private record DisputeId(int shardId, List<Long> diskIds) {}
+    private record DisputeId(int groupId, int shardId, long changeIndex) {}
 
     private final Set<Integer> alteredShardIds = new HashSet<>();
     private final Map<@Nullable SimulatedProcess, ProcessCopies> copiesByProcess = new HashMap<>();
@@ -101,10 +101,13 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
         } else if (envelope.message() instanceof Append append) {
             for (int offset = 0; offset < append.entries().size(); offset++) {
                 LogEntry entry = append.entries().get(offset);
-                if (!ShardWrite.isWrite(entry.payload())
-                        && ControlEntry.decodePayload(entry.payload()) instanceof ScrubEnd end
-                        && checkedEnds.add(end)) {
-                    checkScrubEnd(host, append.firstIndex() + offset, entry.term(), end);
+                ControlEntry control =
+                        ShardWrite.isWrite(entry.payload()) ? null : ControlEntry.decodePayload(entry.payload());
+                long index = append.firstIndex() + offset;
+                if (control instanceof ScrubEnd end && checkedEnds.add(end)) {
+                    checkScrubEnd(host, index, entry.term(), end);
+                } else if (control instanceof ControlEntry.DisputeDecision decision) {
+                    justifiedDisputes.add(new DisputeId(host.getGroupId(), decision.shardId(), index));
                 }
             }
         }
@@ -130,10 +133,8 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
             copies.lastDigestIndex = report.scrubIndex();
         }
         for (ShardDispute dispute : report.disputes()) {
-            // After an upgrade, a member collects the disks one by one, in its own order.
-            if (justifiedDisputes.stream()
-                    .noneMatch(justified -> justified.shardId() == dispute.shardId()
-                            && justified.diskIds().containsAll(dispute.diskIds()))) {
+            if (!justifiedDisputes.contains(
+                    new DisputeId(host.getGroupId(), dispute.shardId(), dispute.changeIndex()))) {
                 throw new InvariantViolation(
                         "JustifiedDispute", host + " reports " + dispute + ", which the faults do not justify");
             }
@@ -154,9 +155,10 @@ final class DisputeChecker implements NetworkObserver, DiskObserver {
         long distinctCount = end.digests().stream().distinct().count();
         boolean isJustified =
                 alteredShardIds.contains(end.shardId()) && (distinctCount == 3 || hasCopiedMajority(primary, end));
-        if (end.disputedDiskIds().isEmpty() && isJustified) {
-            justifiedDisputes.add(new DisputeId(end.shardId(), end.diskIds()));
-        } else if (end.disputedDiskIds().isEmpty() && distinctCount == 1) {
+        // A later scrub of an open dispute can void its decision.
+        if (isJustified || !end.disputedDiskIds().isEmpty()) {
+            justifiedDisputes.add(new DisputeId(primary.getGroupId(), end.shardId(), index));
+        } else if (distinctCount == 1) {
             lastEqualScrubsByGroupId.put(primary.getGroupId(), new EqualScrub(index, term, end));
         }
         if (distinctCount == 1 || isJustified) {

@@ -29,7 +29,7 @@ final class SpaceChecker implements NetworkObserver {
     private static final class MemberSpace {
         final Set<String> lowSpacePeerIds = new HashSet<>();
 
-        /** The number of volume limits after whose removal the member has reported enough space. */
+        /** The number of volume limits after whose removal the member has measured and reported enough space. */
         int endedLimitCount;
 
         int observedLimitCount;
@@ -79,7 +79,10 @@ final class SpaceChecker implements NetworkObserver {
         if (host.hasVolumeLimit()) {
             return true;
         } else if (report.spaceLevel() == SpaceLevel.NORMAL) {
-            space.endedLimitCount = host.getVolumeLimitCount();
+            // A member can adopt a measurement after the limit's end, and after this report.
+            if (!host.hasLimitedMeasurement()) {
+                space.endedLimitCount = host.getVolumeLimitCount();
+            }
             return true;
         } else if (space.observedLimitCount != host.getVolumeLimitCount()) {
             space.observedLimitCount = host.getVolumeLimitCount();

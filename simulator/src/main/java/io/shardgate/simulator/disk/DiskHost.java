@@ -103,6 +103,12 @@ public abstract class DiskHost extends Host {
         return volumeBytes > 0;
     }
 
+    /** Returns whether the running process last measured its volume under a limit. */
+    public final boolean hasLimitedMeasurement() {
+        VolumeSpace measurement = disk == null ? null : disk.getLastMeasurement();
+        return measurement != null && measurement.totalBytes() != UNLIMITED_SPACE.totalBytes();
+    }
+
     /** Returns how often a limit has been set. */
     public final int getVolumeLimitCount() {
         return volumeLimitCount;

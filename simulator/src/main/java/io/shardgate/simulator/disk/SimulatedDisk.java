@@ -71,6 +71,12 @@ public final class SimulatedDisk implements Disk {
         return measuredSpace;
     }
 
+    /** Returns the result of the last {@link #getVolumeSpace}, which the next call may return again. */
+    @Nullable
+    VolumeSpace getLastMeasurement() {
+        return measuredSpace;
+    }
+
     @Override
     public DescriptorUsage getDescriptorUsage() {
         return host.getDescriptorUsage();

@@ -4,6 +4,8 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult.Pending;
+import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
@@ -37,6 +39,7 @@ final class BlockedGroups implements NetworkObserver {
 
     private final SimulatedCluster cluster;
     private final Set<Integer> recoveredGroupIds = new HashSet<>();
+    private final Set<Host> restartedHosts = new HashSet<>();
     private final Map<Host, Heartbeat> heartbeatsByHost = new HashMap<>();
     private final Map<Integer, Long> commitIndexesByGroupId = new HashMap<>();
     /** When a follower last reported a committed exclusion of the position. */
@@ -81,7 +84,25 @@ final class BlockedGroups implements NetworkObserver {
             case Appoint appoint ->
                 Optional.ofNullable(heartbeatsByHost.get(envelope.receiver()))
                         .ifPresent(appointee -> checkAppointment(appointee, appoint));
+            case AdminReply reply when reply.result() instanceof Pending(String reason) -> restartFormerMembers(reason);
             default -> {}
+        }
+    }
+
+    /** A former member that was never fenced still follows, so its uncommitted log can be copied only after a restart. */
+    private void restartFormerMembers(String waitReason) {
+        for (StorageHost host : cluster.listStorageHosts()) {
+            if (host.isRunning()
+                    && recoveredGroupIds.contains(host.getGroupId())
+                    && waitReason.contains(host.getNodeId() + " has more of shard")
+                    && waitReason.contains("must be restarted")
+                    && restartedHosts.add(host)) {
+                cluster.getContext().recordEvent("operator.restartFormerMember", host);
+                cluster.getContext().scheduler().scheduleAction(0, () -> {
+                    host.killProcess();
+                    host.startProcess();
+                });
+            }
         }
     }
 

@@ -1,45 +1,31 @@
 package io.shardgate.simulator.fault;
 
 import static io.shardgate.simulator.runtime.Durations.SECOND;
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
-import io.shardgate.core.disk.Quarantine;
-import io.shardgate.core.disk.StoreId;
-import io.shardgate.core.message.RepairMessage.ShardDispute;
-import io.shardgate.core.message.RepairMessage.StoreReport;
-import io.shardgate.core.message.RepairMessage.StoreRequest;
-import io.shardgate.core.topology.Membership;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.topology.ShardDispute;
 import io.shardgate.core.topology.StoreHealth;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
-import io.shardgate.simulator.disk.DiskImage;
-import io.shardgate.simulator.runtime.Envelope;
-import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.simulator.runtime.Host;
-import io.shardgate.simulator.runtime.NetworkObserver;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the runbook for a disputed shard: it rebuilds the members with an altered store, and then further ones until two of the dispute's disks
- * are replaced. DisputeChecker has failed the run before if the faults do not justify the dispute.
+ * Follows the runbook for a disputed shard: it runs {@code shard resolve}, and keeps an unaltered store if one exists. DisputeChecker has failed the
+ * run before if the faults do not justify the dispute.
  */
-final class DisputedShards implements NetworkObserver {
+final class DisputedShards {
     private static final long CHECK_INTERVAL_NANOS = 5 * SECOND;
 
     private final SimulatedCluster cluster;
-    private final Map<Host, List<ShardDispute>> disputesByHost = new HashMap<>();
+    private final Set<Integer> resolvingShardIds = new HashSet<>();
 
     DisputedShards(SimulatedCluster cluster) {
         this.cluster = cluster;
-    }
-
-    @Override
-    public void handleSend(Envelope envelope) {
-        if (envelope.message() instanceof StoreReport report) {
-            disputesByHost.put(envelope.sender(), report.disputes());
-        }
     }
 
     void scheduleResolutions() {
@@ -47,94 +33,39 @@ final class DisputedShards implements NetworkObserver {
             cluster.listStorageHosts().stream()
                     .map(StorageHost::getGroupId)
                     .distinct()
-                    .forEach(this::resolveDisputes);
+                    .forEach(groupId -> listDisputes(cluster.findPrimary(groupId))
+                            .forEach(dispute -> resolveDispute(groupId, dispute.shardId())));
             scheduleResolutions();
         });
     }
 
-    private void resolveDisputes(int groupId) {
-        StorageHost primary = cluster.findPrimary(groupId);
-        Membership membership = primary == null ? null : primary.getStatus().membership();
-        List<StorageHost> members = cluster.getGroupHosts(groupId).stream()
-                .filter(host -> host.isVerified() && membership != null && membership.hasMember(host.getNodeId()))
-                .toList();
-        if (members.size() != 3) {
-            return;
-        }
-        for (StoreId storeId : members.getFirst().getImage().listStores()) {
-            if (members.stream()
-                    .allMatch(host -> getHealth(host).mismatchedShardIds().contains(storeId.shardId()))) {
-                members.forEach(host -> archiveQuarantines(host.getImage()));
-                if (members.stream().allMatch(DisputedShards::isIntact)
-                        && (rebuildAlteredMember(members, storeId) || rebuildRemainingMember(members, storeId))) {
-                    return;
-                }
-            }
-        }
-    }
-
-    /** Returns whether a rebuild has begun, which requires different stores. */
-    private boolean rebuildAlteredMember(List<StorageHost> members, StoreId storeId) {
-        List<StorageHost> alteredMembers =
-                members.stream().filter(host -> hasAlteredStore(host, storeId)).toList();
-        if (alteredMembers.isEmpty() || alteredMembers.equals(members)) {
-            return false;
-        }
-        // This stands for the switchover with which an operator selects the source of the copy.
-        Fault sourceSelection = cluster.getNetwork()
-                .dropMessages(envelope -> envelope.message() instanceof StoreRequest request
-                        && request.shardId() == storeId.shardId()
-                        && envelope.receiver() instanceof StorageHost source
-                        && hasAlteredStore(source, storeId));
-        cluster.getContext().scheduler().scheduleAction(CHECK_INTERVAL_NANOS, sourceSelection::endFault);
-        rebuildMember(alteredMembers.getFirst());
-        return true;
-    }
-
-    /** Returns whether a rebuild has begun, which requires two members on the disks with which the dispute began. */
-    private boolean rebuildRemainingMember(List<StorageHost> members, StoreId storeId) {
-        List<Long> diskIds = disputesByHost.getOrDefault(members.getFirst(), List.of()).stream()
-                .filter(dispute -> dispute.shardId() == storeId.shardId())
-                .flatMap(dispute -> dispute.diskIds().stream())
-                .toList();
-        List<StorageHost> remainingMembers = members.stream()
-                .filter(host -> diskIds.contains(host.getStatus().diskId()))
-                .toList();
-        if (remainingMembers.size() < 2) {
-            return false;
-        }
-        rebuildMember(remainingMembers.getFirst());
-        return true;
-    }
-
-    private void rebuildMember(StorageHost member) {
-        cluster.getContext().recordEvent("operator.rebuildDisputedMember", member);
-        member.replaceImage(new DiskImage());
-        member.startProcess();
-    }
-
     /** Returns whether the primary of {@code groupId} reports a disputed shard now. */
     boolean hasOpenDispute(int groupId) {
-        StorageHost primary = cluster.findPrimary(groupId);
-        return primary != null && !getHealth(primary).mismatchedShardIds().isEmpty();
+        return !listDisputes(cluster.findPrimary(groupId)).isEmpty();
     }
 
-    private static void archiveQuarantines(DiskImage image) {
-        image.listQuarantines().stream()
-                .filter(Quarantine::hasDifferentContent)
-                .forEach(quarantine -> image.deleteQuarantine(quarantine.name()));
+    private void resolveDispute(int groupId, int shardId) {
+        StorageHost keptHost = cluster.getGroupHosts(groupId).stream()
+                .filter(host -> host.isVerified() && isMember(host))
+                .min(Comparator.comparing(host ->
+                        host.getImage().listAlteredStores().stream().anyMatch(storeId -> storeId.shardId() == shardId)))
+                .orElse(null);
+        if (keptHost != null && resolvingShardIds.add(shardId)) {
+            AdminCommand command = new AdminCommand.ResolveShard(shardId, keptHost.getNodeId());
+            cluster.getAdmin().sendCommand(command, 60 * SECOND, result -> {
+                resolvingShardIds.remove(shardId);
+                cluster.getAdmin().recordResult(command, result);
+            });
+        }
     }
 
-    private static boolean hasAlteredStore(StorageHost host, StoreId storeId) {
-        return host.getImage().listAlteredStores().contains(storeId);
+    private boolean isMember(StorageHost host) {
+        StorageHost primary = requireNonNull(cluster.findPrimary(host.getGroupId()));
+        return requireNonNull(primary.getStatus().membership()).hasMember(host.getNodeId());
     }
 
-    private static boolean isIntact(StorageHost host) {
-        return !host.getImage().hasUndetectedDamage()
-                && getHealth(host).damagedStores().isEmpty();
-    }
-
-    private static StoreHealth getHealth(StorageHost host) {
-        return requireNonNullElse(host.getStatus().storeHealth(), StoreHealth.INTACT);
+    private static List<ShardDispute> listDisputes(@Nullable StorageHost host) {
+        StoreHealth health = host == null ? null : host.getStatus().storeHealth();
+        return health == null ? List.of() : health.disputes();
     }
 }

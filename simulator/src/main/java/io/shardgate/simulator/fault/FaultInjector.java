@@ -63,7 +63,6 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
         cluster.getHosts().forEach(activeFaults::superviseHost);
         cluster.getNetwork().addObserver(diskLosses);
         cluster.getNetwork().addObserver(blockedGroups);
-        cluster.getNetwork().addObserver(disputedShards);
     }
 
     public static FaultInjector createWithoutDataLoss(SimulatedCluster cluster) {

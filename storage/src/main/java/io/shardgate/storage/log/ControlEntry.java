@@ -11,6 +11,7 @@ import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
 import io.shardgate.core.topology.PoolCatalog;
+import io.shardgate.core.topology.ShardDispute;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.Arrays;
 import java.util.List;
@@ -114,8 +115,8 @@ public sealed interface ControlEntry {
      * The three members' digests for the ScrubBegin at {@code beginIndex}.
      *
      * @param hasCopiedMajority exactly two digests are equal, and one of those stores may be a copy of the other
-     * @param diskIds the disks of the members that took part, except those of an earlier release
-     * @param disputedDiskIds the disks with which the open dispute began; empty if the shard was not disputed before this entry
+     * @param diskIds the disks of the members that took part
+     * @param disputedDiskIds {@code diskIds} if the shard was disputed before this entry, and otherwise empty
      */
     @Tag(21)
     record ScrubEnd(
@@ -126,7 +127,19 @@ public sealed interface ControlEntry {
             @Tag(5) boolean hasCopiedMajority,
             @Tag(6) List<Long> diskIds,
             @Tag(7) List<Long> disputedDiskIds)
-            implements ScrubEntry {}
+            implements ScrubEntry {
+        /**
+         * Returns whether equal digests alone end no dispute. An entry must have one effect in every release, and a primary of 0.2.0 or earlier
+         * ended a dispute with an entry in which the two lists shared at most one disk.
+         */
+        public boolean requiresDecision() {
+            return disputedDiskIds.stream().filter(diskIds::contains).count() > 1;
+        }
+    }
+
+    /** An operator's choice among the stores of a disputed shard. It replaces an earlier one. */
+    @Tag(value = 450, level = ShardDispute.DECISION_FORMAT_LEVEL)
+    record DisputeDecision(@Tag(1) int shardId, @Tag(2) ShardDispute.Decision decision) implements ControlEntry {}
 
     /** A step of one shard's move. */
     sealed interface MoveEntry extends ControlEntry {

@@ -3,7 +3,6 @@ package io.shardgate.storage.repair;
 import static io.shardgate.storage.runtime.NodeContext.SECOND;
 
 import io.shardgate.core.disk.StoreId;
-import io.shardgate.core.message.RepairMessage.ShardDispute;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.message.RepairMessage.StoreSize;
 import io.shardgate.core.runtime.Peer;
@@ -76,14 +75,6 @@ public final class PeerReports {
     /** Returns the last report of each peer that has sent one in the last seconds. */
     public List<StoreReport> listRecentReports() {
         return listReports(SILENCE_NANOS);
-    }
-
-    /** Lists the disks of this member and of {@code reports}. An earlier release reports none. */
-    public List<Long> listDiskIds(List<StoreReport> reports) {
-        return Stream.concat(
-                        Stream.of(data.member().getDiskId()), reports.stream().map(StoreReport::diskId))
-                .filter(diskId -> diskId != 0)
-                .toList();
     }
 
     /** {@code latencyNanos} is positive exactly while this member is a serving primary. */
@@ -161,8 +152,17 @@ public final class PeerReports {
                 .orElse(null);
     }
 
-    /** Lists the peers with a running follower first. A copy from it spares the primary, and survives the primary's failure. */
-    List<Member> listCopySources() {
+    /**
+     * Lists the peers that have the store which an operator has chosen. Without one, it lists both with a running follower first, because a copy from
+     * it spares the primary and survives the primary's failure.
+     */
+    List<Member> listCopySources(ShardState shard) {
+        List<String> holderIds = DisputedStores.listChosenStoreHolders(shard, listRecentReports());
+        if (!holderIds.isEmpty()) {
+            return listPeers(data.member()).stream()
+                    .filter(peer -> holderIds.contains(peer.nodeId()))
+                    .toList();
+        }
         List<String> followerIds = listRecentReports().stream()
                 .filter(report -> report.commitLatencyNanos() == 0)
                 .map(StoreReport::nodeId)
@@ -191,13 +191,6 @@ public final class PeerReports {
                 || hasPeerWithLowSpace
                 || reportedSpaceLevel != context.space().getLevel()
                 || data.state().listShards().stream().anyMatch(ShardState::hasDamagedMember)) {
-            sendReports();
-        }
-    }
-
-    /** Precedes a replication session, so that a peer that has run an earlier release learns the disputes before it is verified. */
-    public void announceDisputes() {
-        if (data.state().listShards().stream().anyMatch(ShardState::isDisputed)) {
             sendReports();
         }
     }
@@ -237,10 +230,7 @@ public final class PeerReports {
                         .flatMap(storeId -> Stream.ofNullable(lineage.findOrigin(storeId)))
                         .toList(),
                 data.member().getDiskId(),
-                data.state().listShards().stream()
-                        .filter(ShardState::isDisputed)
-                        .map(ShardState::describeDispute)
-                        .toList());
+                new DisputedStores(data).describeDisputes());
         for (Member member : listPeers(data.member())) {
             Peer peer = context.environment().getPeer(member.nodeId(), member.address());
             if (peer.isWritable()) {
@@ -268,48 +258,10 @@ public final class PeerReports {
         List<StoreReport> reports = listReports(Long.MAX_VALUE).stream()
                 .filter(report -> !report.isBlank())
                 .toList();
-        mergeDisputes(data.replicas().getLineage().listDisputes());
-        reports.forEach(report -> mergeDisputes(report.disputes()));
+
         List<StoreReport> recentReports = listRecentReports();
         for (ShardState shard : data.state().listShards()) {
             shard.setPeerDamage(classifyDamage(shard.getShardId(), reports, recentReports));
-            if (shard.isDisputed() && hasCurrentState()) {
-                addDisputedDisks(shard, recentReports);
-            }
-        }
-    }
-
-    /** Returns false during a replay, in which a later entry may end a dispute. */
-    private boolean hasCurrentState() {
-        StoreReport primaryReport = findPrimaryReport();
-        return commitLatencyNanos > 0
-                || (primaryReport != null
-                        && !data.member().isBlank()
-                        && data.state().getCommitIndex() >= primaryReport.commitIndex());
-    }
-
-    /** Records the disks of newly upgraded members, so that their rebuilds count even before the next ScrubEnd. */
-    private void addDisputedDisks(ShardState shard, List<StoreReport> reports) {
-        ShardDispute dispute = shard.describeDispute();
-        // A report from before the dispute can name a disk that was already replaced.
-        List<Long> diskIds = listDiskIds(reports.stream()
-                .filter(report -> !report.isBlank() && report.commitIndex() >= dispute.verdictIndex())
-                .toList());
-        if (diskIds.size() > dispute.diskIds().size()) {
-            shard.mergeDispute(new ShardDispute(
-                    dispute.shardId(), dispute.storeMoveId(), data.state().getCommitIndex(), diskIds));
-            if (data.replicas().findReplica(shard.getStoreId()) != null) {
-                data.replicas().getLineage().recordDispute(shard.getStoreId(), shard.describeDispute());
-            }
-        }
-    }
-
-    private void mergeDisputes(List<ShardDispute> disputes) {
-        for (ShardDispute dispute : disputes) {
-            ShardState shard = data.state().findShardOf(new StoreId(dispute.shardId(), dispute.storeMoveId()));
-            if (shard != null) {
-                shard.mergeDispute(dispute);
-            }
         }
     }
 

@@ -66,12 +66,6 @@ final class Quarantines {
                 .toList();
     }
 
-    boolean hasDifferentContent(StoreId storeId) {
-        return quarantines.stream()
-                .filter(quarantine -> quarantine.storeId() == null || storeId.equals(quarantine.storeId()))
-                .anyMatch(Quarantine::hasDifferentContent);
-    }
-
     /** Polls while there are quarantines, because an operator may delete one at any time. */
     void handleTick() {
         if (!quarantines.isEmpty() && !isListing && context.getNanoTime() - nextListNanos >= 0) {

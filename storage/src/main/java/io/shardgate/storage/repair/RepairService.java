@@ -47,6 +47,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
     private final StoreExports exports;
     private final Quarantines quarantines;
     private final MovedStores movedStores;
+    private final DisputedStores disputedStores;
     private final TreeMap<StoreId, ShardRepair> repairs = new TreeMap<>();
     private final Set<StoreId> deferredStoreIds = new HashSet<>();
     private final CoalescedTask stepTask;
@@ -66,6 +67,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
         this.exports = new StoreExports(context, data);
         this.quarantines = new Quarantines(context, data, requestSender);
         this.movedStores = new MovedStores(context, data, peerReports, requestSender);
+        this.disputedStores = new DisputedStores(data);
         this.stepTask = new CoalescedTask(context.environment(), this::advanceRepairs);
         this.pollTask = new CoalescedTask(context.environment(), this::advanceRepairs);
         this.announceTask = new CoalescedTask(context.environment(), () -> {
@@ -91,11 +93,6 @@ public final class RepairService implements ReplicaSet.DamageListener {
 
     public PeerReports getPeerReports() {
         return peerReports;
-    }
-
-    /** Returns whether a quarantine may hold the only correct rows of {@code shard}. Its dispute must then not end. */
-    public boolean hasDisputedQuarantine(ShardState shard) {
-        return shard.isDisputed() && quarantines.hasDifferentContent(shard.getStoreId());
     }
 
     /** Records how far a snapshot that copies its stores itself has come, and returns the rate limit of its copies. */
@@ -170,7 +167,8 @@ public final class RepairService implements ReplicaSet.DamageListener {
                 quarantines.describeQuarantines(),
                 listMismatchedShardIds(),
                 rebuild == null ? null : rebuild.getProgress(),
-                data.state().hasDamagedShard() ? data.log().getFirstIndex() : 0);
+                data.state().hasDamagedShard() ? data.log().getFirstIndex() : 0,
+                data.member().hasJoined() ? disputedStores.describeDisputes() : List.of());
         return health.equals(StoreHealth.INTACT) ? null : health;
     }
 
@@ -196,6 +194,7 @@ public final class RepairService implements ReplicaSet.DamageListener {
     public void handleTick() {
         data.replicas().pollDamage();
         peerReports.handleTick();
+        disputedStores.quarantineRejectedStores(peerReports.listRecentReports());
         exports.endAbandonedExports();
         quarantines.handleTick();
         movedStores.handleTick();

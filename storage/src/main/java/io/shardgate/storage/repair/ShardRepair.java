@@ -41,7 +41,7 @@ final class ShardRepair {
         this.damagedReplica = shard.getReplica();
         this.target = new StoreFetcher.Target(
                 shard.getStoreId(), shard.getSequence(), data.state().getRecoveryTerm());
-        this.fetcher = new StoreFetcher(context, data.member(), peers::listCopySources);
+        this.fetcher = new StoreFetcher(context, data.member(), () -> peers.listCopySources(shard));
         this.startNanos = context.getNanoTime();
         this.cursor = new LogCursor(data.log(), stepRequester);
         this.stepRequester = stepRequester;

@@ -1,8 +1,11 @@
 package io.shardgate.storage.scrub;
 
+import io.shardgate.core.disk.StoreId;
+import io.shardgate.core.message.ControlMessage.DecisionNotice;
 import io.shardgate.core.message.RepairMessage.CopyOrigin;
 import io.shardgate.core.message.RepairMessage.StoreReport;
 import io.shardgate.core.runtime.Metrics;
+import io.shardgate.storage.log.ControlEntry.DisputeDecision;
 import io.shardgate.storage.log.ControlEntry.ScrubBegin;
 import io.shardgate.storage.log.ControlEntry.ScrubEnd;
 import io.shardgate.storage.log.ControlEntry.ScrubEntry;
@@ -18,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,15 +34,16 @@ public final class Scrubber {
     private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
     private static final int PEER_COUNT = 2;
 
-    private record RunningScrub(int shardId, long beginIndex, ShardScrub scrub) {}
+    private record RunningScrub(StoreId storeId, long beginIndex, ShardScrub scrub) {}
 
     private final NodeContext context;
     private final MemberData data;
-    private final RepairService repairs;
+
     private final PeerReports peerReports;
     private final ScrubSchedule schedule;
     private final LongConsumer scrubCounter;
     private @Nullable RunningScrub running;
+    private @Nullable DecisionNotice loggedNotice;
     // These two identify the last scrub entry that this member appended as a primary.
     private long appendedTerm;
     private long appendedIndex;
@@ -46,7 +51,7 @@ public final class Scrubber {
     public Scrubber(NodeContext context, MemberData data, RepairService repairs) {
         this.context = context;
         this.data = data;
-        this.repairs = repairs;
+
         this.peerReports = repairs.getPeerReports();
         this.schedule = new ScrubSchedule(context, data.state());
         Metrics metrics = context.getMetrics();
@@ -76,7 +81,7 @@ public final class Scrubber {
                     shard.getShardId(),
                     end.digests().stream().map(Long::toHexString).toList());
             scrubCounter.accept(1);
-            running.scrub().applyResult(end, shard);
+            running.scrub().applyResult(end, data.state().getCommitIndex(), shard);
         }
         stopScrub();
         if (shard.isDisputed()) {
@@ -87,15 +92,28 @@ public final class Scrubber {
             schedule.recordAttempt(shard);
             ShardReplica replica = data.replicas().findReplica(shard.getStoreId());
             // A store that is ahead of the log no longer has the rows at this entry.
-            if (replica != null
-                    && replica.getCommittedSequence() == shard.getSequence()
-                    && !repairs.hasDisputedQuarantine(shard)) {
+            if (replica != null && replica.getCommittedSequence() == shard.getSequence()) {
                 running = new RunningScrub(
-                        shard.getShardId(),
+                        shard.getStoreId(),
                         data.state().getCommitIndex(),
                         new ShardScrub(context, data.replicas(), replica));
                 peerReports.setScrubProgress(running.beginIndex(), 0);
             }
+        }
+    }
+
+    /** Logs an operator's decision, unless the dispute has changed since the coordinator read it. */
+    public void logDecision(DecisionNotice notice, @Nullable Primary primary) {
+        ShardState shard = data.state().findShard(notice.shardId());
+        if (primary != null
+                && shard != null
+                && shard.isDisputed()
+                && shard.getScrubResult().changeIndex() == notice.changeIndex()
+                && notice.term() == data.member().getTerm()
+                && !notice.equals(loggedNotice)) {
+            LOGGER.warn("Logging {} for the disputed shardId={}", notice.decision(), notice.shardId());
+            loggedNotice = notice;
+            primary.appendControlEntry(new DisputeDecision(notice.shardId(), notice.decision()));
         }
     }
 
@@ -123,10 +141,13 @@ public final class Scrubber {
 
     /**
      * A peer that has passed ScrubBegin without taking part never will. A follower still keeps its digest, because that
-     * peer may have passed ScrubEnd too.
+     * peer may have passed ScrubEnd too. The digests of a former store say nothing about a shard that has moved away and back.
      */
-    private static boolean canComplete(RunningScrub current, List<StoreReport> reports, boolean isPrimary) {
-        return !current.scrub().isAbandoned()
+    private boolean canComplete(RunningScrub current, List<StoreReport> reports, boolean isPrimary) {
+        ShardState shard = data.state().findShard(current.storeId().shardId());
+        return shard != null
+                && shard.getStoreId().equals(current.storeId())
+                && !current.scrub().isAbandoned()
                 && !(isPrimary
                         && reports.stream()
                                 .anyMatch(report -> report.commitIndex() >= current.beginIndex()
@@ -145,7 +166,8 @@ public final class Scrubber {
         reports.forEach(report -> digests.add(report.scrubIndex() == current.beginIndex() ? report.digest() : 0));
         List<Long> copiedDigests = new ArrayList<>(current.scrub().isOfCopy() ? digests.subList(0, 1) : List.of());
         reports.stream()
-                .filter(report -> report.copiedShardIds().contains(current.shardId()))
+                .filter(report ->
+                        report.copiedShardIds().contains(current.storeId().shardId()))
                 .forEach(report -> copiedDigests.add(report.digest()));
         // Three copies of one checkpoint were equal, so each difference has arisen on a single member.
         CopyOrigin origin = current.scrub().findOrigin();
@@ -153,18 +175,20 @@ public final class Scrubber {
                 && reports.stream().allMatch(report -> report.copyOrigins().contains(origin));
         boolean hasCopiedMajority = !hasCommonOrigin
                 && copiedDigests.stream().anyMatch(digest -> Collections.frequency(digests, digest) == 2);
-        ShardState scrubbedShard = data.state().findShard(current.shardId());
-        List<Long> diskIds = peerReports.listDiskIds(reports);
+        ShardState scrubbedShard = data.state().findShard(current.storeId().shardId());
+        List<Long> diskIds = Stream.concat(
+                        Stream.of(data.member().getDiskId()), reports.stream().map(StoreReport::diskId))
+                .toList();
         return digests.contains(0L) || scrubbedShard == null
                 ? Optional.empty()
                 : Optional.of(new ScrubEnd(
-                        current.shardId(),
+                        current.storeId().shardId(),
                         current.beginIndex(),
                         context.environment().getWallClockMillis(),
                         digests,
                         hasCopiedMajority,
                         diskIds,
-                        scrubbedShard.getScrubResult().selectDisputedDiskIds(diskIds)));
+                        scrubbedShard.isDisputed() ? diskIds : List.of()));
     }
 
     private void stopScrub() {

@@ -7,11 +7,13 @@ import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreSnapshot;
 import io.shardgate.core.message.RepairMessage.CopyOrigin;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.ShardDispute.StoreContent;
 import io.shardgate.storage.log.ControlEntry.ScrubEnd;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
 import io.shardgate.storage.shard.StoreHandle;
+import io.shardgate.storage.shard.StoreLineage.ScrubbedContent;
 import io.shardgate.storage.state.ShardState;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +39,7 @@ final class ShardScrub {
     private final StoreHandle handle;
     private final ShardDigest digester = new ShardDigest();
     private final long stepBytes;
+    private final long sequence;
     private Phase phase = Phase.DIGESTING;
     private long digest;
     private long unverifiedBytes;
@@ -47,6 +50,7 @@ final class ShardScrub {
         this.replicas = replicas;
         this.replica = replica;
         this.handle = replica.getHandle();
+        this.sequence = replica.getCommittedSequence();
         this.stepBytes = Math.ceilDiv(context.settings().scrub().bytesPerSecond(), STEPS_PER_SECOND);
         handle.retainStore();
         replica.openSnapshot(opened -> opened.ifPresentOrElse(this::digestRows, handle::releaseStore));
@@ -75,16 +79,16 @@ final class ShardScrub {
         return replicas.getLineage().isCopy(replica.getStoreId());
     }
 
-    /** Runs after {@code end} has taken effect on {@code shard}. */
-    void applyResult(ScrubEnd end, ShardState shard) {
+    /** Runs after {@code end} has taken effect on {@code shard} at {@code logIndex}. */
+    void applyResult(ScrubEnd end, long logIndex, ShardState shard) {
         if (isAbandoned()) {
             return;
         }
         if (shard.isDisputed()) {
-            // Otherwise this member replays a mismatch that an earlier release may have resolved.
-            if (getDigest() != 0 || !shard.getScrubResult().disputedDiskIds().isEmpty()) {
-                replicas.getLineage().recordDispute(replica.getStoreId(), shard.describeDispute());
-            }
+            StoreContent content = new StoreContent(sequence, digest, digester.getRowCount());
+            replicas.getLineage()
+                    .recordDispute(
+                            replica.getStoreId(), getDigest() == 0 ? null : new ScrubbedContent(logIndex, content));
         } else if (end.digests().stream().allMatch(other -> other == digest)) {
             replicas.getLineage().forgetStore(replica.getStoreId());
         } else {

@@ -6,16 +6,14 @@ import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.RepairMessage.CopyOrigin;
-import io.shardgate.core.message.RepairMessage.ShardDispute;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.ShardDispute;
 import io.shardgate.storage.runtime.NodeContext;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +26,11 @@ public final class StoreLineage {
     private static final String FILE_NAME = "lineage";
     private static final RecordCodec<SavedLineage> CODEC = new RecordCodec<>(SavedLineage.class);
 
+    /** What the ScrubEnd at {@code logIndex} found in a disputed store. */
+    public record ScrubbedContent(
+            @Tag(1) long logIndex, @Tag(2) ShardDispute.StoreContent content) {}
+
+    /** Release 0.2.0 also used tag 7. */
     private record UnconfirmedStore(
             @Tag(1) int shardId,
             @Tag(2) long moveId,
@@ -35,7 +38,7 @@ public final class StoreLineage {
             @Tag(4) boolean isDisputed,
             @Tag(5) String checkpointId,
             @Tag(6) long minSequence,
-            @Tag(7) @Nullable ShardDispute dispute) {}
+            @Tag(72) @Nullable ScrubbedContent disputedContent) {}
 
     private record SavedLineage(@Tag(1) List<UnconfirmedStore> stores) {}
 
@@ -81,11 +84,9 @@ public final class StoreLineage {
                 .toList();
     }
 
-    /** An earlier release removes the disputes from the group state, but leaves this file unchanged. */
-    public List<ShardDispute> listDisputes() {
-        return storesById.values().stream()
-                .flatMap(store -> Stream.ofNullable(store.dispute()))
-                .toList();
+    public @Nullable ScrubbedContent findDisputedContent(StoreId storeId) {
+        UnconfirmedStore store = storesById.get(storeId);
+        return store == null ? null : store.disputedContent();
     }
 
     public boolean isCopy(StoreId storeId) {
@@ -102,16 +103,26 @@ public final class StoreLineage {
 
     /** Notes the checkpoint from which a move has installed {@code storeId}. */
     public void recordOrigin(StoreId storeId, String checkpointId) {
-        updateStore(storeId, true, null, checkpointId, 0);
+        putCopy(storeId, checkpointId, 0);
     }
 
-    public void recordDispute(StoreId storeId, ShardDispute dispute) {
-        updateStore(storeId, isCopy(storeId), dispute, "", 0);
+    /** {@code content} is absent if this member did not complete the scrub, which keeps the content of an earlier one. */
+    public void recordDispute(StoreId storeId, @Nullable ScrubbedContent content) {
+        putStore(new UnconfirmedStore(
+                storeId.shardId(),
+                storeId.moveId(),
+                isCopy(storeId),
+                true,
+                "",
+                0,
+                content == null ? findDisputedContent(storeId) : content));
     }
 
     /** Runs when a scrub has found three equal digests, or the store is gone. */
     public void forgetStore(StoreId storeId) {
-        updateStore(storeId, false, null, "", 0);
+        if (storesById.remove(storeId) != null) {
+            saveStores();
+        }
     }
 
     boolean isDisputed(StoreId storeId) {
@@ -124,7 +135,7 @@ public final class StoreLineage {
      * replaces, or 0.
      */
     void recordCopy(StoreId storeId, long minSequence) {
-        updateStore(storeId, true, null, "", storesById.containsKey(storeId) ? 0 : minSequence);
+        putCopy(storeId, "", storesById.containsKey(storeId) ? 0 : minSequence);
     }
 
     /** Runs at the start. A store whose {@code sequence} is below that of its recorded copy was not replaced before the crash. */
@@ -135,19 +146,13 @@ public final class StoreLineage {
         }
     }
 
-    private void updateStore(
-            StoreId storeId, boolean isCopy, @Nullable ShardDispute dispute, String checkpointId, long minSequence) {
-        UnconfirmedStore store = isCopy || dispute != null
-                ? new UnconfirmedStore(
-                        storeId.shardId(),
-                        storeId.moveId(),
-                        isCopy,
-                        dispute != null,
-                        checkpointId,
-                        minSequence,
-                        dispute)
-                : null;
-        if (!Objects.equals(store, store == null ? storesById.remove(storeId) : storesById.put(storeId, store))) {
+    private void putCopy(StoreId storeId, String checkpointId, long minSequence) {
+        putStore(new UnconfirmedStore(
+                storeId.shardId(), storeId.moveId(), true, false, checkpointId, minSequence, null));
+    }
+
+    private void putStore(UnconfirmedStore store) {
+        if (!store.equals(storesById.put(new StoreId(store.shardId(), store.moveId()), store))) {
             saveStores();
         }
     }

@@ -25,6 +25,7 @@ import io.shardgate.storage.log.ShardWrite;
 import io.shardgate.storage.shard.LostRanges;
 import io.shardgate.storage.shard.ReplicaSet;
 import io.shardgate.storage.shard.ShardReplica;
+import io.shardgate.storage.shard.StoreLineage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -151,6 +152,7 @@ public final class GroupState {
         knownCommitIndex = commitIndex;
         recoveries = snapshot.listAllRecoveries();
         changeCount++;
+        shards.forEach(this::quarantineRejectedStore);
     }
 
     /** Runs when the member stops being the primary. Damaged replicas are included, because they count such writes too. */
@@ -274,6 +276,10 @@ public final class GroupState {
             case FormatLevelRaise entry -> raiseFormatLevel(entry.formatLevel());
             case RecoveryBegin entry -> commitRecovery(entry, term);
             case ControlEntry.ScrubEntry entry -> commitScrubEntry(entry);
+            case ControlEntry.DisputeDecision entry -> {
+                ShardState shard = getShard(entry.shardId());
+                setScrubResult(shard, shard.scrubResult.applyDecision(entry.decision(), commitIndex));
+            }
         }
     }
 
@@ -291,9 +297,24 @@ public final class GroupState {
     private void commitScrubEntry(ControlEntry.ScrubEntry entry) {
         ShardState shard = getShard(entry.shardId());
         if (entry instanceof ScrubEnd end && shard.phase.isOwner()) {
-            shard.scrubResult = shard.scrubResult.applyEntry(end, commitIndex);
+            setScrubResult(shard, shard.scrubResult.applyScrubEnd(end, commitIndex, shard.sequence));
         }
         listener.handleScrubEntry(shard, entry);
+    }
+
+    private void setScrubResult(ShardState shard, ScrubResult result) {
+        shard.scrubResult = result;
+        quarantineRejectedStore(shard);
+    }
+
+    /** An old disk can bring back a store that the group has replaced in order to end a dispute. */
+    private void quarantineRejectedStore(ShardState shard) {
+        StoreLineage.ScrubbedContent scrubbed = replicas.getLineage().findDisputedContent(shard.getStoreId());
+        if (shard.replica != null
+                && scrubbed != null
+                && shard.scrubResult.hasRejected(scrubbed.content(), scrubbed.logIndex())) {
+            shard.replica.getHandle().reportDamage("'shard resolve' did not keep " + scrubbed.content());
+        }
     }
 
     private void commitRecovery(RecoveryBegin entry, long term) {

@@ -1,79 +1,69 @@
 package io.shardgate.storage.state;
 
 import io.shardgate.core.codec.Tag;
-import io.shardgate.core.message.RepairMessage.ShardDispute;
+import io.shardgate.core.topology.ShardDispute;
+import io.shardgate.core.topology.ShardDispute.Decision;
+import io.shardgate.core.topology.ShardDispute.StoreContent;
 import io.shardgate.storage.log.ControlEntry.ScrubEnd;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the scrubs of a shard in its present group have found.
+ * A dispute ends only when a scrub finds, on all three members, the content that an operator has chosen. This record holds what the scrubs of a
+ * shard in its present group have found. Release 0.2.0 also used tag 3.
  *
  * @param timeMillis when three digests were last equal, or 0
- * @param isMismatched a scrub found different digests without a majority of independent stores, and that dispute has not ended
- * @param disputedDiskIds the members' disks when the dispute began. A member of an earlier release is added after its upgrade, so the list is
- *     empty while only that release has observed the mismatch
+ * @param isDisputed a scrub found different digests without a majority of independent stores, and that dispute has not ended
  * @param differenceIndex the log index of the last ScrubEnd if its digests differ, or 0
- * @param verdictIndex the last log index at which a dispute was found open, or a ScrubEnd proved that there is none; or 0
+ * @param changeIndex the log index at which {@code isDisputed} or {@code decision} last changed, or 0
+ * @param decision that of the open dispute, or of the last one that has ended
  */
 public record ScrubResult(
         @Tag(1) long timeMillis,
-        @Tag(2) boolean isMismatched,
-        @Tag(3) List<Long> disputedDiskIds,
+        @Tag(2) boolean isDisputed,
         @Tag(4) long differenceIndex,
-        @Tag(5) long verdictIndex) {
-    static final ScrubResult NONE = new ScrubResult(0, false, List.of(), 0, 0);
+        @Tag(5) long changeIndex,
+
+        @Tag(value = 72, level = ShardDispute.DECISION_FORMAT_LEVEL) @Nullable
+        Decision decision) {
+    static final ScrubResult NONE = new ScrubResult(0, false, 0, 0, null);
 
     private static final int MEMBER_COUNT = 3;
 
-    /** Returns {@link ScrubEnd#disputedDiskIds} for a scrub on {@code diskIds}, which replace an incomplete list. */
-    public List<Long> selectDisputedDiskIds(List<Long> diskIds) {
-        return isMismatched && disputedDiskIds.size() < MEMBER_COUNT ? diskIds : disputedDiskIds;
-    }
-
-    /** The verdict of an entry with three disks depends only on that entry, so members that knew different disputes agree again. */
-    ScrubResult applyEntry(ScrubEnd entry, long index) {
+    /** {@code sequence} is that of the shard at {@code index}. */
+    ScrubResult applyScrubEnd(ScrubEnd entry, long index, long sequence) {
         long distinctCount = entry.digests().stream().distinct().count();
         long newDifferenceIndex = distinctCount == 1 ? 0 : index;
-        // A member of an earlier release reports neither its disk nor its copies.
-        boolean isComplete = entry.diskIds().size() == MEMBER_COUNT;
-        boolean isResolvedByEarlierRelease =
-                disputedDiskIds.isEmpty() && entry.diskIds().isEmpty() && distinctCount == 1;
-        if (isComplete ? continuesDispute(entry, distinctCount) : isMismatched && !isResolvedByEarlierRelease) {
-            return new ScrubResult(
-                    timeMillis,
-                    true,
-                    isComplete ? entry.disputedDiskIds() : disputedDiskIds,
-                    newDifferenceIndex,
-                    index);
-        } else if (distinctCount == MEMBER_COUNT || entry.hasCopiedMajority()) {
-            return new ScrubResult(timeMillis, true, entry.diskIds(), newDifferenceIndex, index);
+        if (!isDisputed) {
+            return distinctCount == MEMBER_COUNT || entry.hasCopiedMajority() || entry.requiresDecision()
+                    ? new ScrubResult(timeMillis, true, newDifferenceIndex, index, null)
+                    : new ScrubResult(
+                            distinctCount == 1 ? entry.timeMillis() : timeMillis,
+                            false,
+                            newDifferenceIndex,
+                            changeIndex,
+                            decision);
         }
-        return new ScrubResult(
-                distinctCount == 1 ? entry.timeMillis() : timeMillis,
-                false,
-                List.of(),
-                newDifferenceIndex,
-                isComplete ? index : verdictIndex);
+        boolean hasChosenContent = decision != null
+                && decision.content().sequence() == sequence
+                && entry.digests().contains(decision.content().digest());
+        if (distinctCount == 1 && (hasChosenContent || !entry.requiresDecision())) {
+            return new ScrubResult(entry.timeMillis(), false, 0, index, decision);
+        } else if (decision != null && !hasChosenContent) {
+            return new ScrubResult(timeMillis, true, newDifferenceIndex, index, null);
+        }
+        return new ScrubResult(timeMillis, true, newDifferenceIndex, changeIndex, decision);
     }
 
-    /** A dispute without disks may come from the replay of a mismatch that an earlier release has resolved, and is ignored. */
-    ScrubResult mergeDispute(ShardDispute dispute) {
-        boolean isNewer = dispute.verdictIndex() == verdictIndex
-                ? dispute.diskIds().size() > disputedDiskIds.size()
-                : dispute.verdictIndex() > verdictIndex;
-        return isNewer && !dispute.diskIds().isEmpty() && disputedDiskIds.size() < MEMBER_COUNT
-                ? new ScrubResult(timeMillis, true, dispute.diskIds(), differenceIndex, dispute.verdictIndex())
-                : this;
+    ScrubResult applyDecision(Decision newDecision, long index) {
+        return isDisputed ? new ScrubResult(timeMillis, true, differenceIndex, index, newDecision) : this;
     }
 
-    /**
-     * The failure of one member can replace the only correct store by a copy of a wrong one. Only the rebuild of two members shows that an
-     * operator has chosen a store.
-     */
-    private static boolean continuesDispute(ScrubEnd entry, long distinctCount) {
-        long keptDiskCount = entry.disputedDiskIds().stream()
-                .filter(entry.diskIds()::contains)
-                .count();
-        return !entry.disputedDiskIds().isEmpty() && (distinctCount > 1 || keptDiskCount > 1);
+    /** Returns whether a dispute has ended in favor of other rows than {@code content}, which the ScrubEnd at {@code scrubIndex} found. */
+    boolean hasRejected(StoreContent content, long scrubIndex) {
+        return !isDisputed
+                && decision != null
+                && scrubIndex < changeIndex
+                && content.sequence() == decision.content().sequence()
+                && !content.equals(decision.content());
     }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
-import io.shardgate.core.message.RepairMessage.ShardDispute;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
@@ -204,18 +203,7 @@ public final class ShardState {
 
     /** Returns whether any member's store may have wrong rows. No read, write or move may then use the shard. */
     public boolean isDisputed() {
-        return scrubResult.isMismatched();
-    }
-
-    /** Requires {@link #isDisputed}. */
-    public ShardDispute describeDispute() {
-        return new ShardDispute(
-                getShardId(), getStoreId().moveId(), scrubResult.verdictIndex(), scrubResult.disputedDiskIds());
-    }
-
-    /** Adopts {@code dispute} unless a later scrub has ended it. */
-    public void mergeDispute(ShardDispute dispute) {
-        scrubResult = scrubResult.mergeDispute(dispute);
+        return scrubResult.isDisputed();
     }
 
     public ScrubResult getScrubResult() {

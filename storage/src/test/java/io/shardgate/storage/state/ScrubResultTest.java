@@ -2,106 +2,81 @@ package io.shardgate.storage.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.message.RepairMessage.ShardDispute;
+import io.shardgate.core.topology.ShardDispute.Decision;
+import io.shardgate.core.topology.ShardDispute.StoreContent;
 import io.shardgate.storage.log.ControlEntry.ScrubEnd;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ScrubResultTest {
     private static final List<Long> DISK_IDS = List.of(1L, 2L, 3L);
-    private static final List<Long> EQUAL_DIGESTS = List.of(7L, 7L, 7L);
-    private static final List<Long> DIFFERENT_DIGESTS = List.of(7L, 7L, 8L);
+    private static final long SEQUENCE = 50;
+    private static final Decision DECISION = new Decision("storage-0-0", new StoreContent(SEQUENCE, 7, 10));
+
+    private final ScrubResult disputed = applyScrub(ScrubResult.NONE, 7L, 8L, 9L);
+    private final ScrubResult decided = disputed.applyDecision(DECISION, 10);
 
     @Test
-    void scrubWithAMemberOfAnEarlierReleaseDoesNotEndADispute() {
-        // Such a follower reports neither its copy nor its disk, and such a primary logs no member's.
-        for (List<Long> diskIds : List.of(List.of(1L, 3L), List.<Long>of())) {
-            assertThat(beginDispute(DISK_IDS)
-                            .applyEntry(new ScrubEnd(0, 3, 2, DIFFERENT_DIGESTS, false, diskIds, List.of()), 4))
-                    .isEqualTo(new ScrubResult(0, true, DISK_IDS, 4, 4));
-        }
+    void equalDigestsWithoutADecisionEndNoDispute() {
+        assertThat(applyScrub(disputed, 7L, 7L, 7L).isDisputed()).isTrue();
     }
 
     @Test
-    void unreportedDiskDoesNotCountAsRebuilt() {
-        assertThat(applyScrub(beginDispute(DISK_IDS), EQUAL_DIGESTS, 1L, 4L).isMismatched())
-                .isTrue();
+    void disputeEndsOnlyWhenAllMembersHaveTheChosenContent() {
+        ScrubResult result = applyScrub(decided, 7L, 7L, 8L);
+
+        assertThat(result.isDisputed()).isTrue();
+        assertThat(applyScrub(result, 7L, 7L, 7L).isDisputed()).isFalse();
     }
 
     @Test
-    void copyThatAnEarlierReleaseHasNotRecordedOutvotesNobody() {
-        assertThat(applyScrub(beginDispute(DISK_IDS), DIFFERENT_DIGESTS, 4L, 5L, 3L)
-                        .isMismatched())
-                .isTrue();
+    void decisionIsVoidOnceNoMemberHasItsContent() {
+        ScrubResult result = applyScrub(decided, 8L, 8L, 8L);
+
+        assertThat(result.isDisputed()).isTrue();
+        assertThat(result.decision()).isNull();
     }
 
     @Test
-    void disputeThatBeginsDuringAnUpgradeNeedsTwoRebuilds() {
-        ScrubResult result = applyScrub(beginDispute(List.of(1L, 3L)), EQUAL_DIGESTS, 1L, 2L, 4L);
-        assertThat(result.isMismatched()).isTrue();
+    void decisionIsVoidAfterAForcedRecoveryHasChangedTheSequence() {
+        ScrubEnd entry = new ScrubEnd(0, 11, 1, List.of(7L, 8L, 8L), false, DISK_IDS, DISK_IDS);
 
-        result = applyScrub(result, EQUAL_DIGESTS, 5L, 2L, 4L);
-        assertThat(result.isMismatched()).isTrue();
-
-        assertThat(applyScrub(result, EQUAL_DIGESTS, 5L, 6L, 4L).isMismatched()).isFalse();
+        assertThat(decided.applyScrubEnd(entry, 12, SEQUENCE + 1).decision()).isNull();
     }
 
     @Test
-    void reportOfALaggingPeerDoesNotReopenADispute() {
-        ScrubResult disputed = beginDispute(DISK_IDS);
-        ScrubResult ended = applyScrub(disputed, EQUAL_DIGESTS, 4L, 5L, 3L);
+    void decisionDoesNotApplyToALaterDispute() {
+        ScrubResult disputedAgain = applyScrub(applyScrub(decided, 7L, 7L, 7L), 7L, 8L, 9L);
 
-        assertThat(ended.mergeDispute(new ShardDispute(0, 0, disputed.verdictIndex(), DISK_IDS))
-                        .isMismatched())
-                .isFalse();
+        assertThat(applyScrub(disputedAgain, 7L, 7L, 7L).isDisputed()).isTrue();
     }
 
     @Test
-    void replayEndsAMismatchThatAnEarlierReleaseHasResolved() {
-        ScrubResult result = applyScrub(ScrubResult.NONE, List.of(7L, 8L, 9L));
-        result = applyScrub(result, DIFFERENT_DIGESTS);
-        assertThat(result.isMismatched()).isTrue();
+    void endedDisputeRejectsOnlyOtherContentFromBeforeItsEnd() {
+        ScrubResult ended = applyScrub(decided, 7L, 7L, 7L);
+        StoreContent otherContent = new StoreContent(SEQUENCE, 8, 10);
 
-        assertThat(applyScrub(result, EQUAL_DIGESTS).isMismatched()).isFalse();
+        assertThat(ended.hasRejected(otherContent, 2)).isTrue();
+        assertThat(ended.hasRejected(DECISION.content(), 2)).isFalse();
+        assertThat(ended.hasRejected(new StoreContent(SEQUENCE - 1, 8, 10), 2)).isFalse();
+        assertThat(ended.hasRejected(otherContent, ended.changeIndex() + 1)).isFalse();
+        assertThat(decided.hasRejected(otherContent, 2)).isFalse();
     }
 
     @Test
-    void reportOfAReplayedMismatchOpensNoDispute() {
-        assertThat(ScrubResult.NONE.mergeDispute(new ShardDispute(0, 0, 2, List.of())))
-                .isEqualTo(ScrubResult.NONE);
+    void replayReopensNoDisputeThatAnEarlierReleaseHasEnded() {
+        List<Long> digests = List.of(7L, 7L, 7L);
+        ScrubEnd withoutDisks = new ScrubEnd(0, 3, 1, digests, false, List.of(), List.of());
+        ScrubEnd afterTwoRebuilds = new ScrubEnd(0, 3, 1, digests, false, List.of(1L, 4L, 5L), DISK_IDS);
+
+        assertThat(List.of(withoutDisks, afterTwoRebuilds))
+                .noneMatch(entry -> disputed.applyScrubEnd(entry, 4, SEQUENCE).isDisputed());
     }
 
-    @Test
-    void earlierReleaseEndsNoDisputeThatAnUpgradedMemberHasObserved() {
-        ScrubResult mismatched = applyScrub(ScrubResult.NONE, List.of(7L, 8L, 9L));
-        ShardDispute dispute = new ShardDispute(0, 0, mismatched.verdictIndex(), List.of(1L));
-
-        assertThat(applyScrub(mismatched.mergeDispute(dispute), EQUAL_DIGESTS).isMismatched())
-                .isTrue();
-        assertThat(applyScrub(mismatched, EQUAL_DIGESTS).mergeDispute(dispute).isMismatched())
-                .isTrue();
-        assertThat(applyScrub(mismatched, EQUAL_DIGESTS, 1L).isMismatched()).isTrue();
-    }
-
-    @Test
-    @ExpectedFailure("the dispute after the upgrade")
-    void rebuildsUnderAnEarlierReleaseCountAfterTheUpgrade() {
-        ScrubResult mismatched = applyScrub(ScrubResult.NONE, List.of(7L, 8L, 9L));
-
-        assertThat(applyScrub(mismatched, EQUAL_DIGESTS, 1L, 4L, 5L).isMismatched())
-                .as("the dispute after the upgrade")
-                .isFalse();
-    }
-
-    private static ScrubResult beginDispute(List<Long> diskIds) {
-        return ScrubResult.NONE.applyEntry(new ScrubEnd(0, 1, 1, DIFFERENT_DIGESTS, true, diskIds, List.of()), 2);
-    }
-
-    private static ScrubResult applyScrub(ScrubResult previous, List<Long> digests, Long... diskIds) {
-        long beginIndex = previous.verdictIndex() + 1;
-        List<Long> disputedDiskIds = previous.selectDisputedDiskIds(List.of(diskIds));
-        return previous.applyEntry(
-                new ScrubEnd(0, beginIndex, 2, digests, false, List.of(diskIds), disputedDiskIds), beginIndex + 1);
+    private static ScrubResult applyScrub(ScrubResult previous, Long... digests) {
+        long beginIndex = previous.changeIndex() + 1;
+        ScrubEnd entry = new ScrubEnd(
+                0, beginIndex, 1, List.of(digests), false, DISK_IDS, previous.isDisputed() ? DISK_IDS : List.of());
+        return previous.applyScrubEnd(entry, beginIndex + 1, SEQUENCE);
     }
 }

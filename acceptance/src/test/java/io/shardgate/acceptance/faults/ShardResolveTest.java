@@ -1,0 +1,75 @@
+package io.shardgate.acceptance.faults;
+
+import static io.shardgate.acceptance.fixture.RunningCommand.runProgram;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.acceptance.fixture.ClusterFixture;
+import io.shardgate.acceptance.fixture.CommandResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
+
+/** Gives two members wrong stores with valid checksums, which are copies of the stores of other shards. */
+class ShardResolveTest {
+    private static final int SHARD_COUNT = 4;
+
+    @Test
+    void chosenStoreIsServedByEveryMember() throws IOException {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, SHARD_COUNT, "--scrub-interval", "1s")) {
+            // Each of these keys is in another shard, so that all stores have the same sequence.
+            List<String> keys = List.of("b", "c", "d", "a");
+            assertThat(cluster.locateKey("b").get("shard").asInt()).isZero();
+            try (Jedis client = cluster.connectJedis(0)) {
+                keys.forEach(key -> client.set(key, "sword"));
+            }
+            // A moved shard has its rows in table files, and not only in the log.
+            cluster.runCommand("group", "drain", "--group", 0).assertSuccess();
+            cluster.runCommand("group", "drain", "--group", 0, "--cancel").assertSuccess();
+            cluster.runCommand("group", "drain", "--group", 1).assertSuccess();
+            List<String> memberIds = cluster.listMemberIdsByRole(0);
+            String keptId = memberIds.getFirst();
+            List<String> followerIds = memberIds.subList(1, 3);
+            cluster.waitUntilHealthy();
+            followerIds.forEach(cluster::terminateNode);
+            replaceFirstStore(cluster, followerIds.get(0), 1);
+            replaceFirstStore(cluster, followerIds.get(1), 2);
+            cluster.startAllNodes();
+            cluster.waitForStatus(status -> memberIds.stream()
+                    .allMatch(nodeId -> status.get("problems")
+                            .toString()
+                            .contains(nodeId + " has an independent store with digest=")));
+
+            CommandResult result = cluster.runCommand("shard", "resolve", "--shard", 0, "--keep", keptId, "--json")
+                    .assertSuccess();
+
+            assertThat(result.parseJson().toString()).contains("Shard 0 serves the store of " + keptId);
+            for (String nodeId : followerIds) {
+                assertThat(DataDirectory.findDirectory(cluster, nodeId).path())
+                        .isDirectoryContaining("glob:**/quarantine-*-shard-0-*");
+                cluster.runCommand("group", "switchover", "--group", 0, "--to", nodeId)
+                        .assertSuccess();
+                try (Jedis client = cluster.connectJedis(0)) {
+                    // A write reads the store of the primary.
+                    assertThat(client.setGet("b", "sword")).isEqualTo("sword");
+                }
+            }
+        }
+    }
+
+    private static void replaceFirstStore(ClusterFixture cluster, String nodeId, int sourceShardId) throws IOException {
+        DataDirectory directory = DataDirectory.findDirectory(cluster, nodeId);
+        Path targetDirectory = findStoreDirectory(directory, 0);
+        runProgram("rm", "-r", targetDirectory).assertSuccess();
+        runProgram("cp", "-a", findStoreDirectory(directory, sourceShardId), targetDirectory)
+                .assertSuccess();
+    }
+
+    private static Path findStoreDirectory(DataDirectory directory, int shardId) throws IOException {
+        return directory
+                .listFiles("live/stores/shard-" + shardId + "-*/CURRENT")
+                .getLast()
+                .getParent();
+    }
+}
