@@ -60,7 +60,10 @@ async def write_data(cluster: Cluster, name: str, launcher: Path, archive: zipfi
     await content.stop_load()
     archive.writestr("expected.json", json.dumps({"clusterId": cluster_id, "checks": content.checks}))
     for path in [cluster.directory / "launch.json", *sorted((cluster.directory / "data").rglob("*"))]:
-        archive.write(path, path.relative_to(cluster.directory))
+        relative_path = path.relative_to(cluster.directory)
+        # A node extracts its native libraries again at each start.
+        if "native" not in relative_path.parts:
+            archive.write(path, relative_path)
 
 
 def write_fixtures() -> None:

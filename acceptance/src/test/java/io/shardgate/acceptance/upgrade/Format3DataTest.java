@@ -11,7 +11,7 @@ class Format3DataTest extends ReleasedDataTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"killed-under-load", "pools"})
+    @ValueSource(strings = {"killed-under-load", "restarted", "pools"})
     void keepsWritesOfKilledCluster(String fixtureName) throws IOException {
         checkContentAcrossKill(fixtureName);
     }
