@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 class RequestIdTest {
     private static final String RANDOM_UUID = "9b2e4c1a-53f0-4d6e-8a11-0c7d2f5e6b34";
     private static final long DAY_MILLIS = 86_400_000;
+    private static final long BATCH_MILLIS = RETENTION_MILLIS / 10;
 
     /** The digest of {@code INCR k}. */
     private static final long INCREMENT_DIGEST = 5472456844668591685L;
@@ -101,7 +102,7 @@ class RequestIdTest {
 
     @Test
     void refusedIdStaysRefusedAfterTheClockStepsBack() {
-        String requestId = createUuid(START_MILLIS - RETENTION_MILLIS - 1, 1);
+        String requestId = createUuid(START_MILLIS - RETENTION_MILLIS - BATCH_MILLIS, 1);
         assertThat(sendWrite(requestId, "INCR k")).startsWith("-REQIDEXPIRED ");
         assertThat(shard.sequence).isEqualTo(1);
         shard.timeMillis -= RETENTION_MILLIS;
@@ -115,7 +116,7 @@ class RequestIdTest {
     void retryIsNotReportedAsReuseAfterAnotherCommandWithItsIdExpired() {
         String requestId = createUuid(START_MILLIS, 1);
         assertThat(sendWrite(requestId, "INCR k")).isEqualTo(":1");
-        shard.timeMillis += RETENTION_MILLIS + 1;
+        shard.timeMillis += RETENTION_MILLIS + BATCH_MILLIS;
         assertThat(sendWrite(requestId, "DECR k")).startsWith("-REQIDEXPIRED ");
         shard.timeMillis = START_MILLIS;
 
@@ -128,10 +129,10 @@ class RequestIdTest {
         assertThat(sendWrite(createUuid(START_MILLIS, 1), "INCR k")).isEqualTo(":1");
         shard.timeMillis = START_MILLIS + 1_000 * RETENTION_MILLIS;
         assertThat(shard.expireRequestIds()).isNotEmpty();
-        long returnMillis = START_MILLIS + RETENTION_MILLIS / 10;
+        long returnMillis = START_MILLIS + BATCH_MILLIS;
         String refusedId = createUuid(returnMillis, 2);
         assertThat(sendWrite(refusedId, "INCR k")).startsWith("-REQIDEXPIRED ");
-        shard.timeMillis = returnMillis + 1;
+        shard.timeMillis = returnMillis + BATCH_MILLIS;
         assertThat(sendWrite(createUuid(START_MILLIS, 1), "INCR k")).startsWith("-REQIDEXPIRED ");
         assertThat(sendWrite(refusedId, "INCR k")).startsWith("-REQIDEXPIRED ");
         assertThat(sendWrite(createUuid(shard.timeMillis, 3), "INCR k")).isEqualTo(":2");

@@ -3,14 +3,11 @@ package io.shardgate.simulator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.admin.AdminCommand;
-import io.shardgate.core.admin.AdminResult;
 import io.shardgate.protocol.RequestIds;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -131,38 +128,22 @@ class WrongClockTest {
     }
 
     @Test
-    void idThatExpiresWhileTheGroupIsDownIsRefused() {
-        assertExpiryDuringReboot(members);
+    void idThatAgesWhileTheGroupIsDownExpiresOnceItsClocksAreConfirmed() {
+        assertExpiryAfterReboot(members);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void idThatExpiresWhileOnlyOneMemberRunsIsRefused(int memberIndex) {
+    void idThatAgesWhileOnlyOneMemberRunsExpiresOnceItsClocksAreConfirmed(int memberIndex) {
         List<Host> hosts = new ArrayList<>(members);
         hosts.set(memberIndex, scenario.router);
-        assertExpiryDuringReboot(hosts);
+        assertExpiryAfterReboot(hosts);
     }
 
-    /** The group cannot distinguish this from {@link #startOfEveryHostWithOneWrongTimeBlocksNoWrite}. */
+    /** Until then, the group cannot distinguish this from {@link #startOfEveryHostWithOneWrongTimeBlocksNoWrite}. */
     @Test
-    @ExpectedFailure("an unused ID that expired during the downtime")
-    void idThatExpiresWhileEveryHostRebootsIsRefused() {
-        assertExpiryDuringReboot(scenario.cluster.getHosts());
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void idThatExpiresWhileOnlyOneHostRunsIsRefused(boolean isRouterRunning) {
-        List<Host> hosts = new ArrayList<>(scenario.cluster.getHosts());
-        hosts.remove(isRouterRunning ? scenario.router : scenario.getAsyncFollower(0));
-        String requestId = createRequestId(0);
-        assertExpiryDuringReboot(hosts);
-
-        // A primary that has kept running needs no confirmed clock, because its uptime covers the retention.
-        scenario.cluster.runCommand(new AdminCommand.SwitchPrimary(0, ""), AdminResult.Done.class);
-        scenario.runForMillis(1_000);
-
-        assertThat(sendIncrement(requestId)).startsWith("REQIDEXPIRED ");
+    void idThatAgesWhileEveryHostRebootsExpiresOnceItsClocksAreConfirmed() {
+        assertExpiryAfterReboot(scenario.cluster.getHosts());
     }
 
     @Test
@@ -205,24 +186,18 @@ class WrongClockTest {
         assertIncrements(createRequestId(0));
     }
 
-    @Test
-    void idThatExpiresWhileTheGroupAndTheRouterRebootIsRefused() {
-        List<Host> hosts = new ArrayList<>(members);
-        hosts.add(scenario.router);
-        assertExpiryDuringReboot(hosts);
-    }
-
     /** The group cannot distinguish this from {@link #serverHostsThatStayAheadRefuseNoIdOfARestartedRouter}. */
     @Test
-    @ExpectedFailure("an expired ID that its router considers current")
-    void routerThatStartsBehindLetsNoExpiredIdExecute() {
+    void routerThatStartsBehindExecutesAnOldIdOnceAndNoIdBelowTheWatermark() {
         scenario.runForMillis(11 * MINUTE_MILLIS);
-        scenario.router.setClockOffsetMillis(-DAY_MILLIS);
+        assertThat(sendIncrement(createRequestId(-DAY_MILLIS))).startsWith("REQIDEXPIRED ");
+        scenario.router.setClockOffsetMillis(-DAY_MILLIS - MINUTE_MILLIS);
         restartHosts(List.of(scenario.router));
 
-        assertThat(sendIncrement(createRequestId(-DAY_MILLIS)))
-                .as("an expired ID that its router considers current")
-                .startsWith("REQIDEXPIRED ");
+        assertThat(sendIncrement(createRequestId(-DAY_MILLIS - MINUTE_MILLIS))).startsWith("REQIDEXPIRED ");
+        String requestId = createRequestId(-DAY_MILLIS / 2);
+        assertIncrements(requestId);
+        assertThat(sendIncrement(requestId)).isEqualTo("1");
     }
 
     @Test
@@ -256,18 +231,27 @@ class WrongClockTest {
                 .startsWith("ERR");
     }
 
-    private void assertExpiryDuringReboot(List<? extends Host> hosts) {
+    private void assertExpiryAfterReboot(List<? extends Host> hosts) {
         assertIncrements(createRequestId(0));
         String requestId = createRequestId(0);
+        String unusedId = createRequestId(0);
+        String cancelledId = createRequestId(0);
         hosts.forEach(Host::killProcess);
         scenario.runForMillis(70 * MINUTE_MILLIS);
         hosts.forEach(Host::startProcess);
         scenario.runForMillis(5_000);
         scenario.cluster.waitUntilHealthy();
 
-        assertThat(sendIncrement(requestId))
-                .as("an unused ID that expired during the downtime")
-                .startsWith("REQIDEXPIRED ");
+        assertIncrements(requestId);
+        assertThat(sendIncrement(requestId)).isEqualTo("2");
+        assertThat(scenario.runCommand("CANCELREQUEST", key, cancelledId).getText())
+                .isEqualTo("1");
+        sendIncrement(cancelledId);
+        scenario.runForMillis(11 * MINUTE_MILLIS);
+
+        assertThat(List.of(unusedId, requestId, cancelledId))
+                .allSatisfy(expiredId -> assertThat(sendIncrement(expiredId)).startsWith("REQIDEXPIRED "));
+        assertIncrements(createRequestId(0));
     }
 
     @Test

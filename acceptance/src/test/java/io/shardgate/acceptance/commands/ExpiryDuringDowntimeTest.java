@@ -14,25 +14,43 @@ import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisDataException;
 
 class ExpiryDuringDowntimeTest {
+    private static final String DAY_OLD_ID = createRequestId(Duration.ofDays(1));
+
     @Test
-    void idThatExpiresWhileAllProcessesAreDownIsRefused() throws InterruptedException {
+    void idThatAgesWhileAllProcessesAreDownRunsAtMostOnceAndNeverAfterItsCancellation() throws InterruptedException {
         try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 1, "--request-id-retention", "30s")) {
             assertThat(sendIncrement(cluster, ExpiryDuringDowntimeTest::createRequestId))
                     .isEqualTo("OK");
             String requestId = createRequestId();
+            String cancelledId = createRequestId();
+            try (Jedis jedis = cluster.connectJedis(0)) {
+                assertThat(jedis.sendCommand(() -> "CANCELREQUEST".getBytes(US_ASCII), "gold", cancelledId))
+                        .isEqualTo(1L);
+            }
             cluster.killAllNodes();
             Thread.sleep(Duration.ofSeconds(31));
             cluster.startAllNodes();
             cluster.waitUntilHealthy();
 
-            assertThat(sendIncrement(cluster, () -> requestId)).startsWith("REQIDEXPIRED ");
+            assertThat(sendIncrement(cluster, () -> DAY_OLD_ID)).startsWith("REQIDEXPIRED ");
+            assertThat(sendIncrement(cluster, () -> cancelledId)).isNotEqualTo("OK");
+            assertThat(sendIncrement(cluster, () -> requestId)).isEqualTo("OK");
+            assertThat(sendIncrement(cluster, () -> requestId)).isEqualTo("OK");
             assertThat(sendIncrement(cluster, ExpiryDuringDowntimeTest::createRequestId))
                     .isEqualTo("OK");
+            try (Jedis jedis = cluster.connectJedis(0)) {
+                assertThat(jedis.get("gold")).isEqualTo("3");
+            }
         }
     }
 
     private static String createRequestId() {
-        return new String(RequestIds.generateUuidV7(System.currentTimeMillis(), new Random()), US_ASCII);
+        return createRequestId(Duration.ZERO);
+    }
+
+    private static String createRequestId(Duration age) {
+        return new String(
+                RequestIds.generateUuidV7(System.currentTimeMillis() - age.toMillis(), new Random()), US_ASCII);
     }
 
     private static String sendIncrement(ClusterFixture cluster, Supplier<String> requestIds) {

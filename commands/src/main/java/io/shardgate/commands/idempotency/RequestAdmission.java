@@ -3,7 +3,6 @@ package io.shardgate.commands.idempotency;
 import io.shardgate.commands.keyspace.RowBuffer;
 import io.shardgate.commands.keyspace.SipHash;
 import io.shardgate.protocol.RequestIds;
-import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
@@ -14,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up a request ID, or refuses it. At most one execution needs no clock: an ID executes only if it has no record
- * and is not below the watermark, and only records below the watermark are freed.
+ * and is not below the watermark, and only records below the watermark are freed. The replicated watermark alone expires an
+ * ID. Clocks only advance it, and bound IDs from the future.
  */
 public final class RequestAdmission {
     /** A new UUIDv7 may be this far ahead of the present. */
@@ -110,29 +110,15 @@ public final class RequestAdmission {
     private Lookup admitExpiringId(RowBuffer rows, Uuid uuid, byte[] hashTag, DataCommand command, TimeBounds time) {
         RetentionState retention = RetentionState.loadState(rows);
         long idMillis = uuid.getTimeMillis();
+        // Without this, the watermark of a shard that has no records to free would never advance.
+        if (idMillis >= retention.watermarkMillis()
+                && computeBatchEndMillis(idMillis) <= computeCutoffMillis(retention, time)) {
+            retention = retention.advanceWatermark(rows, computeBatchEndMillis(idMillis));
+        }
         if (idMillis < retention.watermarkMillis()) {
-            throw createTimeRefusal(
-                    formatExpiredError(idMillis, "watermark", retention.watermarkMillis()), retention, time);
+            throw createTimeRefusal(formatExpiredError(idMillis, retention), retention, time);
         }
         Lookup lookup = findExpiringRecord(rows, hashTag, uuid);
-        long cutoffMillis = time.earliestMillis() - retentionMillis;
-        if (!time.isCertain() && retention.knownCutoffMillis() != 0) {
-            // A start with a clock that is ahead looks like a long downtime, so only the uptime counts for now.
-            cutoffMillis = Math.min(cutoffMillis, retention.knownCutoffMillis() + time.uptimeMillis());
-        }
-        if (idMillis < cutoffMillis) {
-            String errorText = formatExpiredError(idMillis, "cutoff", cutoffMillis);
-            // The stored refusal holds after the clocks step back, and unlike a watermark it affects no other ID.
-            RequestRecord refusal = new RequestRecord(
-                    RequestDigests.computeDigest(command), rows.getSequence() + 1, RespWriter.encodeError(errorText));
-            if (lookup.storedRecord() == null) {
-                addBatch(rows, retention, idMillis, time);
-                lookup.saveRecord(rows, refusal);
-            } else if (RequestIds.findTimeRefusal(lookup.storedRecord().reply()) == null) {
-                rows.putUncachedRow(lookup.recordKey(), refusal.encodeRow(lookup.recordKey(), hashTag));
-            }
-            throw createTimeRefusal(errorText, retention, time);
-        }
         if (lookup.storedRecord() == null) {
             checkNotFarAhead(idMillis, retention, time);
             addBatch(rows, retention, idMillis, time);
@@ -158,13 +144,14 @@ public final class RequestAdmission {
         RetentionState retention = RetentionState.loadState(rows);
         if (uuid.getTimeMillis() < retention.watermarkMillis()) {
             throw createTimeRefusal(
-                    formatExpiredError(uuid.getTimeMillis(), "watermark", retention.watermarkMillis())
+                    formatExpiredError(uuid.getTimeMillis(), retention)
                             + ", because it may have been executed without the prefix",
                     retention,
                     time);
         }
         Lookup expiring = findExpiringRecord(rows, hashTag, uuid);
         if (expiring.storedRecord() != null) {
+            // Formats 2 and 3 store the refusal of an expired ID as its record.
             String errorText =
                     RequestIds.findTimeRefusal(expiring.storedRecord().reply());
             if (errorText != null) {
@@ -218,7 +205,19 @@ public final class RequestAdmission {
         long knownCutoffMillis = time.isCertain() || retention.knownCutoffMillis() == 0
                 ? time.timeMillis() - retentionMillis
                 : retention.knownCutoffMillis();
-        retention.addBatch(rows, (idMillis / batchMillis + 1) * batchMillis, knownCutoffMillis);
+        retention.addBatch(rows, computeBatchEndMillis(idMillis), knownCutoffMillis);
+    }
+
+    private long computeBatchEndMillis(long idMillis) {
+        return (idMillis / batchMillis + 1) * batchMillis;
+    }
+
+    /** Returns how far the watermark may advance. A start with clocks that are ahead looks like a long downtime. */
+    private long computeCutoffMillis(RetentionState retention, TimeBounds time) {
+        long cutoffMillis = time.earliestMillis() - retentionMillis;
+        return time.isCertain() || retention.knownCutoffMillis() == 0
+                ? cutoffMillis
+                : Math.min(cutoffMillis, retention.knownCutoffMillis());
     }
 
     private static Lookup findPermanentRecord(RowBuffer rows, byte[] hashTag, byte[] requestId) {
@@ -242,9 +241,10 @@ public final class RequestAdmission {
         return new Lookup(hashTag, key, row == null ? null : RequestRecord.decodeRow(key, row), null, annotationKey);
     }
 
-    private static String formatExpiredError(long idMillis, String limitName, long limitMillis) {
-        return RequestIds.EXPIRED_ERROR_PREFIX + "the request ID's time " + idMillis + " is before the retention "
-                + limitName + " " + limitMillis + " (Unix milliseconds); not executed now";
+    private static String formatExpiredError(long idMillis, RetentionState retention) {
+        return RequestIds.EXPIRED_ERROR_PREFIX + "the request ID's time " + idMillis
+                + " is before the retention watermark " + retention.watermarkMillis()
+                + " (Unix milliseconds); not executed now";
     }
 
     private static CommandException createTimeRefusal(String errorText, RetentionState retention, TimeBounds time) {

@@ -54,17 +54,23 @@ public record RetentionState(long knownCutoffMillis, long watermarkMillis, long[
 
     /** Frees the batches that end at or before {@code cutoffMillis}, if there are any. */
     void discardBatches(RowBuffer rows, long cutoffMillis) {
-        int dueCount = 0;
-        while (dueCount < batchEndsMillis.length && batchEndsMillis[dueCount] <= cutoffMillis) {
-            dueCount++;
+        for (int index = batchEndsMillis.length - 1; index >= 0; index--) {
+            if (batchEndsMillis[index] <= cutoffMillis) {
+                advanceWatermark(rows, batchEndsMillis[index]);
+                return;
+            }
         }
-        if (dueCount == 0) {
-            return;
-        }
-        long endMillis = batchEndsMillis[dueCount - 1];
+    }
+
+    /** Frees the records below {@code endMillis}, which exceeds the watermark, and returns the new state. */
+    RetentionState advanceWatermark(RowBuffer rows, long endMillis) {
         rows.discardRange(RequestKeys.createExpiringBound(watermarkMillis), RequestKeys.createExpiringBound(endMillis));
-        long[] remainingEnds = Arrays.copyOfRange(batchEndsMillis, dueCount, batchEndsMillis.length);
-        new RetentionState(knownCutoffMillis, endMillis, remainingEnds).saveState(rows);
+        long[] remainingEnds = Arrays.stream(batchEndsMillis)
+                .filter(batchEndMillis -> batchEndMillis > endMillis)
+                .toArray();
+        RetentionState state = new RetentionState(knownCutoffMillis, endMillis, remainingEnds);
+        state.saveState(rows);
+        return state;
     }
 
     private void saveState(RowBuffer rows) {

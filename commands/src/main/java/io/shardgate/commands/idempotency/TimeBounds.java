@@ -5,12 +5,9 @@ package io.shardgate.commands.idempotency;
  *
  * @param timeMillis the best estimate, between {@code earliestMillis} and {@code latestMillis}
  * @param isCertain whether no short error of the clocks can have affected {@code timeMillis}
- * @param uptimeMillis the monotonic time since the primary first started with its present wall clock and without a later reboot, or
- *     0 if it reaches no follower
  */
-public record TimeBounds(
-        long timeMillis, long earliestMillis, long latestMillis, boolean isCertain, long uptimeMillis) {
+public record TimeBounds(long timeMillis, long earliestMillis, long latestMillis, boolean isCertain) {
     public static TimeBounds createExact(long timeMillis) {
-        return new TimeBounds(timeMillis, timeMillis, timeMillis, true, 0);
+        return new TimeBounds(timeMillis, timeMillis, timeMillis, true);
     }
 }

@@ -16,10 +16,7 @@ import java.util.function.ToLongFunction;
  * @param latestMillis the latest process clock or wall clock
  * @param confirmedMillis a time that two confirmed clocks have passed, or 0. Neither one wrong clock nor a short error of
  *     all clocks advances it, so irreversible decisions use it.
- * @param agreeingCount the number of clocks that {@link #agreesWith agree} with {@code timeMillis}
- * @param confirmedAgreeingCount the number of confirmed clocks among those
- * @param earliestAgreeingMillis the earliest process clock or wall clock among those
- * @param clockCount the number of reachable members, the primary included
+ * @param isAgreed whether the process clocks and wall clocks of two confirmed members show about {@code timeMillis}
  */
 public record GroupTime(
         long timeMillis,
@@ -27,20 +24,8 @@ public record GroupTime(
         long earliestMillis,
         long latestMillis,
         long confirmedMillis,
-        int agreeingCount,
-        int confirmedAgreeingCount,
-        long earliestAgreeingMillis,
-        int clockCount) {
+        boolean isAgreed) {
     private static final long MAX_AGREED_SKEW_MILLIS = 60_000;
-
-    public boolean isAgreed() {
-        return confirmedAgreeingCount >= 2;
-    }
-
-    /** Returns whether both the process clock and the wall clock of {@code reading} show about {@code timeMillis}. */
-    public boolean agreesWith(ClockReading reading) {
-        return isNear(reading, timeMillis);
-    }
 
     /** {@code readings} has at least one element, and all are of the same instant. */
     static GroupTime combineReadings(List<ClockReading> readings) {
@@ -48,17 +33,13 @@ public record GroupTime(
         long timeMillis = sortTimes(readings, ClockReading::timeMillis)[medianIndex];
         long[] laterTimes = sortTimes(readings, ClockReading::getLaterMillis);
         List<ClockReading> confirmed = new ArrayList<>();
-        int agreeingCount = 0;
         int confirmedAgreeingCount = 0;
-        long earliestAgreeingMillis = timeMillis;
         for (ClockReading reading : readings) {
             if (reading.isConfirmed()) {
                 confirmed.add(reading);
             }
             if (isNear(reading, timeMillis)) {
-                agreeingCount++;
                 confirmedAgreeingCount += reading.isConfirmed() ? 1 : 0;
-                earliestAgreeingMillis = Math.min(earliestAgreeingMillis, reading.getEarlierMillis());
             }
         }
         return new GroupTime(
@@ -70,10 +51,7 @@ public record GroupTime(
                         ? 0
                         : sortTimes(confirmed, ClockReading::getEarlierMillis)[confirmed.size() - 2]
                                 - ProcessClock.MAX_SLEWED_MILLIS,
-                agreeingCount,
-                confirmedAgreeingCount,
-                earliestAgreeingMillis,
-                readings.size());
+                confirmedAgreeingCount >= 2);
     }
 
     private static boolean isNear(ClockReading reading, long timeMillis) {

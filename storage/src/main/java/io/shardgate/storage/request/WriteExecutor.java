@@ -38,8 +38,7 @@ final class WriteExecutor {
         this.data = data;
         this.pendingReplies = pendingReplies;
         appender = new WriteAppender(primary, context.metrics(), context.node().space());
-        clock = new RequestIdClock(
-                context.node(), primary.getGroupClock(), data.member().getEarlierUptimeMillis());
+        clock = new RequestIdClock(context.node(), primary.getGroupClock());
         maintenance = new ShardMaintenance(context, data.replicas(), appender);
     }
 
