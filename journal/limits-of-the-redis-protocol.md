@@ -1,0 +1,54 @@
+# Three limits of the Redis protocol
+
+Release 0.2.0 listed these as known issues, and narrowed each with a timer or an extra message. In each case, two runs give the server the same input
+and need different outcomes, so they are [limits](../docs/promises.md#limits) with a safe way to do the job.
+
+## An unanswered write follows a newer one
+
+| Run | What happens | Needed outcome |
+|---|---|---|
+| A | X sends `SET k old`, times out and closes. The network delays those bytes. Y's `SET k new` is acknowledged. The router then reads X's command and its close | Drop it |
+| B | Y's write is acknowledged. A script then sends the same bytes as X, and closes without waiting | Run it |
+
+The router reads the same bytes at the same time, because RESP carries no time of sending. A stall of the router or a node is visible to that process, so a plain
+write that waited through one is dropped if its client has closed. Lowering that threshold to zero fails run B, since every write waits somewhere.
+
+The outcome of A is linearizable: X has had no reply, so its write is concurrent with Y's.
+
+**Peer.** Valkey 9.1.0 was paused for 120 ms. X wrote and closed at the start, and Y wrote 100 ms later. With a value of 40 KB, X's replaced Y's acknowledged one in 20 of 20
+trials; with 10 bytes, in 0 of 20.
+
+**Safe way.** Guard the write with `REQUIREVERSION`, or give it a request ID and send `CANCELREQUEST` before the newer write. `LateWriteFenceTest` tests both, with a control.
+
+## A close discards writes that the client's kernel has not sent
+
+A socket that is closed with an unread reply, or that receives one afterwards, resets the connection and discards its send buffer.
+
+| Run | What happens | Needed outcome |
+|---|---|---|
+| A | A client writes 100 commands and closes. Its kernel has sent 40 | Run 100 |
+| B | It writes 40 and closes | Run 40 |
+
+The server could avoid the reset only by sending no reply until the input has ended. A client that waits for each reply would then never get one, and it
+sends the same bytes as one whose next segment is late. The 400 ms for which 0.2.0 withheld replies only moved that boundary.
+
+**Peer.** Of 100 writes of 40 KB before a close, Valkey 9.1.0 ran 20 to 93, in ten trials.
+
+**Safe way.** Read the last reply before closing, as `valkey-cli --pipe` does. Only an acknowledged write is promised.
+
+## A session discards the token of an error
+
+An error such as `WRONGTYPE` reveals a sequence above the session's token, and ends with the raised token. A client that ignores it then sends its old token to another router.
+
+| Run | What happens | Needed outcome |
+|---|---|---|
+| A | The old token was sent after that error | Refuse the lagging follower's data |
+| B | There was no error, or the token was sent before it | Answer from the follower |
+
+If the follower hears from neither the primary nor the first router, it and the second router have the same input in both runs. The outcome of A is
+also correct for B, so this is a trade-off, unlike the other two: either every token read asks the primary, which removes the purpose of tokens and fails them while
+the primary is down, or every error waits for all three members, so that one paused follower blocks it. P2 holds in both runs, since the data is as new as the token that was sent.
+
+Valkey has no tokens to compare with.
+
+**Safe way.** Continue with the error's token, or with `NEW`. The Java client does. `ErrorSequenceTest` tests it.
