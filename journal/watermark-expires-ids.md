@@ -34,6 +34,9 @@ Until two members' clocks are confirmed, a batch is due only if it also was at t
 This removes the writing of refusals as records, the uptime, and the rule that one confirmed clock proves a downtime, with 11 mutants of
 those rules. Stored refusals are still read.
 
+The first version ended the primary in 2 of 400 seeds. No request had deleted a range of records before, and the rebase of a worker's result took that
+range for a record.
+
 ## Costs
 
 - An ID is accepted for up to a tenth of the retention longer. One that aged during a downtime is accepted for ten minutes after the start.

@@ -49,7 +49,7 @@ public record WriteResult(
                 KeyHead.replaceVersion(change.value(), newSequence);
             } else if (key[0] == RowTables.DELETIONS) {
                 LastDeletions.replaceSequence(change.value(), sequence, newSequence);
-            } else if (RowTables.isRequestRecord(key)) {
+            } else if (RowTables.isRequestRecord(key) && change.kind() != RowChange.Kind.DISCARD_RANGE) {
                 RequestRecord.replaceSequence(key, change.value(), newSequence);
                 replaceDigits(change.value(), newSequence);
             }

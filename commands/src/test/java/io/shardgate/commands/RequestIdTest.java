@@ -113,6 +113,17 @@ class RequestIdTest {
     }
 
     @Test
+    void refusalThatAdvancesTheWatermarkCanBeRebased() {
+        byte[] requestId = createUuid(START_MILLIS - DAY_MILLIS, 1).getBytes(ISO_8859_1);
+
+        WriteResult rebased =
+                shard.runWrite(requestId, encodeArguments("INCR", "k")).rebaseResult(7);
+
+        assertThat(formatReply(rebased.reply())).startsWith("-REQIDEXPIRED ");
+        assertThat(rebased.sequence()).isEqualTo(7);
+    }
+
+    @Test
     void retryIsNotReportedAsReuseAfterAnotherCommandWithItsIdExpired() {
         String requestId = createUuid(START_MILLIS, 1);
         assertThat(sendWrite(requestId, "INCR k")).isEqualTo(":1");

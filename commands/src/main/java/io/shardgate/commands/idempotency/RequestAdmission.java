@@ -67,7 +67,7 @@ public final class RequestAdmission {
         byte[] hashTag = Slots.getHashTag(Objects.requireNonNull(command.findFirstKey()));
         Uuid uuid = Uuid.parseText(requestId);
         if (uuid != null && uuid.hasTime()) {
-            return admitExpiringId(rows, uuid, hashTag, command, time);
+            return admitExpiringId(rows, uuid, hashTag, time);
         }
         // Format 1 stored a prefix as part of the ID, and any bare UUID, so the lookup precedes both rules.
         Lookup lookup = findPermanentRecord(rows, hashTag, requestId);
@@ -107,7 +107,7 @@ public final class RequestAdmission {
         RetentionState.loadState(rows).discardBatches(rows, confirmedTimeMillis - retentionMillis);
     }
 
-    private Lookup admitExpiringId(RowBuffer rows, Uuid uuid, byte[] hashTag, DataCommand command, TimeBounds time) {
+    private Lookup admitExpiringId(RowBuffer rows, Uuid uuid, byte[] hashTag, TimeBounds time) {
         RetentionState retention = RetentionState.loadState(rows);
         long idMillis = uuid.getTimeMillis();
         // Without this, the watermark of a shard that has no records to free would never advance.
