@@ -12,6 +12,7 @@
     <module>core</module>
     <module>testing</module>
     <module>commands</module>
+    <module>backup</module>
     <module>storage</module>
     <module>disk</module>
     <module>transport</module>
@@ -67,6 +68,11 @@
       <dependency>
         <groupId>io.shardgate</groupId>
         <artifactId>shardgate-commands</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.shardgate</groupId>
+        <artifactId>shardgate-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -15,6 +15,10 @@
     </dependency>
     <dependency>
       <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shardgate</groupId>
       <artifactId>shardgate-testing</artifactId>
     </dependency>
     <dependency>

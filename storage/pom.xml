@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shardgate</groupId>
       <artifactId>shardgate-testing</artifactId>
     </dependency>
   </dependencies>

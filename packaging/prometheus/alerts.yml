@@ -202,3 +202,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'A shard of {{ $labels.instance }} has had no successful scrub for {{ $value | humanizeDuration }}.'
+
+      - alert: ShardgateBackupLate
+        expr: shardgate_coordinator_backup_late == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The backup adds no restore points.'

@@ -23,17 +23,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PackageLayerTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            coordinator | root > admin > pool > placement, health, balance > membership > recovery > move > state > runtime, zookeeper > metadata
+            coordinator | root > admin > pool, backup > placement, health, balance > membership > recovery > move > state > runtime, zookeeper > metadata
             core | file > disk > clock > runtime > message > admin > topology > row, migration > codec
             transport | http > root > security, metrics
             protocol | admission > command > root
-            storage | root > move, scrub, recovery > request > replication > repair > state > shard > cache, log > runtime
+            storage | root > move, scrub, recovery, backup > request > replication > repair > state > shard > cache, log > runtime
             disk | root > transfer > store, log > file
+            backup      | root > format, backend > store
             commands | root > migration > execution, idempotency > keyspace
             router | server > connection > root > dispatch > routing
             cli | root > admin > local > session, process > text
             bench | command > scenario > options, report > load, verify, wide > history > driver, root
-            simulator | root > fleet, recovery > fault, workload > check > cluster > disk > runtime
+            simulator | root > fleet, recovery > fault, workload > check > cluster > disk, archive > runtime
             """)
     void packagesUseOnlyLowerLayers(String moduleName, String layers) {
         JavaClasses classes = importModule(moduleName);

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator;
 
+import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.coordinator.admin.ElectionCandidate;
 import io.shardgate.coordinator.admin.RouterRegistry;
 import io.shardgate.coordinator.health.UnansweredNodeRelay;
@@ -37,12 +38,18 @@ public final class Coordinator implements StateMachine {
     private final MetadataStore store;
     private final CoordinatorSettings settings;
     private final CoordinatorMetrics metrics;
+    private final ObjectStore.Factory objectStores;
     private final RouterRegistry routers;
     private final UnansweredNodeRelay relay;
     private List<ElectionCandidate> candidates = List.of();
     private @Nullable ElectedCoordinator elected;
 
-    public Coordinator(Environment environment, MetadataStore store, CoordinatorSettings settings) {
+    public Coordinator(
+            Environment environment,
+            MetadataStore store,
+            CoordinatorSettings settings,
+            ObjectStore.Factory objectStores) {
+        this.objectStores = objectStores;
         this.environment = environment;
         this.store = store;
         this.settings = settings;
@@ -131,7 +138,7 @@ public final class Coordinator implements StateMachine {
             handleDeposed();
             LOGGER.info("coordinator {} is elected: keyCount={}", settings.nodeId(), contents.size());
             metrics.elections.accept(1);
-            CoordinatorContext context = new CoordinatorContext(environment, store, settings, metrics);
+            CoordinatorContext context = new CoordinatorContext(environment, store, settings, metrics, objectStores);
             int formatLevel = checkFormatLevel(contents.get(MetadataStore.FORMAT_KEY));
             context.writer.setFormatLevel(formatLevel);
             StoredMetadata stored = StoredMetadata.decodeEntries(contents);

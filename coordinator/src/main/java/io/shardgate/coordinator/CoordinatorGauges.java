@@ -24,6 +24,14 @@ final class CoordinatorGauges {
                         "unavailable_groups",
                         "Groups that cannot commit a write",
                         elected -> elected.countGroups(group -> !ReportedHealth.isCommitting(group))),
+                new Gauge(
+                        "backup_age_seconds",
+                        "Age of a running backup's last restore point",
+                        elected -> elected.getBackups().getAgeMillis() / 1e3),
+                new Gauge(
+                        "backup_late",
+                        "1 while a running backup's next restore point is overdue",
+                        elected -> elected.getBackups().isLate() ? 1 : 0),
                 new Gauge("running_moves", "Moves that have not ended", ElectedCoordinator::countRunningMoves),
                 new Gauge(
                         "subscribed_routers",

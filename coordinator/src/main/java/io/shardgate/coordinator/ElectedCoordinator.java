@@ -15,6 +15,7 @@ import io.shardgate.coordinator.admin.RouterRegistry;
 import io.shardgate.coordinator.admin.StatusBuilder;
 import io.shardgate.coordinator.admin.StopCheck;
 import io.shardgate.coordinator.admin.TopologyCommands;
+import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
 import io.shardgate.coordinator.balance.MoveScheduler;
 import io.shardgate.coordinator.health.IsolationDetector;
@@ -39,6 +40,7 @@ import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.NodeRegistry;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.ControlMessage.DeletionRequest;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.FenceRefusal;
@@ -76,6 +78,7 @@ final class ElectedCoordinator {
     private final GroupRecoveries recoveries;
     private final PoolReplicator poolReplicator;
     private final Balancer balancer;
+    private final BackupManager backups;
     private final StatusBuilder statusBuilder;
     private final LinkFaultService linkFaults;
     private final ReachabilityMonitor reachability;
@@ -108,6 +111,7 @@ final class ElectedCoordinator {
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
         poolReplicator = new PoolReplicator(context, state);
         PoolCommands poolCommands = new PoolCommands(context, state, poolReplicator, scheduler);
+        backups = new BackupManager(context, state, stored.backup());
         statusBuilder = new StatusBuilder(
                 context,
                 routers,
@@ -118,7 +122,8 @@ final class ElectedCoordinator {
                 publisher,
                 formatLevels,
                 placement,
-                poolCommands);
+                poolCommands,
+                backups);
 
         slowPrimaries = new SlowPrimaryMonitor(context, state, supervisors, publisher);
         reachability = new ReachabilityMonitor(context, state, supervisors, slowPrimaries);
@@ -141,7 +146,8 @@ final class ElectedCoordinator {
                 statusBuilder,
                 formatLevels,
                 linkFaults,
-                poolCommands);
+                poolCommands,
+                backups);
         tracker.setEndListener(() -> {
             scheduler.requestEvacuationStep();
             adminService.handleStateChange();
@@ -159,6 +165,7 @@ final class ElectedCoordinator {
             case SwitchoverReady ready ->
                 findSupervisor(ready.nodeId()).ifPresent(group -> group.handleSwitchoverReady(ready));
             case DeletionRequest request -> DirectoryAdvice.handleDeletionRequest(state, sender, request);
+            case BackupMessage reply -> backups.handleMessage(sender, reply);
             case Holdings holdings -> recoveries.handleHoldings(holdings);
             case FaultReply reply -> handleFaultReply(sender, reply);
             case LinkFaultReport report -> linkFaults.handleReport(sender, report);
@@ -207,6 +214,10 @@ final class ElectedCoordinator {
 
     IsolationDetector getIsolationDetector() {
         return isolation;
+    }
+
+    BackupManager getBackups() {
+        return backups;
     }
 
     ClusterStatus getStatus() {

@@ -3,6 +3,7 @@ package io.shardgate.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.backup.backend.ObjectStores;
 import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminCommand.AddGroup;
@@ -35,7 +36,7 @@ final class FakeCluster {
     final FakeEnvironment environment = new FakeEnvironment(1);
     final FakeMetadataStore store = new FakeMetadataStore(environment);
     final Coordinator coordinator =
-            new Coordinator(environment, store, CoordinatorSettings.createDefault("coordinator-0"));
+            new Coordinator(environment, store, CoordinatorSettings.createDefault("coordinator-0"), new ObjectStores());
     /** Operations per second of each shard. */
     final Map<Integer, Long> loads = new HashMap<>();
 

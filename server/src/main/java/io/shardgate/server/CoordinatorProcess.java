@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.backup.backend.ObjectStores;
 import io.shardgate.coordinator.Coordinator;
 import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import io.shardgate.coordinator.zookeeper.ZooKeeperMetadataStore;
@@ -46,7 +47,10 @@ public final class CoordinatorProcess extends ServerProcess {
         // Closing the environment is idempotent. It must stop acting as coordinator before the store resigns.
         addResource(environment);
         environment.startStateMachine(() -> new Coordinator(
-                environment, store, CoordinatorSettings.createDefault(process.nodeId(), settings.placement())));
+                environment,
+                store,
+                CoordinatorSettings.createDefault(process.nodeId(), settings.placement()),
+                new ObjectStores()));
         environment.startListener(
                 process.listenAddress(), Set.of(ConnectionRole.PROCESS, ConnectionRole.ADMINISTRATOR));
         httpServer.setReadinessCheck(() -> environment.callAsync(store::isConnected));

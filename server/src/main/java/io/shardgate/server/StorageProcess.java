@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.backup.backend.ObjectStores;
 import io.shardgate.commands.EngineWarmUp;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.runtime.Metrics;
@@ -110,7 +111,7 @@ public final class StorageProcess extends ServerProcess {
         environment.startWorkers(WorkerLane.APPLY, WorkerLane.MAINTENANCE, WorkerLane.READ);
         environment.execute(watchdog::beginRecovery);
         StorageNode node = environment.startStateMachine(
-                () -> new StorageNode(environment, disk, settings.createStorageSettings()));
+                () -> new StorageNode(environment, disk, settings.createStorageSettings(), new ObjectStores()));
         environment.startListener(settings.process().listenAddress());
         new StallReporter(
                         transferEnvironment,

@@ -12,6 +12,7 @@ import io.shardgate.simulator.cluster.PoolSettings;
 import io.shardgate.simulator.cluster.RandomPlacement;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.fault.FaultInjector;
+import io.shardgate.simulator.fault.RandomBackup;
 import io.shardgate.simulator.fault.RandomBalancing;
 import io.shardgate.simulator.fault.RandomMoves;
 import io.shardgate.simulator.fault.RandomPools;
@@ -71,6 +72,10 @@ public final class Simulation {
         return Math.floorMod(seed, 10) == 3;
     }
 
+    static boolean hasBackup(long seed) {
+        return Math.floorMod(seed, 3) == 1;
+    }
+
     private static void runPhases(SimulationContext context, long seed) {
         SeededRandom random = context.random();
         ClusterSettings settings = ClusterSettings.createRandom(random);
@@ -86,9 +91,13 @@ public final class Simulation {
         context.writeTrace(cluster.getSettings()::toString);
         Checkers checkers = Checkers.attachTo(cluster);
         cluster.getNetwork().addObserver(new MessageCoverage(context.coverage()));
+        Optional<RandomBackup> backup =
+                hasBackup(seed) ? Optional.of(new RandomBackup(cluster, checkers)) : Optional.empty();
+        backup.ifPresent(RandomBackup::scheduleSteps);
         if (hasForcedRecoveries(seed)) {
             RandomPools.scheduleCommands(cluster, regions);
             new RecoverySimulation(cluster).runPhases();
+            backup.ifPresent(RandomBackup::checkRecovery);
             return;
         }
         Players players = new Players(cluster, random.nextInt(1, 4));
@@ -129,5 +138,6 @@ public final class Simulation {
         cluster.waitUntilHealthy();
         workload.checkFinalState();
         ConvergenceChecker.waitUntilConverged(cluster);
+        backup.ifPresent(RandomBackup::checkRecovery);
     }
 }

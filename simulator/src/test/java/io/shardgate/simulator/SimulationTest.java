@@ -18,6 +18,9 @@ class SimulationTest {
     /** The rarest of these occurs in about 1% of the seeds, so the first batch can miss it. */
     private static final List<String> RARE_EVENTS = List.of(
             "move.handoff",
+            "backup.point.CONSISTENT",
+            "backup.point.INCONSISTENT",
+            "archive.deletion",
             "move.abort",
             "recovery.lostWrite",
             "message.FetchStore",

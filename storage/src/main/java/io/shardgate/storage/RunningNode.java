@@ -1,6 +1,8 @@
 package io.shardgate.storage;
 
+import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.BackupMessage;
 import io.shardgate.core.message.ControlMessage;
 import io.shardgate.core.message.ControlMessage.AbortMove;
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -39,6 +41,7 @@ import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.storage.backup.BackupService;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.storage.move.CheckpointExports;
 import io.shardgate.storage.move.CheckpointImports;
@@ -84,6 +87,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private final UnusedStores unusedStores;
     private final PoolUpdater pools;
     private final RecoveryService recovery;
+    private final BackupService backup;
     private final StatusReporter reporter;
     private final MoveMetrics moveMetrics;
     private final Peer self;
@@ -97,7 +101,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     /** The last verdict of a coordinator, which compares the heartbeats of the members. */
     private boolean isLagging;
 
-    RunningNode(NodeContext context) {
+    RunningNode(NodeContext context, ObjectStore.Factory objectStores) {
         this.context = context;
         this.ticks = new TickTimer(context.environment(), this);
         this.data = MemberData.recoverMember(context, this);
@@ -114,6 +118,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         this.pools = new PoolUpdater(data, roles);
         this.recovery = new RecoveryService(context, data, roles);
         this.reporter = new StatusReporter(context, data, roles);
+        this.backup = new BackupService(context, data, roles, objectStores, coordinator::sendMessage);
         this.moveMetrics = new MoveMetrics(context.getMetrics());
         this.self = new Peer() {
             @Override
@@ -182,6 +187,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             case Ping ping -> requests.handlePing(sender, ping);
             case PingReply reply when reply.routerTimeMillis() != 0 -> requests.handleRouterTime(sender, reply);
             case PingReply reply -> timings.handlePingReply(sender, reply);
+            case BackupMessage request -> backup.handleMessage(sender, request, moves);
             case RepairMessage repair -> repairs.handleMessage(sender, repair);
             case RecoveryMessage request -> recovery.handleMessage(sender, request);
             case MoveMessage move when !isForThisGroup(move) -> {}
@@ -336,14 +342,17 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         repairs.handleTick();
         roles.verifyStores();
         recovery.handleTick();
+        backup.handleTick();
         scrubber.handleTick(servingPrimary);
         exports.updateExports();
         data.replicas().startApply();
         data.compactor()
                 .compactLog(
-                        role instanceof Primary primary
-                                ? primary.getRetainedIndex()
-                                : repairs.getPeerReports().getRetainedIndex(),
+                        Math.min(
+                                backup.getRetainedIndex(),
+                                role instanceof Primary primary
+                                        ? primary.getRetainedIndex()
+                                        : repairs.getPeerReports().getRetainedIndex()),
                         repairs.getRetainedIndex());
         unusedStores.handleTick();
         pools.createProposedStores();
@@ -435,6 +444,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
             coordinator.requestHeartbeat(true);
         }
         requests.handleCommit();
+        backup.handleCommit();
         roles.verifyStores();
         timings.recordActivity();
     }

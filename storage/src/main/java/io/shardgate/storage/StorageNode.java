@@ -2,6 +2,7 @@ package io.shardgate.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.core.clock.GroupClock;
 import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.clock.RemoteClock;
@@ -20,13 +21,20 @@ import org.jspecify.annotations.Nullable;
 /** The state machine of a storage node. */
 public final class StorageNode implements StateMachine {
     private final NodeContext context;
+    private final ObjectStore.Factory objectStores;
     private @Nullable RunningNode running;
 
-    public StorageNode(Environment environment, Disk disk, StorageSettings settings) {
-        this(environment, disk, settings, new ProcessClock(environment));
+    public StorageNode(Environment environment, Disk disk, StorageSettings settings, ObjectStore.Factory objectStores) {
+        this(environment, disk, settings, objectStores, new ProcessClock(environment));
     }
 
-    public StorageNode(Environment environment, Disk disk, StorageSettings settings, ProcessClock clock) {
+    public StorageNode(
+            Environment environment,
+            Disk disk,
+            StorageSettings settings,
+            ObjectStore.Factory objectStores,
+            ProcessClock clock) {
+        this.objectStores = objectStores;
         this.context = new NodeContext(
                 environment, disk, settings, clock, new RemoteClock(), new SpaceGuard(environment, disk));
         clock.registerMetrics();
@@ -35,7 +43,7 @@ public final class StorageNode implements StateMachine {
 
     @Override
     public void handleStart() {
-        running = new RunningNode(context);
+        running = new RunningNode(context, objectStores);
         running.startNode();
     }
 

@@ -29,7 +29,9 @@ final class WorkerPools {
         ExecutorService pool = lanes.get(lane);
         if (pool == null) {
             pool = WorkerThread.createPool(
-                    getNamePrefix(lane.name().toLowerCase(Locale.ROOT)), getThreadCount(lane), threads);
+                    getNamePrefix(lane.name().toLowerCase(Locale.ROOT)),
+                    getThreadCount(lane),
+                    lane == WorkerLane.ARCHIVE ? new CopyOnWriteArrayList<>() : threads);
             lanes.put(lane, pool);
         }
         return pool;
@@ -64,8 +66,9 @@ final class WorkerPools {
         }
         lanes.values().forEach(ExecutorService::shutdown);
         long deadlineNanos = System.nanoTime() + timeoutNanos;
-        for (ExecutorService pool : lanes.values()) {
-            if (!pool.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        for (Map.Entry<WorkerLane, ExecutorService> lane : lanes.entrySet()) {
+            if (lane.getKey() != WorkerLane.ARCHIVE
+                    && !lane.getValue().awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
                 return false;
             }
         }

@@ -71,6 +71,11 @@ public final class AdminSession implements AutoCloseable {
         return resultType.cast(result);
     }
 
+    /** Returns the limit on waiting for work that takes time in proportion to the data. */
+    public Duration getWaitTimeout() {
+        return Objects.requireNonNullElse(timeout, NO_TIMEOUT);
+    }
+
     public ClusterStatus getStatus() {
         return executeCommand(new AdminCommand.GetStatus(), AdminResult.Status.class)
                 .status();
@@ -82,7 +87,7 @@ public final class AdminSession implements AutoCloseable {
 
     /** Returns the state in which the move ended. {@code listener} receives the earlier states. */
     public MoveStatus waitForMove(MoveStatus startedMove, Consumer<MoveStatus> listener) {
-        Deadline deadline = new Deadline(Objects.requireNonNullElse(timeout, NO_TIMEOUT));
+        Deadline deadline = new Deadline(getWaitTimeout());
         MoveStatus move = startedMove;
         while (!move.hasEnded()) {
             if (deadline.hasExpired()) {

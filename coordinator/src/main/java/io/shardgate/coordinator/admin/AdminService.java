@@ -3,6 +3,7 @@ package io.shardgate.coordinator.admin;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.metadata.RequestLog;
 import io.shardgate.coordinator.pool.PoolCommands;
 import io.shardgate.coordinator.runtime.AdminCommandException;
@@ -66,6 +67,7 @@ public final class AdminService {
     private final RequestLog requestLog;
     private final CoordinatorRegistry coordinators;
     private final PoolCommands pools;
+    private final BackupManager backups;
     private final FormatLevelManager formatLevels;
     private final TopologyCommands topology;
     private final MaintenanceCommands maintenance;
@@ -93,7 +95,9 @@ public final class AdminService {
             StatusBuilder statusBuilder,
             FormatLevelManager formatLevels,
             LinkFaultService linkFaults,
-            PoolCommands pools) {
+            PoolCommands pools,
+            BackupManager backups) {
+        this.backups = backups;
         this.context = context;
         this.requestLog = requestLog;
         this.coordinators = coordinators;
@@ -217,7 +221,7 @@ public final class AdminService {
     private static boolean isQuery(AdminCommand command) {
         return switch (command) {
             case GetStatus _, PreviewRecovery _, CheckStop _, GetMove _, AwaitMove _, ListMoves _ -> true;
-            case GetBalancer _, PreviewBalancer _ -> true;
+            case GetBalancer _, PreviewBalancer _, AdminCommand.GetBackup _ -> true;
             default -> false;
         };
     }
@@ -230,6 +234,9 @@ public final class AdminService {
                 yield topology.initCluster(init);
             }
             case UpgradeCluster _ -> formatLevels.upgradeCluster();
+            case AdminCommand.StartBackup start -> backups.startBackup(requestId, start);
+            case AdminCommand.StopBackup _ -> backups.stopBackup();
+            case AdminCommand.GetBackup _ -> new AdminResult.Backup(backups.getStatus());
             case AddPool add -> pools.addPool(add.pool());
             case BindPool bind -> pools.bindPool(requestId, bind);
             case AddGroup add -> topology.addGroup(add);

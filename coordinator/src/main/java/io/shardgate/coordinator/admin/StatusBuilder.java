@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
 import io.shardgate.coordinator.move.MoveTracker;
 import io.shardgate.coordinator.placement.PlacementManager;
@@ -37,6 +38,7 @@ public final class StatusBuilder {
     private final RouterRegistry routers;
     private final CoordinatorRegistry coordinators;
     private final PoolCommands pools;
+    private final BackupManager backups;
     private final FormatLevelManager formatLevels;
     private final ClusterState state;
     private final MoveTracker tracker;
@@ -54,7 +56,9 @@ public final class StatusBuilder {
             MapPublisher publisher,
             FormatLevelManager formatLevels,
             PlacementManager placement,
-            PoolCommands pools) {
+            PoolCommands pools,
+            BackupManager backups) {
+        this.backups = backups;
         this.context = context;
         this.routers = routers;
         this.coordinators = coordinators;
@@ -107,6 +111,7 @@ public final class StatusBuilder {
         problems.addAll(new StoreProblems(state).listProblems());
         problems.addAll(CapacityCheck.listProblems(state));
         problems.addAll(pools.listProblems());
+        problems.addAll(backups.listProblems());
         problems.addAll(placement.listProblems());
         problems.addAll(coordinators.listProblems());
         problems.addAll(routers.listProblems());

@@ -4,6 +4,7 @@ import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.migration.Format1Migration;
+import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,13 +30,15 @@ public record StoredMetadata(
         List<AppointmentsRecord> appointments,
         List<LostRangesRecord> lostRanges,
         List<PrimaryPinRecord> primaryPins,
-        PoolsRecord pools) {
+        PoolsRecord pools,
+        BackupSettings backup) {
     private static final byte FORMAT_VERSION = 2;
     private static final RecordCodec<Entry> CODEC = new RecordCodec<>(Entry.class);
 
     /** A value in the store. */
     public sealed interface Entry
             permits FormatRecord,
+                    BackupRecord,
                     PoolsRecord,
                     CoordinatorNamesRecord,
                     ClusterRecord,
@@ -61,6 +64,7 @@ public record StoredMetadata(
     public static StoredMetadata decodeEntries(Map<String, byte[]> contents) {
         ClusterRecord cluster = ClusterRecord.UNINITIALIZED;
         PoolsRecord pools = PoolsRecord.EMPTY;
+        BackupSettings backup = BackupSettings.NONE;
         List<GroupRecord> groups = new ArrayList<>();
         List<ShardRoute> shardRoutes = new ArrayList<>();
         List<MoveRecord> moves = new ArrayList<>();
@@ -74,6 +78,7 @@ public record StoredMetadata(
             switch (decodeEntry(pair.getKey(), pair.getValue())) {
                 case FormatRecord _ -> {}
                 case CoordinatorNamesRecord entry -> coordinatorNames = entry.names();
+                case BackupRecord entry -> backup = entry.settings();
                 case PoolsRecord entry -> pools = entry;
                 case ClusterRecord entry -> cluster = entry;
                 case GroupRecord entry -> groups.add(entry);
@@ -97,7 +102,8 @@ public record StoredMetadata(
                 appointments,
                 lostRanges,
                 primaryPins,
-                pools);
+                pools,
+                backup);
     }
 
     /** Decodes the value of {@link MetadataStore#FORMAT_KEY}, which every release can read. */

@@ -3,12 +3,16 @@ package io.shardgate.coordinator.runtime;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.shardgate.backup.store.ArchiveCall;
+import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.MetadataWriter;
 import io.shardgate.core.clock.ProcessClock;
 import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.TaskScope;
+import io.shardgate.core.topology.Location;
+import java.util.function.Consumer;
 
 /** The services of one elected coordinator. Its timers and write callbacks never run after {@link #cancelTasks}. */
 public final class CoordinatorContext {
@@ -19,6 +23,7 @@ public final class CoordinatorContext {
     public final CoordinatorMetrics metrics;
     public final MetadataWriter writer;
     public final ProcessClock clock;
+    public final ObjectStore.Factory objectStores;
     public final int quorumSize;
     public final int coordinatorCount;
     private final Environment environment;
@@ -26,7 +31,12 @@ public final class CoordinatorContext {
     private final TaskScope tasks;
 
     public CoordinatorContext(
-            Environment environment, MetadataStore store, CoordinatorSettings settings, CoordinatorMetrics metrics) {
+            Environment environment,
+            MetadataStore store,
+            CoordinatorSettings settings,
+            CoordinatorMetrics metrics,
+            ObjectStore.Factory objectStores) {
+        this.objectStores = objectStores;
         this.environment = environment;
         this.tasks = new TaskScope(environment);
         this.clock = new ProcessClock(environment);
@@ -66,6 +76,19 @@ public final class CoordinatorContext {
 
     public CoalescedTask createCoalescedTask(Runnable task) {
         return tasks.createCoalescedTask(task);
+    }
+
+    /** See {@link ArchiveCall#startCall}. */
+    public <T> void callArchive(ArchiveCall<T> call, Consumer<T> callback, Consumer<String> failureCallback) {
+        ArchiveCall.startCall(
+                environment,
+                call,
+                result -> scheduleTask(0, () -> callback.accept(result)),
+                reason -> scheduleTask(0, () -> failureCallback.accept(reason)));
+    }
+
+    public Location getLocation() {
+        return environment.getLocation();
     }
 
     public void cancelTasks() {

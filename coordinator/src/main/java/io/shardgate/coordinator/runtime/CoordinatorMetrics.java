@@ -16,6 +16,7 @@ public final class CoordinatorMetrics {
     public final LongConsumer completedMoves;
     public final LongConsumer abortedMoves;
     public final LongConsumer publishedRoutes;
+    public final LongConsumer voidedHolds;
     public final LongConsumer moveNanos;
     public final LongConsumer freezeNanos;
 
@@ -29,6 +30,7 @@ public final class CoordinatorMetrics {
         completedMoves = metrics.createCounter(PREFIX + "moves_total", "Ended moves", "outcome", "completed");
         abortedMoves = metrics.createCounter(PREFIX + "moves_total", "Ended moves", "outcome", "aborted");
         publishedRoutes = metrics.createCounter(PREFIX + "published_routes_total", "Routes sent to routers");
+        voidedHolds = metrics.createCounter(PREFIX + "backup_voided_holds_total", "Holds that gave no restore point");
         moveNanos = metrics.createTimer(PREFIX + "move_duration_seconds", "Duration of completed moves");
         freezeNanos = metrics.createTimer(PREFIX + "move_freeze_seconds", "Freezes of ended moves");
     }

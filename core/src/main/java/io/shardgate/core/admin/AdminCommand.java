@@ -202,6 +202,22 @@ public sealed interface AdminCommand {
     @Tag(50)
     record UpgradeCluster() implements AdminCommand {}
 
+    /** Starts the continuous backup, or changes its options. It does not wait for a restore point: see {@link GetBackup}. */
+    @Tag(value = 480, level = 4)
+    record StartBackup(
+            @Tag(1) String url,
+            @Tag(2) long intervalMillis,
+            @Tag(3) long retentionMillis,
+            @Tag(4) long checkpointBytesPerSecond)
+            implements AdminCommand {}
+
+    @Tag(value = 481, level = 4)
+    record StopBackup() implements AdminCommand {}
+
+    /** Returns {@link AdminResult.Backup}. */
+    @Tag(value = 482, level = 4)
+    record GetBackup() implements AdminCommand {}
+
     /** Sets a storage node's injected delays. 0 clears a delay, and {@link #UNCHANGED} keeps its last value. */
     @Tag(18)
     record SetLag(

@@ -37,6 +37,9 @@ public sealed interface AdminResult {
     @Tag(100)
     record Plan(@Tag(1) BalancerPlan plan) implements AdminResult {}
 
+    @Tag(value = 480, level = 4)
+    record Backup(@Tag(1) BackupStatus backup) implements AdminResult {}
+
     @Tag(20)
     record Recovery(@Tag(1) RecoveryPreview preview) implements AdminResult {}
 }

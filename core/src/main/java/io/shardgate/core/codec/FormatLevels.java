@@ -16,6 +16,9 @@ public final class FormatLevels {
     /** The first level at which a store may hold a large request record in parts. */
     public static final int SPLIT_REQUEST_RECORDS = 3;
 
+    /** The first level with the continuous backup, and with restores from its archive. */
+    public static final int BACKUP = 4;
+
     private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */

@@ -3,6 +3,7 @@ package io.shardgate.core.message;
 /** A message between processes: a record that {@link io.shardgate.core.codec.RecordCodec} can encode. */
 public sealed interface Message
         permits AdminMessage,
+                BackupMessage,
                 ControlMessage,
                 DataMessage,
                 FaultMessage,

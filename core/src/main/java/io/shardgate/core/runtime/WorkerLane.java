@@ -13,7 +13,9 @@ public enum WorkerLane {
     /** Large writes, which must not queue behind disk reads because their shards wait for them. */
     WRITE(false),
     /** Encoding, decoding and parsing of large messages. */
-    CODEC(true);
+    CODEC(true),
+    /** Calls to a backup's archive. They may hang, so neither the watchdog nor a shutdown waits for them, and they use no store. */
+    ARCHIVE(false);
 
     private final boolean isSerial;
 

@@ -17,6 +17,7 @@ import io.shardgate.simulator.runtime.NetworkObserver;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Checks each answer of a storage node, and each applied batch, against the history of its shard (P2 to P5). */
 public final class ShardChecker implements NetworkObserver, DiskObserver {
@@ -52,6 +53,12 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     /** Returns the highest sequence of the shard in any reply so far. */
     public long getShownSequence(int shardId) {
         return getHistory(shardId).shownSequence;
+    }
+
+    /** Returns the digest of a store that has been at {@code sequence}, if any has. */
+    @Nullable
+    Long findDigest(int shardId, long sequence) {
+        return getHistory(shardId).digestsBySequence.get(sequence);
     }
 
     /** Allows other rows at one sequence, whose write a forced recovery replaces. */

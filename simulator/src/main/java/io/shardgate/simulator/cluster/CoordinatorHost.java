@@ -4,6 +4,7 @@ import io.shardgate.coordinator.Coordinator;
 import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.runtime.StateMachine;
+import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulatedProcess;
@@ -11,16 +12,19 @@ import io.shardgate.simulator.runtime.SimulatedProcess;
 /** A machine that runs a Coordinator. */
 public final class CoordinatorHost extends Host {
     private final MetadataEnsemble ensemble;
+    private final SimulatedArchive archive;
     private final CoordinatorSettings settings;
 
     CoordinatorHost(
             Network network,
             int index,
             MetadataEnsemble ensemble,
+            SimulatedArchive archive,
             long primarySilenceMillis,
             PlacementSettings placement) {
         super(network, "coordinator-" + index);
         this.ensemble = ensemble;
+        this.archive = archive;
         CoordinatorSettings defaults = CoordinatorSettings.createDefault(getNodeId());
         this.settings = new CoordinatorSettings(
                 getNodeId(),
@@ -35,6 +39,7 @@ public final class CoordinatorHost extends Host {
 
     @Override
     protected StateMachine createStateMachine(SimulatedProcess newProcess) {
-        return new Coordinator(newProcess, ensemble.createStore(newProcess), settings);
+        return new Coordinator(
+                newProcess, ensemble.createStore(newProcess), settings, archive.createFactory(newProcess));
     }
 }

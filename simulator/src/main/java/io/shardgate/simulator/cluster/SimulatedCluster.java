@@ -9,6 +9,7 @@ import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.admin.MoveStatus;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
+import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.DiskObserver;
 import io.shardgate.simulator.runtime.Host;
@@ -36,6 +37,7 @@ public final class SimulatedCluster {
     private final ClusterSettings settings;
     private final Network network;
     private final MetadataEnsemble metadata;
+    private final SimulatedArchive archive;
     private final AdminHost admin;
     private final List<CoordinatorHost> coordinators = new ArrayList<>();
     private final List<RouterHost> routers = new ArrayList<>();
@@ -47,9 +49,10 @@ public final class SimulatedCluster {
         this.settings = settings;
         network = new Network(context, settings.timing());
         metadata = new MetadataEnsemble(context);
+        archive = new SimulatedArchive(context);
         for (int index = 0; index < COORDINATOR_COUNT; index++) {
             coordinators.add(new CoordinatorHost(
-                    network, index, metadata, settings.primarySilenceMillis(), settings.placement()));
+                    network, index, metadata, archive, settings.primarySilenceMillis(), settings.placement()));
         }
         hosts.addAll(coordinators);
         coordinatorAddresses = coordinators.stream().map(Host::getAddress).toList();
@@ -189,6 +192,10 @@ public final class SimulatedCluster {
 
     public MetadataEnsemble getMetadata() {
         return metadata;
+    }
+
+    public SimulatedArchive getArchive() {
+        return archive;
     }
 
     public AdminHost getAdmin() {

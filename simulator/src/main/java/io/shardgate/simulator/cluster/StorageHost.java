@@ -55,7 +55,12 @@ public final class StorageHost extends DiskHost {
     protected StateMachine createStateMachine(SimulatedProcess newProcess) {
         ProcessClock clock =
                 new ProcessClock(newProcess, cluster.getSettings().limits().getClockConfirmationMillis());
-        return new StorageNode(newProcess, openDisk(newProcess), createSettings(), clock);
+        return new StorageNode(
+                newProcess,
+                openDisk(newProcess),
+                createSettings(),
+                cluster.getArchive().createFactory(newProcess),
+                clock);
     }
 
     public int getGroupId() {

@@ -219,6 +219,7 @@ final class OutgoingMove {
         if (freezePolicy.recordProgress(context.getNanoTime(), shard.getSequence(), importedSequence, latencies)
                 && isUndecided()
                 && !context.requests().isHoldingWrites()
+                && !context.primary().isHoldingCommits()
                 && isTargetReady(newStatus)) {
             if (freezePolicy.shouldFreeze(context.getNanoTime())) {
                 appendHandoff(stream, "the remaining writes fit the freeze budget");

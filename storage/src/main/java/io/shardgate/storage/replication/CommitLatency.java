@@ -49,6 +49,11 @@ final class CommitLatency {
         }
     }
 
+    /** Stops timing the current batch, whose latency includes a wait that says nothing about the members. */
+    void discardSample() {
+        timedIndex = 0;
+    }
+
     /** Returns the latency of the timed batch, or -1 if {@code commitIndex} does not complete it. */
     long recordCommit(long commitIndex, long nowNanos) {
         if (timedIndex == 0 || commitIndex < timedIndex) {

@@ -76,6 +76,7 @@ public final class Primary implements Role {
     private long accountedIndex;
     private boolean isFlushUrgent;
     private boolean isSubmissionSuspended;
+    private boolean isHoldingCommits;
     private long commitProgressNanos;
     private long contactNanos;
     private long requestedProbeId;
@@ -277,6 +278,23 @@ public final class Primary implements Role {
         });
     }
 
+    /** Keeps the commit index unchanged until {@link #releaseCommits}. Appends and reads continue. */
+    public void holdCommits() {
+        isHoldingCommits = true;
+    }
+
+    public boolean isHoldingCommits() {
+        return isHoldingCommits;
+    }
+
+    public void releaseCommits() {
+        isHoldingCommits = false;
+        if (!tasks.isCancelled()) {
+            commitLatency.discardSample();
+            advanceCommit();
+        }
+    }
+
     /** Submits the next batch without waiting for the commit of the previous one. */
     public void expediteFlush() {
         isFlushUrgent = true;
@@ -409,7 +427,7 @@ public final class Primary implements Role {
         long followerIndex = Math.max(getCountedIndex(firstLink), getCountedIndex(secondLink));
         long index = Math.min(log.getDurableIndex(), followerIndex);
 
-        if (index < termBeginIndex || index <= state.getCommitIndex()) {
+        if (isHoldingCommits || index < termBeginIndex || index <= state.getCommitIndex()) {
             return;
         }
         for (; accountedIndex < index; accountedIndex++) {

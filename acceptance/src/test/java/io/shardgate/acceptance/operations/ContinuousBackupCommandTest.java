@@ -1,0 +1,74 @@
+package io.shardgate.acceptance.operations;
+
+import static io.shardgate.acceptance.fixture.ClusterFixture.WAIT_TIMEOUT;
+import static io.shardgate.acceptance.fixture.RunningCommand.runShardgate;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.shardgate.acceptance.fixture.ClusterFixture;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+import tools.jackson.databind.JsonNode;
+
+class ContinuousBackupCommandTest {
+    @Test
+    void backupSurvivesAnAbsentDirectoryAndVerifyNamesDamage(@TempDir Path parent) throws IOException {
+        Path directory = parent.resolve("the archive");
+        String url = "file://" + directory;
+        try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 2);
+                Jedis jedis = cluster.connectJedis(0)) {
+            jedis.set("sword", "1");
+            cluster.runCommand("backup", "start", "--to", "archive").assertFailure("must have the form file:///");
+            runShardgate("backup", "verify", "--from", url).assertFailure("has no backup");
+            cluster.runCommand("backup", "start", "--to", url, "--interval", "500ms")
+                    .assertSuccess();
+            cluster.runCommand("backup", "start", "--to", url + "2").assertFailure("run 'backup stop' first");
+
+            waitForRestorePoint(cluster);
+            Files.move(directory.resolve("clusters"), parent.resolve("unmounted"));
+            await().atMost(WAIT_TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(fetchStatus(cluster).get("problem").asString())
+                                    .contains("lacks object=clusters/"));
+            jedis.set("sword", "2");
+            Files.move(parent.resolve("unmounted"), directory.resolve("clusters"));
+            waitForRestorePoint(cluster);
+
+            cluster.runCommand("backup", "stop").assertSuccess();
+            assertThat(fetchStatus(cluster).get("running").asBoolean()).isFalse();
+        }
+        runShardgate("backup", "verify", "--from", url).assertSuccess();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            Path segment = paths.filter(path -> path.toString().contains("-after-"))
+                    .findFirst()
+                    .orElseThrow();
+            Files.delete(segment);
+            runShardgate("backup", "verify", "--from", url)
+                    .assertFailure(directory.relativize(segment).toString());
+        }
+    }
+
+    /** Waits for a restore point from after this call, and returns its time. */
+    static Instant waitForRestorePoint(ClusterFixture cluster) {
+        Instant startTime = Instant.now();
+        return await().atMost(WAIT_TIMEOUT)
+                .until(
+                        () -> Optional.ofNullable(fetchStatus(cluster)
+                                        .get("latestRestoreTime")
+                                        .stringValue(null))
+                                .map(Instant::parse)
+                                .orElse(Instant.MIN),
+                        startTime::isBefore);
+    }
+
+    static JsonNode fetchStatus(ClusterFixture cluster) {
+        return cluster.runCommand("backup", "status", "--json").assertSuccess().parseJson();
+    }
+}

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.shardgate</groupId>
+    <artifactId>shardgate-parent</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>shardgate-backup</artifactId>
+  <description>The archive of a continuous backup: its format, its backends and its readers.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shardgate</groupId>
+      <artifactId>shardgate-testing</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,64 @@
+package io.shardgate.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.backup.format.ArchivedWrite;
+import io.shardgate.backup.format.CheckpointName;
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.backup.format.SegmentName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Reads exactly the writes of one chain's history, from segments that may overlap or belong to abandoned histories. Thread-safe. */
+public record ChainReader(ClusterArchive archive, ShardChain chain) {
+    /** The writes of {@code segment} after {@code previousSequence}, up to {@code lastSequence}. */
+    public record SegmentSlice(SegmentName segment, long previousSequence, long lastSequence) {}
+
+    /** Requires a chain with a checkpoint. */
+    public CheckpointName getCheckpointName() {
+        return new CheckpointName(
+                chain.shardId(),
+                chain.firstSequence(),
+                requireNonNull(chain.checkpoint()).checkpointId());
+    }
+
+    /** Returns the slices from {@code previousSequence} to the chain's end, or throws if a segment is missing. */
+    public List<SegmentSlice> listSlices(long previousSequence) throws IOException {
+        return previousSequence >= chain.sequence()
+                ? List.of()
+                : selectSlices(archive.listSegments(chain.shardId(), previousSequence), previousSequence);
+    }
+
+    private List<SegmentSlice> selectSlices(List<SegmentName> segments, long previousSequence) throws IOException {
+        List<SegmentSlice> slices = new ArrayList<>();
+        long sequence = chain.skipLostRanges(previousSequence);
+        long gapEnd = chain.sequence();
+        for (SegmentName segment : segments.stream()
+                .sorted(Comparator.comparingLong(SegmentName::previousSequence))
+                .toList()) {
+            long lastSequence = Math.min(chain.findKeptSequence(segment.lastSequence()), chain.sequence());
+            if (lastSequence <= sequence) {
+                continue;
+            } else if (segment.previousSequence() > sequence) {
+                gapEnd = Math.min(gapEnd, segment.previousSequence());
+                break;
+            }
+            slices.add(new SegmentSlice(segment, sequence, lastSequence));
+            sequence = chain.skipLostRanges(lastSequence);
+        }
+        if (sequence < chain.sequence()) {
+            throw archive.createMissingException(new SegmentName(chain.shardId(), sequence, gapEnd).formatPath());
+        }
+        return slices;
+    }
+
+    public List<ArchivedWrite> readSlice(SegmentSlice slice) throws IOException {
+        return archive.readSegment(slice.segment()).stream()
+                .filter(write ->
+                        slice.previousSequence() < write.sequence() && write.sequence() <= slice.lastSequence())
+                .toList();
+    }
+}

@@ -1,0 +1,68 @@
+package io.shardgate.backup;
+
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.PointName;
+import io.shardgate.core.topology.BackupSettings;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Deletes old points, and then the objects that no remaining point needs. Each point continues one of the previous number, and
+ * a chain's first sequence does not decrease, so the oldest remaining points tell what is needed.
+ */
+public final class Retention {
+    /** A longer interval between two points counts as this many intervals, so that no outage or clock step expires the archive. */
+    private static final int MAX_COUNTED_INTERVAL_COUNT = 30;
+
+    private Retention() {}
+
+    /** Returns the points that remain. The newest consistent one always does. */
+    public static List<PointName> deleteExpiredObjects(ClusterArchive archive, BackupSettings settings)
+            throws IOException {
+        List<PointName> names = archive.listPoints();
+        long firstNumber = findFirstKeptNumber(names, settings);
+        List<PointName> keptNames =
+                names.stream().filter(name -> name.number() >= firstNumber).toList();
+        if (keptNames.size() == names.size()) {
+            return names;
+        }
+        Map<Integer, Long> firstSequences = new TreeMap<>();
+        long regressionNumber = 0;
+        for (PointName name : keptNames) {
+            if (name.number() == keptNames.getLast().number()) {
+                regressionNumber =
+                        Math.max(regressionNumber, archive.readPoint(name).regressionNumber());
+            }
+            if (name.number() == firstNumber) {
+                archive.readPoint(name)
+                        .shards()
+                        .forEach(chain -> firstSequences.merge(chain.shardId(), chain.firstSequence(), Math::min));
+            }
+        }
+        archive.deletePointsBefore(firstNumber);
+        if (regressionNumber <= firstNumber) {
+            for (Map.Entry<Integer, Long> shard : firstSequences.entrySet()) {
+                archive.deleteShardObjectsBefore(shard.getKey(), shard.getValue());
+            }
+        }
+        return keptNames;
+    }
+
+    /** Returns the number of the newest consistent point that is older than the retention, or 0. */
+    private static long findFirstKeptNumber(List<PointName> names, BackupSettings settings) {
+        long ageMillis = 0;
+        for (int index = names.size() - 2; index >= 0; index--) {
+            PointName name = names.get(index);
+            ageMillis += Math.clamp(
+                    names.get(index + 1).timeMillis() - name.timeMillis(),
+                    0,
+                    MAX_COUNTED_INTERVAL_COUNT * settings.intervalMillis());
+            if (ageMillis >= settings.retentionMillis() && name.isConsistent()) {
+                return name.number();
+            }
+        }
+        return 0;
+    }
+}

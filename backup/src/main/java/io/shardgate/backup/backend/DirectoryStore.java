@@ -1,0 +1,81 @@
+package io.shardgate.backup.backend;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shardgate.backup.store.ObjectStore;
+import io.shardgate.core.file.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Objects as files. Every process must see the same directory, and several may write one object at once. */
+final class DirectoryStore implements ObjectStore {
+    private static final String TEMPORARY_PREFIX = ".";
+
+    private final Path root;
+
+    DirectoryStore(Path root) {
+        this.root = root;
+    }
+
+    @Override
+    public void putObject(String name, byte[] content) throws IOException {
+        Path path = root.resolve(name);
+        Path temporaryPath = path.resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
+        try {
+            DurableFiles.createDirectories(requireNonNull(path.getParent()));
+            try {
+                DurableFiles.syncFile(Files.write(temporaryPath, content));
+                DurableFiles.renameFile(temporaryPath, path);
+            } finally {
+                Files.deleteIfExists(temporaryPath);
+            }
+        } catch (IOException e) {
+            throw describeFailure("write", name, e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] findObject(String name) throws IOException {
+        try {
+            return Files.readAllBytes(root.resolve(name));
+        } catch (NoSuchFileException e) {
+            return null;
+        } catch (IOException e) {
+            throw describeFailure("read", name, e);
+        }
+    }
+
+    @Override
+    public List<String> listObjects(String directory, String afterName, String beforeName) throws IOException {
+        try {
+            return DurableFiles.listDirectory(root.resolve(directory)).stream()
+                    .map(path -> path.getFileName().toString())
+                    .filter(name -> !name.startsWith(TEMPORARY_PREFIX)
+                            && name.compareTo(afterName) > 0
+                            && name.compareTo(beforeName) < 0)
+                    .toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (IOException e) {
+            throw describeFailure("list", directory, e);
+        }
+    }
+
+    @Override
+    public void deleteObject(String name) throws IOException {
+        try {
+            Files.deleteIfExists(root.resolve(name));
+        } catch (IOException e) {
+            throw describeFailure("delete", name, e);
+        }
+    }
+
+    private IOException describeFailure(String action, String name, IOException cause) {
+        return new IOException("cannot " + action + " path=" + root.resolve(name) + ": " + cause, cause);
+    }
+}

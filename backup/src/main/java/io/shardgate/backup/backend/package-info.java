@@ -1,0 +1,2 @@
+/** The object stores of production. */
+package io.shardgate.backup.backend;

@@ -1,0 +1,188 @@
+package io.shardgate.backup.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shardgate.backup.store.ObjectStore;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.codec.RecordCodec;
+import io.shardgate.core.disk.CorruptionException;
+import io.shardgate.core.file.FileEnvelope;
+import io.shardgate.core.row.RowChange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The objects of one cluster in an object store. A read returns what was written under that name, or throws an IOException
+ * that names the object. Methods block and are thread-safe.
+ */
+public record ClusterArchive(ObjectStore store, long clusterId) {
+    private static final FileEnvelope ENVELOPE = new FileEnvelope(0x53474152, 1); // "SGAR"
+    private static final RecordCodec<RestorePoint> POINT_CODEC = new RecordCodec<>(RestorePoint.class);
+    private static final RecordCodec<CheckpointIndex> INDEX_CODEC = new RecordCodec<>(CheckpointIndex.class);
+    private static final String MARKER_DIRECTORY = "clusters";
+    private static final String POINT_DIRECTORY = "points";
+    private static final String ABOVE_ALL_NAMES = "~";
+
+    /** Writes the cluster's marker, after which other processes can open the archive. */
+    public static ClusterArchive createArchive(ObjectStore.Factory stores, String url, long clusterId)
+            throws IOException {
+        ObjectStore store = stores.openStore(url);
+        store.putObject(formatMarkerName(clusterId), ENVELOPE.encodeContent(new byte[0]));
+        return new ClusterArchive(store, clusterId);
+    }
+
+    /** Requires the cluster's marker, so that nothing is written to an unmounted or unshared directory. */
+    public static ClusterArchive openArchive(ObjectStore.Factory stores, String url, long clusterId)
+            throws IOException {
+        ObjectStore store = stores.openStore(url);
+        String name = formatMarkerName(clusterId);
+        byte[] marker = store.findObject(name);
+        if (marker == null) {
+            throw new IOException(
+                    "url=" + url + " lacks object=" + name + "; every process must reach the same archive");
+        }
+        byte[] _ = decodeEnvelope(name, marker);
+        return new ClusterArchive(store, clusterId);
+    }
+
+    public static List<Long> listClusterIds(ObjectStore store) throws IOException {
+        return store.listObjects(MARKER_DIRECTORY, "", ABOVE_ALL_NAMES).stream()
+                .filter(name -> name.matches("[0-9a-f]{1,16}"))
+                .map(name -> Long.parseUnsignedLong(name, 16))
+                .toList();
+    }
+
+    /** Returns the points in the order of their numbers. */
+    public List<PointName> listPoints() throws IOException {
+        return listPoints(0);
+    }
+
+    public List<PointName> listPoints(long firstNumber) throws IOException {
+        return store.listObjects(formatName(POINT_DIRECTORY), formatNumber(firstNumber), ABOVE_ALL_NAMES).stream()
+                .flatMap(name -> PointName.parseName(name).stream())
+                .toList();
+    }
+
+    public void writePoint(PointName name, RestorePoint point) throws IOException {
+        writeObject(POINT_DIRECTORY + "/" + name.formatName(), POINT_CODEC.encodeRecord(point, point.formatLevel()));
+    }
+
+    public RestorePoint readPoint(PointName name) throws IOException {
+        RestorePoint point = POINT_CODEC.decodeRecord(readObject(POINT_DIRECTORY + "/" + name.formatName()));
+        if (point.formatLevel() > FormatLevels.MAX_SUPPORTED) {
+            throw new IOException("point=" + name.formatName() + " has formatLevel=" + point.formatLevel()
+                    + ", which needs a later release");
+        }
+        return point;
+    }
+
+    /** Returns the segments that end after {@code sequence}. */
+    public List<SegmentName> listSegments(int shardId, long sequence) throws IOException {
+        return store
+                .listObjects(
+                        formatName(SegmentName.formatDirectory(shardId)), formatNumber(sequence + 1), ABOVE_ALL_NAMES)
+                .stream()
+                .flatMap(name -> SegmentName.parseName(shardId, name).stream())
+                .toList();
+    }
+
+    public void writeSegment(SegmentName name, List<ArchivedWrite> writes) throws IOException {
+        writeObject(name.formatPath(), EntryLists.encodeWrites(writes));
+    }
+
+    public List<ArchivedWrite> readSegment(SegmentName name) throws IOException {
+        return EntryLists.decodeWrites(readObject(name.formatPath()));
+    }
+
+    public void writePart(CheckpointName name, int partIndex, List<RowChange> rows) throws IOException {
+        writeObject(name.formatPath("part-" + partIndex), EntryLists.encodeRows(rows));
+    }
+
+    /** Returns puts in the order of their keys. */
+    public List<RowChange> readPart(CheckpointName name, int partIndex) throws IOException {
+        return EntryLists.decodeRows(readObject(name.formatPath("part-" + partIndex)));
+    }
+
+    public void writeIndex(CheckpointName name, CheckpointIndex index) throws IOException {
+        writeObject(name.formatPath("index"), INDEX_CODEC.encodeRecord(index));
+    }
+
+    public CheckpointIndex readIndex(CheckpointName name) throws IOException {
+        return INDEX_CODEC.decodeRecord(readObject(name.formatPath("index")));
+    }
+
+    public void deletePointsBefore(long number) throws IOException {
+        deleteObjectsBefore(POINT_DIRECTORY, number);
+    }
+
+    /** Deletes what no chain needs that begins at {@code firstSequence} or later. */
+    public void deleteShardObjectsBefore(int shardId, long firstSequence) throws IOException {
+        deleteObjectsBefore(CheckpointName.formatDirectory(shardId), firstSequence);
+        deleteObjectsBefore(SegmentName.formatDirectory(shardId), firstSequence + 1);
+    }
+
+    public IOException createMissingException(String path) {
+        return new DamagedArchiveException("the archive lacks object=" + formatName(path));
+    }
+
+    /** Pads {@code number} with zeros, so that names sort by it. */
+    static String formatNumber(long number) {
+        String digits = Long.toString(number);
+        return "0".repeat(19 - digits.length()) + digits;
+    }
+
+    private void deleteObjectsBefore(String directory, long number) throws IOException {
+        for (String name : store.listObjects(formatName(directory), formatNumber(0), formatNumber(number))) {
+            store.deleteObject(formatName(directory + "/" + name));
+        }
+    }
+
+    /** The content begins with the object's name, which exposes an object that was copied over another. */
+    private void writeObject(String path, byte[] body) throws IOException {
+        byte[] header = encodeHeader(path);
+        store.putObject(
+                formatName(path),
+                ENVELOPE.encodeContent(ByteBuffer.allocate(header.length + body.length)
+                        .put(header)
+                        .put(body)
+                        .array()));
+    }
+
+    private byte[] readObject(String path) throws IOException {
+        byte[] object = store.findObject(formatName(path));
+        if (object == null) {
+            throw createMissingException(path);
+        }
+        byte[] content = decodeEnvelope(formatName(path), object);
+        byte[] header = encodeHeader(path);
+        if (!Arrays.equals(header, Arrays.copyOf(content, header.length))) {
+            throw new DamagedArchiveException("object=" + formatName(path) + " has the content of another object");
+        }
+        return Arrays.copyOfRange(content, header.length, content.length);
+    }
+
+    private static byte[] decodeEnvelope(String name, byte[] object) throws IOException {
+        try {
+            return ENVELOPE.decodeContent(object, Path.of(name));
+        } catch (CorruptionException e) {
+            // As a cause, this exception would mean damage of the node's own files.
+            throw new DamagedArchiveException(
+                    "object=" + name + " is truncated or altered: its checksum does not match");
+        }
+    }
+
+    private byte[] encodeHeader(String path) {
+        return (formatName(path) + "\n").getBytes(UTF_8);
+    }
+
+    private String formatName(String path) {
+        return Long.toHexString(clusterId) + "/" + path;
+    }
+
+    private static String formatMarkerName(long clusterId) {
+        return MARKER_DIRECTORY + "/" + Long.toHexString(clusterId);
+    }
+}

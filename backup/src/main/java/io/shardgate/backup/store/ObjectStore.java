@@ -1,0 +1,24 @@
+package io.shardgate.backup.store;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Named objects, each of which is absent or whole. Names are paths with {@code /}. Methods block and are thread-safe. */
+public interface ObjectStore {
+    /** Opens stores by their URL. It may block. */
+    interface Factory {
+        ObjectStore openStore(String url) throws IOException;
+    }
+
+    /** The object is durable when the call returns. */
+    void putObject(String name, byte[] content) throws IOException;
+
+    byte @Nullable [] findObject(String name) throws IOException;
+
+    /** Returns the sorted names within {@code directory} that are above {@code afterName} and below {@code beforeName}. */
+    List<String> listObjects(String directory, String afterName, String beforeName) throws IOException;
+
+    /** Does nothing if the object is absent. */
+    void deleteObject(String name) throws IOException;
+}

@@ -1,0 +1,2 @@
+/** The interface to the storage that holds an archive. */
+package io.shardgate.backup.store;

@@ -1,0 +1,195 @@
+package io.shardgate.cli.admin;
+
+import io.shardgate.backup.ArchiveVerifier;
+import io.shardgate.cli.session.AdminSession;
+import io.shardgate.cli.text.CliException;
+import io.shardgate.cli.text.Output;
+import io.shardgate.cli.text.ProgressLine;
+import io.shardgate.cli.text.Units;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.BackupStatus;
+import io.shardgate.core.admin.ClusterStatus;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.topology.BackupSettings;
+import io.shardgate.transport.Deadline;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The subcommands of {@code backup} that control and verify the continuous backup. */
+final class ContinuousBackupCommands {
+    private ContinuousBackupCommands() {}
+
+    @Command(
+            name = "start",
+            description = "Start the continuous backup or change its options, and wait for a restore point.")
+    static final class StartCommand implements Runnable {
+        private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(30);
+        private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+        @Option(
+                names = "--to",
+                required = true,
+                paramLabel = "URL",
+                description = "The archive: file:///DIRECTORY, which every coordinator and storage node shares.")
+        private String url;
+
+        @Option(
+                names = "--interval",
+                paramLabel = "DURATION",
+                description = "The time between restore points. Default: 10s, or 60s with several regions.")
+        private Duration interval = Duration.ZERO;
+
+        @Option(
+                names = "--retention",
+                paramLabel = "DURATION",
+                defaultValue = "7d",
+                description = "How far back restore points are kept. Default: ${DEFAULT-VALUE}.")
+        private Duration retention;
+
+        @Option(
+                names = "--checkpoint-rate",
+                paramLabel = "RATE",
+                defaultValue = "32MB/s",
+                converter = Units.SizeConverter.class,
+                description = "The rate at which each group reads shards for full copies. Default: ${DEFAULT-VALUE}.")
+        private long checkpointBytesPerSecond;
+
+        @Mixin
+        private AdminOptions admin;
+
+        @Override
+        public void run() {
+            try (AdminSession session = admin.openSession()) {
+                requireBackupLevel(session);
+                session.executeCommand(
+                        new AdminCommand.StartBackup(
+                                url, interval.toMillis(), retention.toMillis(), checkpointBytesPerSecond),
+                        AdminResult.Done.class);
+                BackupStatus status = waitForRestorePoint(session);
+                ProgressLine.TERMINAL.eraseLine();
+                printStatus(admin, status);
+            }
+        }
+
+        private static BackupStatus waitForRestorePoint(AdminSession session) {
+            Deadline deadline = new Deadline(session.getWaitTimeout(), POLL_INTERVAL);
+            Deadline failureDeadline = new Deadline(FAILURE_TIMEOUT);
+            while (true) {
+                BackupStatus status = fetchStatus(session);
+                String reason = status.problem().isEmpty()
+                        ? status.missingCheckpointCount() + " shards await their checkpoints"
+                        : status.problem();
+                if (status.hasOwnRestorePoint()) {
+                    return status;
+                } else if (!status.settings().isRunning()) {
+                    throw new CliException("the backup was stopped before its first restore point");
+                } else if (status.problem().isEmpty()) {
+                    failureDeadline = new Deadline(FAILURE_TIMEOUT);
+                }
+                ProgressLine.TERMINAL.showText("Waiting: " + reason);
+                if (failureDeadline.hasExpired() || !deadline.waitForRetry()) {
+                    throw new CliException(
+                            "the backup has no restore point yet, and continues until 'backup stop': " + reason);
+                }
+            }
+        }
+    }
+
+    @Command(name = "stop", description = "Stop the continuous backup. Its archive stays.")
+    static final class StopCommand implements Runnable {
+        @Mixin
+        private AdminOptions admin;
+
+        @Override
+        public void run() {
+            try (AdminSession session = admin.openSession()) {
+                requireBackupLevel(session);
+                admin.printSummary(session.executeCommand(new AdminCommand.StopBackup(), AdminResult.Done.class)
+                        .summary());
+            }
+        }
+    }
+
+    @Command(name = "status", description = "Show the times that the running backup can restore, and any problem.")
+    static final class BackupStatusCommand implements Runnable {
+        @Mixin
+        private AdminOptions admin;
+
+        @Override
+        public void run() {
+            try (AdminSession session = admin.openSession()) {
+                requireBackupLevel(session);
+                printStatus(admin, fetchStatus(session));
+            }
+        }
+    }
+
+    @Command(name = "verify", description = "Read and check every object that an archive's restore points need.")
+    static final class VerifyArchiveCommand implements Callable<Integer> {
+        @Mixin
+        private ArchiveOptions archive;
+
+        @Mixin
+        private Output output;
+
+        @Override
+        public Integer call() throws IOException {
+            ArchiveVerifier.Result result = ArchiveVerifier.verifyArchive(
+                    archive.openArchive(), count -> ProgressLine.TERMINAL.showText("Reading object " + count));
+            ProgressLine.TERMINAL.eraseLine();
+            RestoreWindow window = RestoreWindow.fromPoints(result.points());
+            List<String> problems =
+                    window.latestMillis() == 0 ? List.of("the archive has no restore point") : result.problems();
+            ObjectNode json =
+                    window.createJson().put("intact", problems.isEmpty()).put("objectCount", result.objectCount());
+            problems.forEach(json.putArray("problems")::add);
+            output.printResult(
+                    json,
+                    "The archive is " + (problems.isEmpty() ? "intact" : "not intact") + ": " + result.objectCount()
+                            + " objects, " + window.formatText());
+            if (!problems.isEmpty()) {
+                throw new CliException(String.join("\n", problems));
+            }
+            return 0;
+        }
+    }
+
+    /** A coordinator of an earlier release would drop the command without an answer. */
+    static void requireBackupLevel(AdminSession session) {
+        ClusterStatus status = session.getStatus();
+        if (status.clusterId() != 0 && status.formatLevel() < FormatLevels.BACKUP) {
+            throw new CliException("the cluster has formatLevel=" + status.formatLevel()
+                    + ", and continuous backups need " + FormatLevels.BACKUP + "; run 'cluster upgrade' first");
+        }
+    }
+
+    private static BackupStatus fetchStatus(AdminSession session) {
+        return session.executeCommand(new AdminCommand.GetBackup(), AdminResult.Backup.class)
+                .backup();
+    }
+
+    private static void printStatus(AdminOptions admin, BackupStatus status) {
+        BackupSettings settings = status.settings();
+        RestoreWindow window = new RestoreWindow(status.earliestRestoreMillis(), status.latestRestoreMillis());
+        ObjectNode json = window.createJson()
+                .put("running", settings.isRunning())
+                .put("url", settings.url())
+                .put("intervalMillis", settings.intervalMillis())
+                .put("retentionMillis", settings.retentionMillis())
+                .put("missingCheckpointCount", status.missingCheckpointCount())
+                .put("problem", status.problem());
+        String text = "The backup to " + settings.url() + " has " + window.formatText()
+                + (status.missingCheckpointCount() == 0
+                        ? ""
+                        : "\n" + status.missingCheckpointCount() + " shards await their checkpoints")
+                + (status.problem().isEmpty() ? "" : "\nProblem: " + status.problem());
+        admin.printResult(json, settings.isRunning() ? text : "No backup is running");
+    }
+}

@@ -1,0 +1,218 @@
+package io.shardgate.coordinator.backup;
+
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.coordinator.metadata.BackupRecord;
+import io.shardgate.coordinator.runtime.AdminCommandException;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.BackupStatus;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.BackupMessage;
+import io.shardgate.core.message.BackupMessage.BackupNotice;
+import io.shardgate.core.message.BackupMessage.BackupReport;
+import io.shardgate.core.message.BackupMessage.CutReply;
+import io.shardgate.core.message.BackupMessage.UploadReply;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.BackupSettings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the backup with the newest settings that the metadata or any member has for this cluster ID, and executes its commands. */
+public final class BackupManager {
+    private static final long DEFAULT_INTERVAL_MILLIS = 10_000;
+
+    /** A hold then lasts for a round trip between regions. */
+    private static final long MULTI_REGION_INTERVAL_MILLIS = 60_000;
+
+    private static final long MIN_INTERVAL_MILLIS = 100;
+    private static final long MIN_RETENTION_MILLIS = 1_000;
+    private static final long MIN_CHECKPOINT_BYTES_PER_SECOND = 1_000_000;
+    private static final long LATENESS_MARGIN_MILLIS = 20_000;
+    private static final long NOTICE_INTERVAL_MILLIS = 1_000;
+
+    /** The creation of the archive for one request. {@code failure} is absent while it runs, and empty after a success. */
+    private record Creation(long requestId, @Nullable String failure) {}
+
+    /** The backup under one version of the settings. */
+    private static final class Activity {
+        final BackupContext context;
+        final PointCatalog catalog;
+
+        /** Absent until the catalog is loaded. */
+        @Nullable
+        BackupRun run;
+
+        Activity(BackupContext context) {
+            this.context = context;
+            this.catalog = new PointCatalog(context);
+            catalog.loadPoints(() -> {
+                run = new BackupRun(context, catalog);
+                run.startRound();
+            });
+        }
+    }
+
+    private final CoordinatorContext context;
+    private final ClusterState state;
+    private final Map<String, Creation> creationsByUrl = new HashMap<>();
+    private BackupSettings settings = BackupSettings.NONE;
+    private @Nullable Activity activity;
+
+    public BackupManager(CoordinatorContext context, ClusterState state, BackupSettings stored) {
+        this.context = context;
+        this.state = state;
+        if (stored.clusterId() == state.getClusterId()) {
+            applySettings(stored);
+        }
+    }
+
+    public void handleMessage(Peer sender, BackupMessage message) {
+        switch (message) {
+            case CutReply reply when activity != null -> activity.context.handleReply(reply.requestId(), reply);
+            case UploadReply reply when activity != null -> activity.context.handleReply(reply.uploadId(), reply);
+            case BackupReport(BackupSettings reported)
+            when reported.clusterId() == state.getClusterId() -> {
+                if (reported.version() > settings.version() && context.writer.getFormatLevel() >= FormatLevels.BACKUP) {
+                    saveSettings(reported);
+                } else if (!settings.isRunning()) {
+                    sender.sendMessage(new BackupNotice(settings, 0));
+                }
+            }
+            default -> {}
+        }
+    }
+
+    /** An {@code intervalMillis} of 0 selects the default. */
+    public AdminResult startBackup(long requestId, AdminCommand.StartBackup command) throws AdminCommandException {
+        checkStart(command);
+        String url = command.url();
+        Creation creation = creationsByUrl.get(url);
+        if (creation == null || (creation.requestId() != requestId && creation.failure() != null)) {
+            long clusterId = state.getClusterId();
+            creation = new Creation(requestId, null);
+            creationsByUrl.put(url, creation);
+            context.callArchive(
+                    () -> ClusterArchive.createArchive(context.objectStores, url, clusterId),
+                    _ -> creationsByUrl.put(url, new Creation(requestId, "")),
+                    reason -> creationsByUrl.put(url, new Creation(requestId, reason)));
+        }
+        if (creation.failure() == null) {
+            return new AdminResult.Pending("the coordinator is opening url=" + url);
+        }
+        creationsByUrl.remove(url);
+        if (!creation.failure().isEmpty()) {
+            throw new AdminCommandException(context.settings.nodeId() + ": " + creation.failure());
+        }
+        long defaultIntervalMillis = new BackupContext(context, state, settings).hasSeveralRegions()
+                ? MULTI_REGION_INTERVAL_MILLIS
+                : DEFAULT_INTERVAL_MILLIS;
+        saveSettings(new BackupSettings(
+                state.getClusterId(),
+                computeNextVersion(),
+                settings.isRunning() ? settings.backupId() : context.createRandomId(),
+                url,
+                command.intervalMillis() == 0 ? defaultIntervalMillis : command.intervalMillis(),
+                command.retentionMillis(),
+                command.checkpointBytesPerSecond()));
+        return new AdminResult.Done("The backup to " + url + " has started");
+    }
+
+    public AdminResult stopBackup() {
+        if (!settings.isRunning()) {
+            return new AdminResult.Done("No backup is running");
+        }
+        saveSettings(new BackupSettings(state.getClusterId(), computeNextVersion(), 0, "", 0, 0, 0));
+        return new AdminResult.Done("The backup has stopped; its archive stays as it is");
+    }
+
+    public BackupStatus getStatus() {
+        if (activity == null) {
+            return new BackupStatus(settings, 0, 0, false, 0, "");
+        }
+        BackupRun run = activity.run;
+        int missingCount = run == null ? 0 : run.countMissingCheckpoints();
+        String problem = run == null || run.findProblem().isEmpty() ? activity.catalog.getProblem() : run.findProblem();
+        return activity.catalog.createStatus(
+                missingCount,
+                problem.isEmpty() && missingCount == 0 && isLate()
+                        ? "the archive is slow or does not answer"
+                        : problem);
+    }
+
+    /** Returns the time since the last restore point or the backup's start, or 0 without a backup. */
+    public long getAgeMillis() {
+        return activity == null ? 0 : activity.catalog.getAgeMillis();
+    }
+
+    public boolean isLate() {
+        return getAgeMillis() > settings.intervalMillis() + LATENESS_MARGIN_MILLIS;
+    }
+
+    public List<String> listProblems() {
+        if (!isLate()) {
+            return List.of();
+        }
+        BackupStatus status = getStatus();
+        return List.of("the backup has had no restore point for " + getAgeMillis() / 1000 + " s: "
+                + (status.problem().isEmpty()
+                        ? status.missingCheckpointCount() + " shards await their checkpoints"
+                        : status.problem()));
+    }
+
+    private void checkStart(AdminCommand.StartBackup command) throws AdminCommandException {
+        if (!state.isInitialized()) {
+            throw new AdminCommandException("the cluster is not initialized");
+        } else if (context.writer.getFormatLevel() < FormatLevels.BACKUP) {
+            throw new AdminCommandException(
+                    "a backup needs formatLevel=" + FormatLevels.BACKUP + "; run 'cluster upgrade' first");
+        } else if (settings.isRunning() && !settings.url().equals(command.url())) {
+            throw new AdminCommandException(
+                    "a backup to url=" + settings.url() + " is running; run 'backup stop' first");
+        } else if (command.intervalMillis() != 0 && command.intervalMillis() < MIN_INTERVAL_MILLIS) {
+            throw new AdminCommandException(
+                    "interval=" + command.intervalMillis() + " ms must be at least " + MIN_INTERVAL_MILLIS + " ms");
+        } else if (command.retentionMillis() < MIN_RETENTION_MILLIS) {
+            throw new AdminCommandException(
+                    "retention=" + command.retentionMillis() + " ms must be at least " + MIN_RETENTION_MILLIS + " ms");
+        } else if (command.checkpointBytesPerSecond() < MIN_CHECKPOINT_BYTES_PER_SECOND) {
+            throw new AdminCommandException(
+                    "checkpointRate=" + command.checkpointBytesPerSecond() + " bytes/s must be at least 1 MB/s");
+        }
+    }
+
+    /** The clock puts the version above those that a rollback of the metadata has undone. */
+    private long computeNextVersion() {
+        return Math.max(settings.version() + 1, context.getWallClockMillis());
+    }
+
+    private void saveSettings(BackupSettings newSettings) {
+        context.writer.putEntry(new BackupRecord(newSettings));
+        applySettings(newSettings);
+    }
+
+    private void applySettings(BackupSettings newSettings) {
+        if (activity != null) {
+            activity.context.stopTasks();
+        }
+        settings = newSettings;
+        activity = settings.isRunning() ? new Activity(new BackupContext(context, state, settings)) : null;
+        if (activity != null) {
+            sendNotices(activity);
+        }
+    }
+
+    private void sendNotices(Activity current) {
+        for (Group group : state.getGroups().values()) {
+            BackupNotice notice =
+                    new BackupNotice(settings, current.run == null ? 0 : current.run.getArchivedIndex(group.id));
+            group.listNodes(Node::isActive).forEach(member -> member.sendMessage(notice));
+        }
+        current.context.scheduleTask(NOTICE_INTERVAL_MILLIS, () -> sendNotices(current));
+    }
+}

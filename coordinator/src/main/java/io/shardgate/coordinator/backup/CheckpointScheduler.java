@@ -1,0 +1,119 @@
+package io.shardgate.coordinator.backup;
+
+import io.shardgate.backup.ShardChains;
+import io.shardgate.backup.format.RestorePoint.ArchivedCheckpoint;
+import io.shardgate.backup.format.RestorePoint.ShardChain;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.core.message.BackupMessage.CheckpointContent;
+import io.shardgate.core.message.BackupMessage.UploadReply;
+import io.shardgate.core.message.BackupMessage.UploadState;
+import io.shardgate.core.message.BackupMessage.UploadedRange;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Runs at most one checkpoint upload in each group, first for the shards that have none. */
+final class CheckpointScheduler {
+    private static final long MAX_AGE_MILLIS = 24 * 3_600_000L;
+
+    /** Keeps a small, busy shard from being uploaded in every round. */
+    private static final int MIN_AGE_INTERVAL_COUNT = 30;
+
+    private final BackupContext context;
+    private final ShardChains chains;
+    private final Runnable completionListener;
+    private final Map<Integer, Integer> runningShardIdsByGroupId = new HashMap<>();
+
+    /** These shards wait for the next round, so that they delay no other. */
+    private final Set<Integer> failedShardIds = new HashSet<>();
+
+    private final NavigableMap<Integer, String> problemsByShardId = new TreeMap<>();
+
+    /** {@code completionListener} runs when the last missing checkpoint is uploaded. */
+    CheckpointScheduler(BackupContext context, ShardChains chains, Runnable completionListener) {
+        this.context = context;
+        this.chains = chains;
+        this.completionListener = completionListener;
+    }
+
+    void handleRoundEnd() {
+        failedShardIds.clear();
+        context.state.getGroups().values().forEach(this::startNextUpload);
+    }
+
+    int countMissingCheckpoints() {
+        return (int) context.state.getShards().stream()
+                .filter(shard -> isMissing(shard.id))
+                .count();
+    }
+
+    /** Returns why some shard's last upload has failed, or an empty string. */
+    String findProblem() {
+        return problemsByShardId.isEmpty() ? "" : problemsByShardId.firstEntry().getValue();
+    }
+
+    private boolean isMissing(int shardId) {
+        ShardChain chain = chains.findChain(shardId);
+        return chain == null || (chain.checkpoint() == null && !chains.hasPendingCheckpoint(shardId));
+    }
+
+    private void startNextUpload(Group group) {
+        if (runningShardIdsByGroupId.containsKey(group.id) || !group.isServing()) {
+            return;
+        }
+        group.getShardIds().stream()
+                .filter(shardId -> !failedShardIds.contains(shardId) && !chains.hasPendingCheckpoint(shardId))
+                .flatMap(shardId -> Stream.ofNullable(chains.findChain(shardId)))
+                .filter(chain -> isDue(chain) && !runningShardIdsByGroupId.containsValue(chain.shardId()))
+                .min(Comparator.comparingLong(chain ->
+                        chain.checkpoint() == null ? 0 : chain.checkpoint().timeMillis()))
+                .ifPresent(chain -> {
+                    runningShardIdsByGroupId.put(group.id, chain.shardId());
+                    new GroupUpload(
+                                    context,
+                                    group,
+                                    group.getAllocatedTerm(),
+                                    new CheckpointContent(chain.shardId(), chain.sequence()),
+                                    reply -> handleEnd(group, chain.shardId(), reply))
+                            .startUpload();
+                });
+    }
+
+    private boolean isDue(ShardChain chain) {
+        ArchivedCheckpoint checkpoint = chain.checkpoint();
+        if (checkpoint == null) {
+            return true;
+        }
+        long ageMillis = Math.abs(context.coordinator.getWallClockMillis() - checkpoint.timeMillis());
+        boolean isLogLarger = chain.segmentBytes() > checkpoint.byteCount()
+                && ageMillis > MIN_AGE_INTERVAL_COUNT * context.settings.intervalMillis();
+        return chain.sequence() > chain.firstSequence()
+                && (isLogLarger || ageMillis > Math.min(MAX_AGE_MILLIS, context.settings.retentionMillis()));
+    }
+
+    private void handleEnd(Group group, int shardId, UploadReply reply) {
+        runningShardIdsByGroupId.remove(group.id);
+        boolean wasMissing = isMissing(shardId);
+        if (reply.state() == UploadState.COMPLETED) {
+            UploadedRange range = reply.ranges().getFirst();
+            problemsByShardId.remove(shardId);
+            chains.addCheckpoint(
+                    shardId,
+                    range.lastSequence(),
+                    new ArchivedCheckpoint(
+                            reply.uploadId(), range.byteCount(), context.coordinator.getWallClockMillis()));
+        } else {
+            failedShardIds.add(shardId);
+            problemsByShardId.put(shardId, reply.problem());
+        }
+        startNextUpload(group);
+        if (wasMissing && countMissingCheckpoints() == 0) {
+            completionListener.run();
+        }
+    }
+}

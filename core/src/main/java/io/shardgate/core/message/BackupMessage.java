@@ -1,0 +1,105 @@
+package io.shardgate.core.message;
+
+import io.shardgate.core.codec.Tag;
+import io.shardgate.core.message.MoveMessage.SequenceRange;
+import io.shardgate.core.topology.BackupSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Messages of the continuous backup, between the elected coordinator and storage nodes. docs/archive.md has the protocol. */
+public sealed interface BackupMessage extends Message {
+    /** Sent to each member once a second. The member keeps its log after {@code archivedIndex}, as far as its space allows. */
+    @Tag(value = 480, level = 4)
+    record BackupNotice(
+            @Tag(1) BackupSettings settings, @Tag(2) long archivedIndex) implements BackupMessage {}
+
+    /** From a member whose notices have ceased, because the backup has stopped or the metadata was lost. */
+    @Tag(value = 481, level = 4)
+    record BackupReport(@Tag(1) BackupSettings settings) implements BackupMessage {}
+
+    /** Asks a member for a {@link CutReply}. A primary then commits nothing for {@code maxHoldNanos}, or until the next request. */
+    @Tag(value = 482, level = 4)
+    record CutRequest(@Tag(1) long requestId, @Tag(2) long maxHoldNanos) implements BackupMessage {}
+
+    /**
+     * The state of a verified member when it received a {@link CutRequest}.
+     *
+     * @param cut present on a serving primary
+     * @param isSwitching a shard of the group is changing its owner, so the primary holds no commit
+     */
+    @Tag(value = 483, level = 4)
+    record CutReply(
+            @Tag(1) long requestId,
+            @Tag(2) int groupId,
+            @Tag(3) long term,
+            @Tag(4) @Nullable GroupCut cut,
+            @Tag(5) boolean isSwitching)
+            implements BackupMessage {}
+
+    /** The committed state of each shard of which a group has a store, including those that it imports. */
+    record GroupCut(
+            @Tag(1) long term,
+            @Tag(2) long commitIndex,
+            @Tag(3) List<ShardCut> shards) {}
+
+    record ShardCut(
+            @Tag(1) int shardId,
+            @Tag(2) long sequence,
+            @Tag(3) List<SequenceRange> lostRanges,
+            @Tag(4) boolean isOwner) {}
+
+    /**
+     * Starts an upload on a member of {@code term}, or asks for its {@link UploadReply}. It replaces any other upload of its kind.
+     * An upload ends if the request is not repeated.
+     */
+    @Tag(value = 484, level = 4)
+    record UploadRequest(
+            @Tag(1) long uploadId,
+            @Tag(2) long term,
+            @Tag(3) BackupSettings settings,
+            @Tag(4) UploadContent content) implements BackupMessage {}
+
+    sealed interface UploadContent {}
+
+    /** Every write in the log from {@code firstIndex} to {@code lastIndex}. */
+    @Tag(1)
+    record LogContent(@Tag(1) long firstIndex, @Tag(2) long lastIndex) implements UploadContent {}
+
+    /** The rows of a shard at {@code minSequence} or later. The upload's ID becomes the checkpoint's. */
+    @Tag(2)
+    record CheckpointContent(@Tag(1) int shardId, @Tag(2) long minSequence) implements UploadContent {}
+
+    /**
+     * The progress of an upload.
+     *
+     * @param problem the last failure, or an empty string. A running upload retries
+     * @param ranges present once the upload has completed
+     */
+    @Tag(value = 485, level = 4)
+    record UploadReply(
+            @Tag(1) long uploadId,
+            @Tag(2) UploadState state,
+            @Tag(3) long objectCount,
+            @Tag(4) String problem,
+            @Tag(5) List<UploadedRange> ranges)
+            implements BackupMessage {}
+
+    enum UploadState {
+        @Tag(1)
+        RUNNING,
+        @Tag(2)
+        COMPLETED,
+        @Tag(3)
+        FAILED,
+        /** The member has discarded some of the requested entries. */
+        @Tag(4)
+        LOG_MISSING
+    }
+
+    /** Consecutive writes after {@code previousSequence} that the archive holds. Both sequences of a checkpoint are equal. */
+    record UploadedRange(
+            @Tag(1) int shardId,
+            @Tag(2) long previousSequence,
+            @Tag(3) long lastSequence,
+            @Tag(4) long byteCount) {}
+}

@@ -1,0 +1,27 @@
+package io.shardgate.core.topology;
+
+import io.shardgate.core.codec.Tag;
+
+/**
+ * The configuration of a cluster's continuous backup. The nodes keep a copy in memory, from which lost metadata is repaired.
+ *
+ * @param clusterId the only cluster that may use these settings; a restored copy of the metadata must not
+ * @param version increases with each change
+ * @param backupId random; it changes when a stopped backup starts again
+ * @param url empty while the backup is stopped
+ * @param checkpointBytesPerSecond the rate at which each group reads rows for checkpoints
+ */
+public record BackupSettings(
+        @Tag(1) long clusterId,
+        @Tag(2) long version,
+        @Tag(3) long backupId,
+        @Tag(4) String url,
+        @Tag(5) long intervalMillis,
+        @Tag(6) long retentionMillis,
+        @Tag(7) long checkpointBytesPerSecond) {
+    public static final BackupSettings NONE = new BackupSettings(0, 0, 0, "", 0, 0, 0);
+
+    public boolean isRunning() {
+        return !url.isEmpty();
+    }
+}

@@ -1,0 +1,2 @@
+/** The simulated object store of backups. */
+package io.shardgate.simulator.archive;

@@ -1,0 +1,118 @@
+package io.shardgate.storage.backup;
+
+import static io.shardgate.storage.runtime.NodeContext.SECOND;
+
+import io.shardgate.backup.store.ObjectStore;
+import io.shardgate.core.message.BackupMessage;
+import io.shardgate.core.message.BackupMessage.BackupNotice;
+import io.shardgate.core.message.BackupMessage.BackupReport;
+import io.shardgate.core.message.BackupMessage.CheckpointContent;
+import io.shardgate.core.message.BackupMessage.CutRequest;
+import io.shardgate.core.message.BackupMessage.LogContent;
+import io.shardgate.core.message.BackupMessage.UploadRequest;
+import io.shardgate.core.message.Message;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.BackupSettings;
+import io.shardgate.storage.replication.RoleManager;
+import io.shardgate.storage.request.ShardAccess;
+import io.shardgate.storage.runtime.NodeContext;
+import io.shardgate.storage.state.MemberData;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the coordinator's backup requests. No write waits for the archive: the log is kept for it only within a follower's limit. */
+public final class BackupService {
+    private static final long NOTICE_TIMEOUT_NANOS = 3 * SECOND;
+
+    private final UploadContext context;
+    private final CutResponder cuts;
+    private final Consumer<Message> coordinator;
+    private BackupSettings settings = BackupSettings.NONE;
+    private long archivedIndex;
+    private long reportDeadlineNanos;
+    private @Nullable Upload logUpload;
+    private @Nullable Upload checkpointUpload;
+
+    public BackupService(
+            NodeContext node,
+            MemberData data,
+            RoleManager roles,
+            ObjectStore.Factory stores,
+            Consumer<Message> coordinator) {
+        this.context = new UploadContext(
+                node,
+                data,
+                stores,
+                new CommitTimes(node),
+                node.getMetrics()
+                        .createCounter("shardgate_backup_bytes_total", "Writes and rows uploaded, before compression"));
+        this.cuts = new CutResponder(node, data, roles);
+        this.coordinator = coordinator;
+    }
+
+    /** {@code moves} is present on a serving primary. */
+    public void handleMessage(Peer sender, BackupMessage message, @Nullable ShardAccess moves) {
+        switch (message) {
+            case BackupNotice notice
+            when notice.settings().version() >= settings.version() -> {
+                settings = notice.settings();
+                archivedIndex = notice.archivedIndex();
+                reportDeadlineNanos = context.node().getNanoTime() + NOTICE_TIMEOUT_NANOS;
+            }
+            case CutRequest request -> cuts.handleRequest(sender, request, moves);
+            case UploadRequest request -> handleUploadRequest(sender, request);
+            default -> {}
+        }
+    }
+
+    /** Returns the first log index that the backup needs. */
+    public long getRetainedIndex() {
+        return settings.isRunning() ? context.data().log().limitFollowerPin(archivedIndex + 1) : Long.MAX_VALUE;
+    }
+
+    public void handleCommit() {
+        if (settings.isRunning()) {
+            context.commitTimes().recordCommit(context.data().state().getCommitIndex());
+        }
+    }
+
+    public void handleTick() {
+        context.commitTimes().discardBefore(getRetainedIndex());
+        if (settings.isRunning() && context.node().getNanoTime() - reportDeadlineNanos > 0) {
+            reportDeadlineNanos = context.node().getNanoTime() + SECOND;
+            coordinator.accept(new BackupReport(settings));
+        }
+    }
+
+    private void handleUploadRequest(Peer sender, UploadRequest request) {
+        switch (request.content()) {
+            case LogContent content ->
+                logUpload = continueUpload(
+                        sender, request, logUpload, () -> new LogUpload(context, sender, request, content));
+            case CheckpointContent content ->
+                checkpointUpload = continueUpload(
+                        sender,
+                        request,
+                        checkpointUpload,
+                        () -> new CheckpointUpload(context, sender, request, content));
+        }
+    }
+
+    /** An upload starts only when the calls of the previous one have returned, so an archive that hangs takes bounded memory. */
+    private static Upload continueUpload(
+            Peer sender, UploadRequest request, @Nullable Upload current, Supplier<Upload> factory) {
+        if (current != null && current.getUploadId() == request.uploadId()) {
+            current.handlePoll(sender);
+            return current;
+        } else if (current != null) {
+            current.failUpload("another upload has replaced it");
+            if (current.hasRunningCall()) {
+                return current;
+            }
+        }
+        Upload upload = factory.get();
+        upload.startUpload();
+        return upload;
+    }
+}
