@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
         name = "backup",
         description = "Take, check and restore backups.",
-        subcommands = {})
+        subcommands = {
+            ContinuousBackupCommands.StartCommand.class,
+            ContinuousBackupCommands.StopCommand.class,
+            ContinuousBackupCommands.BackupStatusCommand.class,
+            ContinuousBackupCommands.VerifyArchiveCommand.class
+        })
 public final class BackupCommand {}
