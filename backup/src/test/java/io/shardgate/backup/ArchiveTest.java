@@ -88,7 +88,7 @@ class ArchiveTest {
     void retentionKeepsExactlyWhatTheRemainingPointsNeed() throws IOException {
         for (int index = 0; index < 8; index++) {
             writeSegment(index, index + 1);
-            writePoint(20_000L * (index + 1), writeChain(index / 3 * 3, index + 1));
+            writePoint(20_000L * (index + 1), writeChain(index / 3 * 3L, index + 1));
         }
         assertThat(Retention.deleteExpiredObjects(archive, SETTINGS))
                 .extracting(PointName::number)

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -53,8 +54,19 @@ class WatchdogTest {
         assertThat(checkCount).isEqualTo(expectedCheckCount);
     }
 
+    @Test
+    void blockedArchiveCallIsNoHangAndDelaysNoShutdown() throws Exception {
+        WorkerPools pools = new WorkerPools("test");
+        watchdog.addTaskSource(() -> pools.streamRunningTasks().toList());
+        CompletableFuture<Boolean> release = blockLane(pools, WorkerLane.ARCHIVE);
+
+        assertThat(countChecksUntilHang(1_000, () -> {})).isEqualTo(-1);
+        assertThat(pools.awaitShutdown(0)).isTrue();
+        release.complete(true);
+    }
+
     @ParameterizedTest
-    @EnumSource(WorkerLane.class)
+    @EnumSource(value = WorkerLane.class, mode = EnumSource.Mode.EXCLUDE, names = "ARCHIVE")
     void blockedLaneIsReportedWithItsStackAndAnIdleOneIsNot(WorkerLane lane) throws Exception {
         WorkerPools pools = new WorkerPools("test");
         watchdog.addTaskSource(() -> pools.streamRunningTasks().toList());
@@ -62,13 +74,7 @@ class WatchdogTest {
         await().until(() -> pools.streamRunningTasks().findAny().isEmpty());
         assertThat(countChecksUntilHang(1_000, () -> {})).isEqualTo(-1);
 
-        CompletableFuture<Boolean> start = new CompletableFuture<>();
-        CompletableFuture<Boolean> release = new CompletableFuture<>();
-        pools.getLane(lane).execute(() -> {
-            start.complete(true);
-            release.join();
-        });
-        start.get();
+        CompletableFuture<Boolean> release = blockLane(pools, lane);
         int checkCount = countChecksUntilHang(1_000, () -> {});
         release.complete(true);
 
@@ -77,6 +83,18 @@ class WatchdogTest {
                 .hasMessageStartingWith("thread " + lane.name().toLowerCase(Locale.ROOT) + "-test-")
                 .hasStackTraceContaining("ThreadPoolExecutor.runWorker");
         assertThat(pools.awaitShutdown(TimeUnit.SECONDS.toNanos(30))).isTrue();
+    }
+
+    /** Occupies a thread of {@code lane} until the result is completed. */
+    private static CompletableFuture<Boolean> blockLane(WorkerPools pools, WorkerLane lane) {
+        CompletableFuture<Boolean> start = new CompletableFuture<>();
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        pools.getLane(lane).execute(() -> {
+            start.complete(true);
+            release.join();
+        });
+        start.join();
+        return release;
     }
 
     /** Returns -1 if no hang is reported. */

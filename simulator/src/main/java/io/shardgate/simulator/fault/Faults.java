@@ -19,6 +19,7 @@ import io.shardgate.simulator.runtime.MessageFaults;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulatedProcess;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -151,7 +152,8 @@ final class Faults {
             case STALL_LANE -> {
                 SimulatedProcess process = faultyHost.getProcess();
                 if (process != null) {
-                    scheduleHeal(process.stallLane(random.chooseElement(List.of(WorkerLane.values()))));
+                    scheduleHeal(process.stallLane(
+                            random.chooseElement(List.copyOf(EnumSet.complementOf(EnumSet.of(WorkerLane.ARCHIVE))))));
                 }
             }
             case FAIL_FSYNC, FILL_DISK -> {

@@ -5,11 +5,13 @@ import static io.shardgate.simulator.runtime.Durations.SECOND;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.BackupStatus;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.check.Checkers;
 import io.shardgate.simulator.check.RestorePointChecker;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.runtime.SeededRandom;
+import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +45,11 @@ public final class RandomBackup {
             }
             cluster.getArchive()
                     .setFailureProbability(random.nextBoolean(0.8) ? 0 : random.chooseElement(List.of(0.05, 1.0)));
+            SimulatedProcess process = random.chooseElement(cluster.getHosts()).getProcess();
+            if (process != null && random.nextBoolean(0.2)) {
+                context.scheduler()
+                        .scheduleAction(random.nextLong(3 * SECOND), process.stallLane(WorkerLane.ARCHIVE)::endFault);
+            }
             if (cluster.getArchive().getObjects().size() <= 1 || random.nextBoolean(0.1)) {
                 AdminCommand next = random.nextBoolean(0.1) ? new AdminCommand.StopBackup() : command;
                 cluster.getAdmin()
