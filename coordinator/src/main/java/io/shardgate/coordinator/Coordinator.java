@@ -4,11 +4,14 @@ import io.shardgate.backup.store.ObjectStore;
 import io.shardgate.coordinator.admin.ElectionCandidate;
 import io.shardgate.coordinator.admin.RouterRegistry;
 import io.shardgate.coordinator.health.UnansweredNodeRelay;
+import io.shardgate.coordinator.metadata.MetadataImport;
 import io.shardgate.coordinator.metadata.MetadataStore;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.runtime.CoordinatorMetrics;
 import io.shardgate.coordinator.runtime.CoordinatorSettings;
+import io.shardgate.core.admin.AdminCommand.RestoreCluster;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.NotElected;
 import io.shardgate.core.admin.ClusterStatus;
 import io.shardgate.core.codec.FormatLevels;
@@ -68,6 +71,11 @@ public final class Coordinator implements StateMachine {
     public void handleMessage(Peer sender, Message message) {
         if (message instanceof RouterHeartbeat heartbeat) {
             routers.handleHeartbeat(sender, heartbeat);
+        } else if (message instanceof AdminRequest request
+                && request.command() instanceof RestoreCluster command
+                && elected != null
+                && elected.isEmpty()) {
+            sender.sendMessage(new AdminReply(request.requestId(), importMetadata(command)));
         } else if (elected != null) {
             elected.handleMessage(sender, message);
             if (message instanceof LinkFaultReport report && report.nodeId().equals(settings.nodeId())) {
@@ -122,6 +130,34 @@ public final class Coordinator implements StateMachine {
         }
     }
 
+    /** Serves nothing during the import, and then resigns, so that the next election loads the new cluster. */
+    private AdminResult importMetadata(RestoreCluster command) {
+        MetadataImport metadata;
+        try {
+            metadata = new MetadataImport(
+                    command,
+                    environment.getMaxFormatLevel(),
+                    environment.getRandom().nextLong());
+        } catch (RuntimeException e) {
+            return new AdminResult.Failed("cannot restore the metadata of the backup: " + e.getMessage());
+        }
+        stopElectedCoordinator();
+        metadata.writeEntries(createContext().writer, store::resignElection);
+        return new AdminResult.Pending("the coordinators are storing the metadata of the backup");
+    }
+
+    private CoordinatorContext createContext() {
+        return new CoordinatorContext(environment, store, settings, metrics, objectStores);
+    }
+
+    private void stopElectedCoordinator() {
+        if (elected != null) {
+            LOGGER.info("coordinator {} is no longer elected", settings.nodeId());
+            elected.stopServices();
+            elected = null;
+        }
+    }
+
     private boolean isCandidate(String nodeId) {
         return candidates.stream().anyMatch(candidate -> candidate.nodeId().equals(nodeId));
     }
@@ -138,21 +174,21 @@ public final class Coordinator implements StateMachine {
             handleDeposed();
             LOGGER.info("coordinator {} is elected: keyCount={}", settings.nodeId(), contents.size());
             metrics.elections.accept(1);
-            CoordinatorContext context = new CoordinatorContext(environment, store, settings, metrics, objectStores);
+            CoordinatorContext context = createContext();
             int formatLevel = checkFormatLevel(contents.get(MetadataStore.FORMAT_KEY));
             context.writer.setFormatLevel(formatLevel);
             StoredMetadata stored = StoredMetadata.decodeEntries(contents);
+            if (MetadataImport.isInterrupted(stored)) {
+                MetadataImport.deleteEntries(stored, context.writer, store::resignElection);
+                return;
+            }
             StoredMetadata.listFormat1Entries(contents).forEach(context.writer::putEntry);
             elected = new ElectedCoordinator(context, stored, formatLevel, () -> candidates, store, routers);
         }
 
         @Override
         public void handleDeposed() {
-            if (elected != null) {
-                LOGGER.info("coordinator {} is no longer elected", settings.nodeId());
-                elected.stopServices();
-                elected = null;
-            }
+            stopElectedCoordinator();
         }
 
         @Override

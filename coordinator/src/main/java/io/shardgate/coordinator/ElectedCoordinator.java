@@ -212,6 +212,10 @@ final class ElectedCoordinator {
         adminService.stopService();
     }
 
+    boolean isEmpty() {
+        return !state.isInitialized() && state.getGroups().isEmpty();
+    }
+
     IsolationDetector getIsolationDetector() {
         return isolation;
     }
@@ -256,7 +260,7 @@ final class ElectedCoordinator {
                 needsShardReports = tracker.handlePrimaryHeartbeat(group, heartbeat);
             }
         }
-        registry.acknowledgeHeartbeat(node, needsShardReports);
+        registry.acknowledgeHeartbeat(node, needsShardReports, tracker.conflicts.findContestedShardIds());
     }
 
     private void handleAlert(Peer sender, PrimaryAlert alert) {

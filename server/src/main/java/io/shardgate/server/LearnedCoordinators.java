@@ -33,10 +33,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class LearnedCoordinators {
     private static final Logger LOGGER = LoggerFactory.getLogger(LearnedCoordinators.class);
-    private static final String FILE_NAME = "learned-coordinators";
+    static final String FILE_NAME = "learned-coordinators";
 
     /** A second record of the adoption. Repeating one would take a coordinator back to the first version of its member list. */
-    private static final String ADOPTION_FILE_NAME = "adopted-coordinators";
+    static final String ADOPTION_FILE_NAME = "adopted-coordinators";
 
     private static final String OWNER_KEY = "owner";
     private static final String ADOPTED_KEY = "adopted";

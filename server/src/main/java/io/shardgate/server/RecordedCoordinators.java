@@ -48,7 +48,7 @@ public final class RecordedCoordinators {
             if (hasOnlyOtherAddresses(lines)) {
                 throw new IllegalArgumentException("dataDirectory=" + dataDirectory + " was used with the coordinators "
                         + lines + ", but --coordinator is " + addresses + ". Correct --coordinator or --data-dir. If"
-                        + " this is a restored copy, or every coordinator has a new address, start it once with "
+                        + " this is a copy, run 'cluster restore'. If every coordinator has a new address, start it once with "
                         + ADOPT_OPTION);
             }
         });
@@ -69,6 +69,14 @@ public final class RecordedCoordinators {
             }
             lines.clear();
         });
+    }
+
+    /** Deletes every address that {@code dataDirectory} has recorded or learned. The caller holds its lock. */
+    public static void forgetAddresses(Path dataDirectory) throws IOException {
+        for (String name : List.of(FILE_NAME, LearnedCoordinators.FILE_NAME, LearnedCoordinators.ADOPTION_FILE_NAME)) {
+            Files.deleteIfExists(dataDirectory.resolve(name));
+        }
+        DurableFiles.syncDirectory(dataDirectory);
     }
 
     private boolean hasOnlyOtherAddresses(SortedSet<String> lines) {

@@ -2,6 +2,7 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.codec.FormatLevels;
@@ -16,14 +17,19 @@ import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 
 /** A cluster that is stopped, copied and restored. No checker is attached, because a restore loses writes. */
 abstract class BackupFixture {
     /** A key of shard 0, which starts in group 0. */
     static final String KEY = "b";
+
+    static final String KEY_OF_SHARD_1 = "c";
 
     record Backup(Map<StorageHost, DiskImage> imagesByHost, Map<String, byte[]> metadata) {}
 
@@ -65,14 +71,41 @@ abstract class BackupFixture {
         return new Backup(imagesByHost, cluster.getMetadata().copyContents());
     }
 
-    void restoreFiles(Backup restored) {
+    /** Without {@link #declareRestore}, this is an unsupported restore that keeps the cluster ID. */
+    void copyFilesBack(Backup restored) {
         restored.imagesByHost().forEach((host, image) -> host.replaceImage(image.createCopy()));
         cluster.getMetadata().restoreContents(restored.metadata());
     }
 
+    /** Restores the present files of the stopped servers as a new cluster, and restarts the router. */
     final void declareRestore() {
+        declareRestore(backup.imagesByHost().keySet());
+    }
+
+    /** Like {@link #declareRestore()}, but only the directories of {@code verifiedHosts} match the manifest. */
+    final void declareRestore(Collection<StorageHost> verifiedHosts) {
+        long clusterId =
+                cluster.runCommand(prepareRestore(), AdminResult.Restored.class).clusterId();
+        verifiedHosts.forEach(host -> host.getImage().assignClusterId(clusterId));
+        router.killProcess();
+        router.startProcess();
+    }
+
+    /** Starts the coordinators empty, and returns the command that restores their former metadata. */
+    final AdminCommand.RestoreCluster prepareRestore() {
+        Map<String, byte[]> metadata = cluster.getMetadata().copyContents();
+        cluster.getMetadata().restoreContents(Map.of());
         cluster.getCoordinators().forEach(Host::startProcess);
-        cluster.runCommand(new AdminCommand.RestoreCluster(), AdminResult.Done.class);
+        return AdminCommand.RestoreCluster.createCommand(1, metadata, List.of(0));
+    }
+
+    /** Adds the entries that {@code editor} derives from the metadata of the stopped coordinators. */
+    final void editMetadata(Function<StoredMetadata, List<StoredMetadata.Entry>> editor) {
+        Map<String, byte[]> contents = new TreeMap<>(cluster.getMetadata().copyContents());
+        editor.apply(StoredMetadata.decodeEntries(contents))
+                .forEach(entry ->
+                        contents.put(entry.getKey(), StoredMetadata.encodeEntry(entry, FormatLevels.MAX_SUPPORTED)));
+        cluster.getMetadata().restoreContents(contents);
     }
 
     final void moveShard(int targetGroupId) {
@@ -101,6 +134,15 @@ abstract class BackupFixture {
 
     final String runCommand(String... command) {
         return fetchReply(command).getText();
+    }
+
+    /** Checks that no read or write of {@link #KEY} succeeds. */
+    final void assertShardIsStopped() {
+        List<Reply> replies = new ArrayList<>();
+        RouterConnection.sendSingleCommand(router, List.of("GET", KEY), replies::add);
+        RouterConnection.sendSingleCommand(router, List.of("SET", "{" + KEY + "}other", "1"), replies::add);
+        runForSeconds(20);
+        assertThat(replies).allMatch(Reply::isError);
     }
 
     final Reply fetchReply(String... command) {

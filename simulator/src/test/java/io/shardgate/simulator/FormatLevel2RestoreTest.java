@@ -2,13 +2,14 @@ package io.shardgate.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.PoolSpecification;
+import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.PoolSettings;
 import io.shardgate.simulator.runtime.Durations;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,40 +38,17 @@ class FormatLevel2RestoreTest extends BackupFixture {
     }
 
     @Test
-    void poolWaitsForTheUpgradeAfterADeclaredRestore() {
+    void restoreRaisesTheLevelSoThatANewPoolReusesNoKeyVersion() {
         stopServers();
-        restoreFiles(backup);
+        copyFilesBack(backup);
         declareRestore();
         startServers();
-        List<AdminResult> results = new ArrayList<>();
-        cluster.getAdmin().sendCommand(ADD_POOL, 5 * Durations.SECOND, results::add);
-        runForSeconds(7);
-        assertThat(results).singleElement().asString().contains("run 'cluster upgrade' first");
 
-        cluster.runCommand(new AdminCommand.UpgradeCluster(), AdminResult.Done.class);
         cluster.runCommand(ADD_POOL, AdminResult.Done.class);
         runForSeconds(2);
 
         runCommand("SET", POOL_KEY, "1");
         assertThat(fetchVersion(POOL_KEY)).isGreaterThan(1L << 40);
-    }
-
-    /** This start equals a restart before {@code cluster upgrade}. */
-    @Test
-    @ExpectedFailure("the key version after an undeclared restore")
-    void undeclaredRestoreWithRestartedRoutersReusesNoKeyVersion() {
-        long lostVersion = fetchVersion(KEY);
-        stopServers();
-        restoreFiles(backup);
-        router.killProcess();
-        router.startProcess();
-        startServers();
-
-        runCommand("SET", KEY, "new");
-
-        assertThat(fetchVersion(KEY))
-                .as("the key version after an undeclared restore")
-                .isNotEqualTo(lostVersion);
     }
 
     @Test
@@ -85,17 +63,31 @@ class FormatLevel2RestoreTest extends BackupFixture {
     }
 
     @Test
-    void undeclaredRestoreReusesNoKeyVersion() {
+    void restoreReusesNoKeyVersion() {
         long lostVersion = fetchVersion(KEY);
         stopServers();
-        restoreFiles(backup);
+        copyFilesBack(backup);
+        declareRestore();
         startServers();
 
         runCommand("SET", KEY, "new");
 
-        assertThat(fetchVersion(KEY))
-                .as("the key version after an undeclared restore")
-                .isNotEqualTo(lostVersion);
+        assertThat(fetchVersion(KEY)).isNotEqualTo(lostVersion);
+    }
+
+    /** Release 0.2.0 kept the level, and advanced the generations to the clock. */
+    @Test
+    void poolWaitsForTheUpgradeAfterARestoreThatKeptTheLevel() {
+        stopServers();
+        editMetadata(stored -> List.of(
+                stored.groups().getFirst().withRecovering(true),
+                new StoredMetadata.ShardRecord(new ShardRoute(0, 1_800_000_000, 0))));
+        startServers();
+        List<AdminResult> results = new ArrayList<>();
+        cluster.getAdmin().sendCommand(ADD_POOL, 5 * Durations.SECOND, results::add);
+        runForSeconds(7);
+
+        assertThat(results).singleElement().asString().contains("run 'cluster upgrade' first");
     }
 
     private long fetchVersion(String key) {

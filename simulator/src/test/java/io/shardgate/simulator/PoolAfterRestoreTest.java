@@ -33,7 +33,7 @@ class PoolAfterRestoreTest extends BackupFixture {
         String lostVersion = fetchReply("KEYVERSION", POOL_KEY).toString();
         router.killProcess();
         stopServers();
-        restoreFiles(backup);
+        copyFilesBack(backup);
         if (isDeclared) {
             declareRestore();
         }
@@ -77,7 +77,7 @@ class PoolAfterRestoreTest extends BackupFixture {
         String lostToken = writeValue("lost");
         String lostVersion = fetchReply("KEYVERSION", POOL_KEY).toString();
         stopServers();
-        restoreFiles(acceptedBackup);
+        copyFilesBack(acceptedBackup);
         if (isDeclared) {
             declareRestore();
         }

@@ -144,7 +144,7 @@ class RestartSkipTest extends BackupFixture {
         startProcesses();
         Write lost = writeValue();
         stopServers();
-        restoreFiles(movingBackup);
+        copyFilesBack(movingBackup);
         startProcesses();
 
         List.of(copyLoss, exportLoss).forEach(Fault::endFault);
@@ -174,7 +174,7 @@ class RestartSkipTest extends BackupFixture {
 
     private void restoreBackup(Backup restored) {
         stopServers();
-        restoreFiles(restored);
+        copyFilesBack(restored);
         startServers();
     }
 

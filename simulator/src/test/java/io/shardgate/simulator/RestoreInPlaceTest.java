@@ -66,7 +66,7 @@ class RestoreInPlaceTest extends BackupFixture {
         stopServers();
         assertThat(router.getRouter().canServe()).isFalse();
         Fault partition = cluster.getNetwork().isolateHosts(List.of(router));
-        restoreFiles(backup);
+        copyFilesBack(backup);
         startServers();
         laterSteps.run();
         partition.endFault();

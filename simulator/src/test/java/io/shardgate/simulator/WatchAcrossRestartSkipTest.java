@@ -47,7 +47,7 @@ class WatchAcrossRestartSkipTest extends BackupFixture {
         assertThat(runWatcherCommand("GET", KEY).getText()).isEqualTo("1000");
 
         cluster.getCoordinators().forEach(Host::killProcess);
-        restoreFiles(oldFiles);
+        copyFilesBack(oldFiles);
         runForSeconds(60);
         partition.endFault();
         startServers();

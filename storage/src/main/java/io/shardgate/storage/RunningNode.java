@@ -225,6 +225,9 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
         switch (message) {
             case HeartbeatAck ack -> {
                 isLagging = ack.isLagging();
+                if (ack.contestedShardIds() != null) {
+                    data.member().setContestedShardIds(ack.contestedShardIds());
+                }
                 if (ack.needsShardReports() && moves != null) {
                     coordinator.requestHeartbeat(true);
                 }

@@ -7,13 +7,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.fixture.ClusterFixture;
+import io.shardgate.acceptance.fixture.CommandResult;
+import io.shardgate.acceptance.fixture.RunningCommand;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.util.SafeEncoder;
+import tools.jackson.databind.JsonNode;
 
 /** Follows the backup and restore runbook. */
 class RestoreTest {
@@ -89,9 +98,9 @@ class RestoreTest {
     void declaredRestoreRefusesTheTokenAndKeyVersionOfALostWrite(@TempDir Path backupDirectory) {
         try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 2, "--pool", "eu=2")) {
             Path dataDirectory = cluster.getDirectory().resolve("data");
-            String keptToken = writeInSession(cluster, "saved");
+            String earlierToken = writeInSession(cluster, "saved");
             cluster.runCommand("cluster", "up", "--detach", "--restored").assertFailure("needs a stopped cluster");
-            cluster.runCommand("cluster", "restore").assertFailure("before any member starts");
+            cluster.runCommand("backup", "inspect").assertFailure("needs a stopped cluster");
             cluster.runCommand("cluster", "down").assertSuccess();
             runProgram("cp", "-a", dataDirectory, backupDirectory).assertSuccess();
             cluster.startAllNodes();
@@ -103,8 +112,9 @@ class RestoreTest {
             runProgram("mv", backupDirectory.resolve("data"), dataDirectory).assertSuccess();
             cluster.runCommand("cluster", "up", "--detach", "--restored").assertSuccess();
 
-            assertThat(((List<?>) sendCommand(cluster, "SESSION", keptToken, "GET", KEY)).getLast())
-                    .isEqualTo("saved");
+            assertThat(readValue(cluster)).isEqualTo("saved");
+            assertThatThrownBy(() -> sendCommand(cluster, "SESSION", earlierToken, "GET", KEY))
+                    .hasMessageStartingWith("BADTOKEN");
             for (int index = 0; index < 20; index++) {
                 writeValue(cluster, "new");
                 assertThat(sendCommand(cluster, "KEYVERSION", KEY)).isNotEqualTo(lostVersion);
@@ -141,6 +151,87 @@ class RestoreTest {
 
                 assertThat(readValue(copy)).isEqualTo("saved");
             }
+        }
+    }
+
+    @Test
+    void incompleteOrAlteredBackupIsRefusedAndAnInterruptedRestoreResumes(@TempDir Path otherDirectory)
+            throws IOException {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 1)) {
+            Path dataDirectory = cluster.getDirectory().resolve("data");
+            Object[] restoreArguments = {"cluster", "up", "--detach", "--restored"};
+            writeValue(cluster, "saved");
+            JsonNode clusterId = cluster.getStatus().get("clusterId");
+            cluster.runCommand("cluster", "down").assertSuccess();
+
+            runProgram("mv", dataDirectory.resolve("storage-0-0"), dataDirectory.resolve("storage-0-1"), otherDirectory)
+                    .assertSuccess();
+            cluster.runCommand(restoreArguments).assertFailure("storage-0-0 is missing", "storage-0-1 is missing");
+            assertThat(cluster.runCommand("backup", "inspect").exitCode()).isOne();
+            runProgram(
+                            "mv",
+                            otherDirectory.resolve("storage-0-0"),
+                            otherDirectory.resolve("storage-0-1"),
+                            dataDirectory)
+                    .assertSuccess();
+            cluster.runCommand("backup", "inspect").assertSuccess();
+
+            Path logFile = DataDirectory.findDirectory(cluster, "storage-0-2")
+                    .listFiles("live/log/*.log")
+                    .getFirst();
+            DataDirectory.flipBits(logFile, 5, 1);
+            cluster.runCommand(restoreArguments).assertFailure(logFile + " was altered");
+            DataDirectory.flipBits(logFile, 5, 1);
+
+            try (RunningCommand restore = cluster.startCommand(restoreArguments)) {
+                await().atMost(WAIT_TIMEOUT)
+                        .pollInterval(Duration.ofMillis(10))
+                        .until(() -> Files.exists(dataDirectory.resolve("restore-started.json")));
+                RunningCommand.sendSignal(restore.getPid(), "KILL");
+            }
+            cluster.runCommand("cluster", "down").assertSuccess();
+            cluster.runCommand("cluster", "up", "--detach").assertFailure("was interrupted");
+            cluster.runCommand(restoreArguments).assertSuccess();
+
+            assertThat(readValue(cluster)).isEqualTo("saved");
+            assertThat((Object) cluster.getStatus().get("clusterId")).isNotEqualTo(clusterId);
+        }
+    }
+
+    /** Treats each directory as that of a separate host. */
+    @Test
+    void deployedClusterIsRestoredOneHostAtATime(@TempDir Path manifestDirectory) {
+        try (ClusterFixture cluster = ClusterFixture.startCluster(1, 1, 1)) {
+            List<String> coordinatorIds = List.of("coordinator-0", "coordinator-1", "coordinator-2");
+            List<String> memberIds = cluster.listMemberIdsByRole(0);
+            Path manifest = manifestDirectory.resolve("manifest.json");
+            Function<String, Path> findPath =
+                    nodeId -> DataDirectory.findDirectory(cluster, nodeId).path();
+            Function<String, CommandResult> restoreNode = nodeId -> cluster.runCommand(
+                    "cluster", "restore", "--manifest", manifest, "--data-dir", findPath.apply(nodeId));
+            writeValue(cluster, "saved");
+            cluster.runCommand("cluster", "down").assertSuccess();
+            List<Object> mergeArguments = new ArrayList<>(List.of("backup", "inspect", "--manifest", manifest));
+            for (String nodeId :
+                    Stream.concat(coordinatorIds.stream(), memberIds.stream()).toList()) {
+                Path part = manifestDirectory.resolve(nodeId);
+                RunningCommand.runShardgate(
+                                "backup", "inspect", "--partial", "--manifest", part, findPath.apply(nodeId))
+                        .assertSuccess();
+                mergeArguments.add(part);
+            }
+            RunningCommand.runShardgate(mergeArguments.toArray()).assertSuccess();
+
+            coordinatorIds.forEach(cluster::deleteNodeData);
+            coordinatorIds.forEach(cluster::startNode);
+            for (String nodeId : memberIds) {
+                assertThat(restoreNode.apply(nodeId).assertSuccess().stdout())
+                        .isEqualTo(restoreNode.apply(nodeId).assertSuccess().stdout());
+                cluster.startNode(nodeId);
+            }
+            cluster.startAllNodes();
+
+            assertThat(readValue(cluster)).isEqualTo("saved");
         }
     }
 

@@ -25,6 +25,8 @@ import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.util.SafeEncoder;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Starts this build on data directories of an earlier release. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -137,6 +139,28 @@ abstract class ReleasedDataTestBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"killed-under-load", "move-switching"})
+    void restoresBackupAsANewCluster(String fixtureName) throws IOException {
+        try (ClusterFixture cluster = openFixture(fixtureName)) {
+            cluster.runCommand("backup", "inspect").assertSuccess();
+            cluster.runCommand("cluster", "up", "--detach", "--restored").assertSuccess();
+
+            ObjectNode expected = readExpectedContent(cluster);
+            JsonNode clusterId = cluster.getStatus().get("clusterId");
+            assertThat((Object) expected.replace("clusterId", clusterId)).isNotEqualTo(clusterId);
+            // The tokens are of the original cluster, so only the checks that need none remain.
+            ArrayNode checks = (ArrayNode) expected.get("checks");
+            checks.removeIf(check -> check.at("/reply/error").asString("").equals("BADTOKEN"));
+            checks.forEach(check -> ((ArrayNode) check.get("command")).set(1, "NEW"));
+            checkContent(cluster, expected);
+        }
+    }
+
+    private static ObjectNode readExpectedContent(ClusterFixture cluster) {
+        return (ObjectNode) JSON.readTree(cluster.getDirectory().resolve("expected.json"));
+    }
+
     ClusterFixture openFixture(String name) throws IOException {
         ClusterFixture cluster = ClusterFixture.createUnstarted(format.basePort);
         format.extractArchive(name, cluster.getDirectory());
@@ -161,7 +185,10 @@ abstract class ReleasedDataTestBase {
 
     /** Checks the values, key versions, tokens and stored replies, and that no member has been rebuilt for damage. */
     static void checkContent(ClusterFixture cluster) throws IOException {
-        JsonNode expected = JSON.readTree(cluster.getDirectory().resolve("expected.json"));
+        checkContent(cluster, readExpectedContent(cluster));
+    }
+
+    private static void checkContent(ClusterFixture cluster, JsonNode expected) throws IOException {
         assertThat(expected.get("checks").size()).isGreaterThan(200);
         try (Jedis jedis = cluster.connectJedis(0)) {
             for (JsonNode check : expected.get("checks")) {

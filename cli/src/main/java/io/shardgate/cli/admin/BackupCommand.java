@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             ContinuousBackupCommands.StartCommand.class,
             ContinuousBackupCommands.StopCommand.class,
             ContinuousBackupCommands.BackupStatusCommand.class,
-            ContinuousBackupCommands.VerifyArchiveCommand.class
+            ContinuousBackupCommands.VerifyArchiveCommand.class,
+            BackupInspectCommand.class
         })
 public final class BackupCommand {}

@@ -2,14 +2,20 @@ package io.shardgate.cli.admin;
 
 import io.shardgate.cli.local.ClusterUpCommand;
 import io.shardgate.cli.local.DirectoryOption;
+import io.shardgate.cli.local.IncompleteBackupOption;
 import io.shardgate.cli.local.LocalCluster;
 import io.shardgate.cli.local.NodeStartCheck;
 import io.shardgate.cli.process.PoolConverter;
 import io.shardgate.cli.text.Output;
+import io.shardgate.cli.text.ProgressLine;
 import io.shardgate.cli.text.Table;
 import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.PoolSpecification;
+import io.shardgate.server.restore.BackupManifest;
+import io.shardgate.server.restore.DirectoryRestore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,9 +66,31 @@ public final class ClusterCommand {
     @Command(
             name = "restore",
             description =
-                    "Declare a restore from a backup, after the coordinators and before the storage nodes have started.")
-    void restoreCluster(@Mixin AdminOptions admin) {
-        admin.executeAndPrint(new AdminCommand.RestoreCluster());
+                    "Verify copied storage directories, and make them members of a new cluster on empty coordinators. Run it on each storage host.")
+    void restoreCluster(
+            @Option(
+                            names = "--manifest",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "The manifest from 'backup inspect'.")
+                    Path manifestFile,
+            @Option(
+                            names = "--data-dir",
+                            required = true,
+                            paramLabel = "D",
+                            description = "The copied directory of a stopped storage node. May be repeated.")
+                    List<Path> dataDirectories,
+            @Mixin IncompleteBackupOption incompleteBackup,
+            @Mixin AdminOptions admin)
+            throws IOException {
+        ProgressLine.TERMINAL.showText("Verifying the backup");
+        DirectoryRestore restore = DirectoryRestore.verifyBackup(
+                BackupManifest.readFile(manifestFile), dataDirectories, List.of(), incompleteBackup.isAllowed());
+        long clusterId = admin.executeCommand(restore.createCommand(), AdminResult.Restored.class)
+                .clusterId();
+        restore.assignClusterId(clusterId);
+        admin.printSummary(
+                "Restored " + dataDirectories + " into clusterId=" + clusterId + "; now start their storage nodes");
     }
 
     @Command(name = "init", description = "Fix the shard count, and spread the shards over the groups added so far.")

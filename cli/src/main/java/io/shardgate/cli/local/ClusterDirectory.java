@@ -62,8 +62,12 @@ public final class ClusterDirectory {
         return Files.exists(launchFile);
     }
 
+    public Path getDataRoot() {
+        return root.resolve("data");
+    }
+
     Path getDataDirectory(LocalNode node) {
-        return root.resolve("data").resolve(node.id());
+        return getDataRoot().resolve(node.id());
     }
 
     Path getLogDirectory() {

@@ -25,6 +25,7 @@ record ClusterRequest(
         LocalPlacementOptions placement,
         boolean adoptsCoordinators,
         boolean isRestored,
+        boolean isIncompleteAllowed,
         Map<String, String> settings,
         @Nullable List<PoolSpecification> pools) {
     static final String MEMORY_OPTION = "--memory";
@@ -51,10 +52,10 @@ record ClusterRequest(
         requireUnchanged("--pool", pools, layout.pools());
         placement.requireUnchanged(layout.placement());
         if (basePort != null && basePort != layout.basePort()) {
-            if (isRunning || !adoptsCoordinators) {
+            if (isRunning || !(adoptsCoordinators || isRestored)) {
                 throw new CliException(("--base-port is %d, but the cluster was created with %d; omit it, or use"
-                                + " another --dir, or add %s while the cluster is stopped")
-                        .formatted(basePort, layout.basePort(), RecordedCoordinators.ADOPT_OPTION));
+                                + " another --dir. A stopped copy takes it with %s, and the stopped original with %s")
+                        .formatted(basePort, layout.basePort(), RESTORED_OPTION, RecordedCoordinators.ADOPT_OPTION));
             }
             layout = new ClusterLayout(
                     layout.groupCount(),

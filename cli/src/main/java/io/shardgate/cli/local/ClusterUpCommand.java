@@ -97,8 +97,11 @@ public final class ClusterUpCommand implements Callable<Integer> {
     @Option(
             names = ClusterRequest.RESTORED_OPTION,
             description =
-                    "Run 'cluster restore' before the storage nodes start. Pass it once after restoring a backup.")
+                    "Verify the backup in --dir, and start it as a new cluster. Pass it once after copying the backup there.")
     private boolean isRestored;
+
+    @Mixin
+    private IncompleteBackupOption incompleteBackup;
 
     @Option(names = "--detach", description = "Return once every shard takes writes, and leave the cluster running.")
     private boolean isDetached;
@@ -165,6 +168,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
                     placementOptions,
                     adoptsCoordinators,
                     isRestored,
+                    incompleteBackup.isAllowed(),
                     collectSettings(),
                     pools));
             new ClusterReadiness(cluster, configuration, timeout).waitUntilReady();

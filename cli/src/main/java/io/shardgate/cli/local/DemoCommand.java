@@ -62,6 +62,7 @@ public final class DemoCommand implements Callable<Integer> {
                 new LocalPlacementOptions(),
                 false,
                 false,
+                false,
                 Map.of("--enable-fault-injection", "true"),
                 null));
         new ClusterReadiness(cluster, configuration, STARTUP_TIMEOUT).waitUntilReady();

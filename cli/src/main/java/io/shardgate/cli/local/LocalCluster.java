@@ -4,10 +4,10 @@ import io.shardgate.cli.process.Role;
 import io.shardgate.cli.session.AdminSession;
 import io.shardgate.cli.text.CliException;
 import io.shardgate.cli.text.ProgressLine;
-import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.server.LearnedCoordinators;
 import io.shardgate.server.RecordedCoordinators;
+import io.shardgate.server.restore.DirectoryRestore;
 import io.shardgate.transport.CoordinatorDirectory;
 import io.shardgate.transport.Deadline;
 import io.shardgate.transport.Ports;
@@ -88,13 +88,16 @@ public final class LocalCluster {
                     .sorted(Comparator.comparing(LocalNode::role))
                     .toList();
             requireFreePorts(stoppedNodes);
-            if (request.adoptsCoordinators()) {
+            if (!request.isRestored()) {
+                new LocalRestore(directory).prepareOrdinaryStart();
+            }
+            if (request.adoptsCoordinators() && !request.isRestored()) {
                 adoptCoordinators(stoppedNodes, configuration.layout());
             }
             directory.writeConfiguration(configuration);
             isLaunched = true;
             if (request.isRestored()) {
-                declareRestore(configuration, running);
+                restoreBackup(configuration, running, request.isIncompleteAllowed());
             }
             startProcesses(
                     stoppedNodes.stream()
@@ -106,16 +109,22 @@ public final class LocalCluster {
         }
     }
 
-    private void declareRestore(LaunchConfiguration configuration, Map<String, ProcessHandle> running)
+    private void restoreBackup(
+            LaunchConfiguration configuration, Map<String, ProcessHandle> running, boolean isIncompleteAllowed)
             throws IOException {
         List<LocalNode> coordinators = configuration.layout().listNodes().stream()
                 .filter(node -> node.role() == Role.COORDINATOR)
                 .toList();
+        LocalRestore files = new LocalRestore(directory);
+        ProgressLine.TERMINAL.showText("Verifying the backup");
+        DirectoryRestore restore = files.prepareRestore(coordinators, isIncompleteAllowed);
         startProcesses(coordinators, configuration, running);
         coordinators.forEach(this::waitUntilListening);
         try (AdminSession session = openAdminSession(null, null, LISTEN_TIMEOUT, ProgressLine.TERMINAL)) {
-            session.executeCommand(new AdminCommand.RestoreCluster(), AdminResult.Done.class);
+            restore.assignClusterId(session.executeCommand(restore.createCommand(), AdminResult.Restored.class)
+                    .clusterId());
         }
+        files.finishRestore();
     }
 
     private void adoptCoordinators(List<LocalNode> nodes, ClusterLayout layout) {
@@ -160,6 +169,7 @@ public final class LocalCluster {
             }
             // A node of a copied directory would otherwise join the original cluster, which runs on the same ports.
             requireFreePorts(running.isEmpty() ? listNodes() : List.of(node));
+            new LocalRestore(directory).prepareOrdinaryStart();
             startProcesses(List.of(node), directory.readConfiguration(), running);
         }
         waitUntilListening(node);

@@ -99,7 +99,7 @@ public abstract class ServerCommand implements Runnable {
 
         @Option(
                 names = RecordedCoordinators.ADOPT_OPTION,
-                description = "Start although --data-dir was used with other coordinators, as a restored copy was.")
+                description = "Start although --data-dir was used with other coordinators. Not for a copy.")
         private boolean adoptsCoordinators;
 
         /** Runs before the process contacts any coordinator. */

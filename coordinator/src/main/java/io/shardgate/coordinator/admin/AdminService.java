@@ -221,7 +221,7 @@ public final class AdminService {
     private static boolean isQuery(AdminCommand command) {
         return switch (command) {
             case GetStatus _, PreviewRecovery _, CheckStop _, GetMove _, AwaitMove _, ListMoves _ -> true;
-            case GetBalancer _, PreviewBalancer _, AdminCommand.GetBackup _ -> true;
+            case GetBalancer _, PreviewBalancer _, AdminCommand.GetBackup _, RestoreCluster _ -> true;
             default -> false;
         };
     }
@@ -247,7 +247,7 @@ public final class AdminService {
             case ReplaceNode replace -> topology.replaceNode(requestId, replace);
             case SwitchPrimary switchover -> maintenance.switchPrimary(requestId, switchover);
             case RecoverGroup recover -> recovery.recoverGroup(requestId, recover);
-            case RestoreCluster _ -> recovery.restoreCluster();
+            case RestoreCluster restore -> recovery.confirmRestore(restore);
             case PreviewRecovery preview -> recovery.previewRecovery(preview);
             case CheckStop check -> maintenance.checkStop(requestId, check);
             case ResolveShard resolve -> disputes.resolveShard(requestId, resolve);
@@ -274,7 +274,7 @@ public final class AdminService {
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
             case ResolveShard _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;
-            case SetLinkFault _, AddPool _, BindPool _, RestoreCluster _ -> true;
+            case SetLinkFault _, AddPool _, BindPool _ -> true;
             default -> false;
         };
     }

@@ -15,18 +15,19 @@ import io.shardgate.coordinator.state.Node;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.admin.AdminCommand.PreviewRecovery;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminCommand.RestoreCluster;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.admin.RecoveryPreview;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.GroupRoute;
-import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.ShardRoute;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that preview and start a forced recovery. Each may be executed any number of times. */
@@ -106,27 +107,21 @@ public final class RecoveryCommands {
         return new Pending("groupId=" + group.id + " is recovering");
     }
 
-    /** Nothing in a backup tells how far the abandoned history went, so the clock bounds its list versions and generations. */
-    AdminResult restoreCluster() throws AdminCommandException {
-        requireInitialized();
-        List<String> runningIds = state.getGroups().values().stream()
-                .flatMap(group -> group.listNodes(Node::isRunning).stream())
-                .map(Node::getId)
-                .toList();
-        if (!runningIds.isEmpty()) {
-            throw new AdminCommandException("a restore must be declared before any member starts, but "
-                    + runningIds.size() + " are running, including " + runningIds.getFirst()
-                    + "; stop every process, restore the directories again, and start only the coordinators");
+    /**
+     * Answers a restore whose metadata has been imported. A directory of a group that has served since would be an old disk of the new cluster, so it
+     * does not get the cluster ID.
+     */
+    AdminResult confirmRestore(RestoreCluster command) throws AdminCommandException {
+        boolean hasServed = command.groupIds().stream()
+                .flatMap(groupId -> Stream.ofNullable(state.getGroups().get(groupId)))
+                .anyMatch(group -> group.getRoute() != null && !group.isRecovering());
+        if (command.backupId() == 0 || command.backupId() != state.getRecord().restoredBackupId() || hasServed) {
+            throw new AdminCommandException(
+                    "a restore needs empty coordinators, but these have clusterId=" + state.getClusterId()
+                            + " and groupCount=" + state.getGroups().size()
+                            + "; stop every process, and start only the coordinators, on empty data directories");
         }
-        state.saveCluster(state.getRecord().withMinRecoveredGeneration(context.getWallClockSeconds()));
-        for (Group group : List.copyOf(state.getGroups().values())) {
-            Membership membership = group.getMembership();
-            state.setMembership(
-                    group, membership.withVersion(Math.max(membership.version() + 1, context.getWallClockMillis())));
-            state.appointments.abandonLaterTerms(group);
-            supervisors.getSupervisor(group).startRecovery();
-        }
-        return new AdminResult.Done("Declared the restore; now start the storage nodes");
+        return new AdminResult.Restored(state.getClusterId());
     }
 
     /**

@@ -12,7 +12,6 @@ import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.MapPublisher;
 import io.shardgate.coordinator.state.Move;
 import io.shardgate.coordinator.state.Node;
-import io.shardgate.coordinator.state.OwnershipClaims;
 import io.shardgate.coordinator.state.ReportedHealth;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.admin.ClusterStatus;
@@ -105,8 +104,8 @@ public final class StatusBuilder {
             if (state.isInitialized() && !ReportedHealth.isHealthy(group)) {
                 problems.add("group " + group.id + ": " + ReportedHealth.describeProblem(group));
             }
-            OwnershipClaims.findProblem(state, group).ifPresent(problems::add);
         }
+        problems.addAll(tracker.conflicts.listProblems());
         UnownedShards.findProblem(state).ifPresent(problems::add);
         problems.addAll(new StoreProblems(state).listProblems());
         problems.addAll(CapacityCheck.listProblems(state));
@@ -212,7 +211,10 @@ public final class StatusBuilder {
                 shard.getRoute().generation(),
                 pool.getFirstSlot(shard.id),
                 pool.getLastSlot(shard.id),
-                shard.isActivated() && owner != null && ReportedHealth.isCommitting(owner),
+                shard.isActivated()
+                        && owner != null
+                        && !tracker.conflicts.isContested(shard.id)
+                        && ReportedHealth.isCommitting(owner),
                 shard.getSequence(),
                 shard.getSizeBytes(),
                 shard.load.getReadsPerSecond(),

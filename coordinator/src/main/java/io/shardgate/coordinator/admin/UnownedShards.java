@@ -1,20 +1,17 @@
 package io.shardgate.coordinator.admin;
 
 import io.shardgate.coordinator.state.ClusterState;
-import io.shardgate.coordinator.state.OwnershipClaims;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** The shards whose group has not reported since the coordinators lost their metadata. */
 final class UnownedShards {
     private UnownedShards() {}
 
     static List<Integer> listShardIds(ClusterState state) {
-        Set<Integer> claimedShardIds = OwnershipClaims.listClaimedShardIds(state);
+
         return state.getShards().stream()
                 .filter(shard -> state.getRecord().hasPlacedShards()
-                        && !claimedShardIds.contains(shard.id)
                         && !state.getGroups().containsKey(shard.getRoute().groupId()))
                 .map(shard -> shard.id)
                 .toList();

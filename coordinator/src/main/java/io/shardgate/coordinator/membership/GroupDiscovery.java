@@ -4,7 +4,6 @@ import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
-import io.shardgate.coordinator.state.OwnershipClaims;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.PoolCatalog;
@@ -89,14 +88,14 @@ final class GroupDiscovery {
                         Stream.of(move.getPlan().source(), move.getPlan().target()))
                 .anyMatch(route -> route.groupId() == groupId && route.groupIdentity() == membership.groupIdentity());
         // A recovery would take the store of a third member that has missed the group's last moves.
-        boolean isRecoveryRunning = state.getGroups().values().stream()
-                .anyMatch(group -> group.isRecovering() || state.mayBeRestored(group));
+        boolean isRecoveryRunning = state.getGroups().values().stream().anyMatch(Group::isRecovering);
+        // Only lost metadata lacks a group below a known one. If its claims conflict with the map, they stop those
+        // shards.
+        boolean isEarlierGroup = state.getGroups().higherKey(groupId) != null
+                && reporters.stream().filter(Node::hasStoredShards).count() == 3;
         return isOwnerUnconfirmed
                 || isInMove
-                || reporters.stream()
-                                .filter(node -> OwnershipClaims.mayDisproveOwner(state, node))
-                                .count()
-                        == 3
+                || isEarlierGroup
                 || (reporters.stream().filter(this::claimsNothing).count() >= 2 && !isRecoveryRunning);
     }
 

@@ -58,7 +58,6 @@ public final class GroupSupervisor {
     private final FailureDetector detector;
     private final MemberListManager memberList;
     private final GroupRebuilder rebuilder;
-    private final RestoreDetector restoreDetector;
     private final CommitHistory commits = new CommitHistory();
     private @Nullable FenceAttempt attempt;
     private @Nullable Switchover switchover;
@@ -75,7 +74,6 @@ public final class GroupSupervisor {
         this.detector = new FailureDetector(context, group);
         this.memberList = new MemberListManager(context, state, group);
         this.rebuilder = new GroupRebuilder(state, group);
-        this.restoreDetector = new RestoreDetector(context, state);
     }
 
     boolean isSupervising(Group other) {
@@ -399,7 +397,6 @@ public final class GroupSupervisor {
     private boolean canAllocateTerm() {
         return context.getMillis() - allocatedAtMillis >= backoffMillis
                 && !isAwaitingRouters()
-                && !restoreDetector.isAwaitingRouters(group)
                 && AppointmentRule.canAppoint(group);
     }
 
@@ -422,7 +419,6 @@ public final class GroupSupervisor {
     }
 
     private void allocateTerm(String reason, Preference preference) {
-        restoreDetector.startRecoveryIfRestored(group, routerTerm);
         boolean keepsExclusion = !needsNewTerm();
         long nextTerm = state.appointments.reserveNextTerm(group);
         group.updateRecord(stored -> stored.withAllocatedTerm(nextTerm));

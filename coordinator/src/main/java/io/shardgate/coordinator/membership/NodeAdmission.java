@@ -69,26 +69,7 @@ public final class NodeAdmission {
         boolean isListed = listed.hasDisk(nodeId, heartbeat.diskId())
                 || listed.hasDisk(nodeId, 0)
                 || (listed.hasMember(nodeId) && heartbeat.hasJoined());
-        return group.isRebuilding()
-                || (isListed && !state.appointments.isAbandoned(heartbeat) && !isLastTermUnconfirmed(heartbeat, group));
-    }
-
-    /**
-     * Returns whether a starting member's log ends in a term that neither the metadata nor another member knows. Two members store
-     * each term before it has entries, so only a restore or a lost disk explains that.
-     */
-    private boolean isLastTermUnconfirmed(Heartbeat heartbeat, Group group) {
-        return !heartbeat.hasJoined()
-                && !group.isRebuilding()
-                && !group.isRecovering()
-                && heartbeat.lastTerm() > group.getAllocatedTerm()
-                && requireNonNull(heartbeat.membership()).members().stream()
-                        .filter(member -> !member.nodeId().equals(heartbeat.nodeId()))
-                        .flatMap(member -> Stream.ofNullable(state.getNodes().get(member.nodeId())))
-                        .map(Node::getHeartbeat)
-                        .noneMatch(
-                                peer -> (peer.isBlank() && group.getMembership().hasMember(peer.nodeId()))
-                                        || peer.term() >= heartbeat.lastTerm());
+        return group.isRebuilding() || (isListed && !state.appointments.isAbandoned(heartbeat));
     }
 
     /** Returns the node's group, or null if the node is refused, is in no group, or the cluster is not initialized. */
@@ -181,9 +162,6 @@ public final class NodeAdmission {
             return "but is not a member of that group";
         } else if (state.appointments.hasLostCommits(diskGroup, heartbeat)) {
             return "but the group has resumed on old disks, without its committed index=" + heartbeat.commitIndex();
-        } else if (isLastTermUnconfirmed(heartbeat, diskGroup)) {
-            return "but no other member has confirmed its term=" + heartbeat.lastTerm()
-                    + ", which may be from after a restored backup";
         }
         boolean wasListed = requireNonNull(heartbeat.membership()).hasDisk(heartbeat.nodeId(), heartbeat.diskId());
         long listedDiskId =

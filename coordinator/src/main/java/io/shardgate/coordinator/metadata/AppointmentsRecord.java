@@ -8,7 +8,7 @@ import java.util.List;
  * The latest appointments of a group, oldest first. They tell which entries of an old log a later term replaced.
  *
  * @param appointments never empty in the store
- * @param skippedTerms the terms that this history of the group has not used
+ * @param skippedTerms the terms that this history of the group has not used; only release 0.2.0 added any
  * @param isArchivePage the record holds earlier appointments, and never changes
  */
 @Tag(10)

@@ -5,12 +5,13 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The stored state of the whole cluster.
+ * The stored state of the whole cluster. Release 0.2.0 used tag 6.
  *
  * @param clusterId 0 before initialization. See {@link io.shardgate.protocol.ClusterIds}
  * @param hasPlacedShards some group has been told to create shards, so no later group may create them
  * @param initialGroupIds the groups that create the shards, in turn; empty if that was lost
- * @param minRecoveredGeneration above every generation of the history that the last restore abandoned; 0 without a restore
+ * @param restoredBackupId the backup from which the cluster was created, or 0. It is stored before the other entries of that backup, and
+ *     {@code clusterId} after them
  */
 @Tag(1)
 public record ClusterRecord(
@@ -19,7 +20,7 @@ public record ClusterRecord(
         @Tag(3) List<Integer> initialGroupIds,
         @Tag(4) List<Integer> removedGroupIds,
         @Tag(5) boolean isBalancerEnabled,
-        @Tag(6) long minRecoveredGeneration)
+        @Tag(60) long restoredBackupId)
         implements StoredMetadata.Entry {
     static final ClusterRecord UNINITIALIZED = new ClusterRecord(0, false, List.of(), List.of(), false, 0);
 
@@ -30,32 +31,27 @@ public record ClusterRecord(
 
     public ClusterRecord withClusterId(long newClusterId) {
         return new ClusterRecord(
-                newClusterId,
-                hasPlacedShards,
-                initialGroupIds,
-                removedGroupIds,
-                isBalancerEnabled,
-                minRecoveredGeneration);
+                newClusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isBalancerEnabled, restoredBackupId);
     }
 
     public ClusterRecord withPlacement(List<Integer> groupIds) {
-        return new ClusterRecord(clusterId, true, groupIds, removedGroupIds, isBalancerEnabled, minRecoveredGeneration);
+        return new ClusterRecord(clusterId, true, groupIds, removedGroupIds, isBalancerEnabled, restoredBackupId);
     }
 
     public ClusterRecord withRemovedGroup(int groupId) {
         List<Integer> groupIds =
                 Stream.concat(removedGroupIds.stream(), Stream.of(groupId)).toList();
         return new ClusterRecord(
-                clusterId, hasPlacedShards, initialGroupIds, groupIds, isBalancerEnabled, minRecoveredGeneration);
+                clusterId, hasPlacedShards, initialGroupIds, groupIds, isBalancerEnabled, restoredBackupId);
     }
 
     public ClusterRecord withBalancer(boolean isEnabled) {
         return new ClusterRecord(
-                clusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isEnabled, minRecoveredGeneration);
+                clusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isEnabled, restoredBackupId);
     }
 
-    public ClusterRecord withMinRecoveredGeneration(long generation) {
+    ClusterRecord withRestoredBackupId(long backupId) {
         return new ClusterRecord(
-                clusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isBalancerEnabled, generation);
+                clusterId, hasPlacedShards, initialGroupIds, removedGroupIds, isBalancerEnabled, backupId);
     }
 }

@@ -9,7 +9,6 @@ import io.shardgate.coordinator.state.CapacityCheck;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
-import io.shardgate.coordinator.state.OwnershipClaims;
 import io.shardgate.coordinator.state.Shard;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
 import io.shardgate.core.admin.AdminResult;
@@ -60,7 +59,7 @@ public final class MoveTracker {
 
     private final CoordinatorContext context;
     private final ClusterState state;
-    private final OwnerConflicts ownerConflicts;
+    public final ShardConflicts conflicts;
     private final NavigableMap<MoveKey, Move> moves = new TreeMap<>(MoveKey.ORDER);
     private final Map<Long, Move> movesByRequestId = new HashMap<>();
     private final ArrayDeque<Move> endedMoves = new ArrayDeque<>();
@@ -70,7 +69,7 @@ public final class MoveTracker {
     public MoveTracker(CoordinatorContext context, ClusterState state, List<MoveRecord> storedMoves) {
         this.context = context;
         this.state = state;
-        this.ownerConflicts = new OwnerConflicts(state);
+        this.conflicts = new ShardConflicts(state);
         storedMoves.stream()
                 .sorted(Comparator.comparing(
                         stored -> new MoveKey(stored.summary().plan()), MoveKey.ORDER))
@@ -114,7 +113,7 @@ public final class MoveTracker {
                 && !target.hasCommittedPools(state.getPoolCatalog().withoutProposal())) {
             return "target groupId=" + target.id + " has not stored the current pools";
         }
-        return OwnershipClaims.findProblem(state, target).orElse("");
+        return conflicts.isContested(shard.id) ? "two groups claim shardId=" + shard.id : "";
     }
 
     /** Requires that {@link #findWaitReason} finds none. */
@@ -180,9 +179,8 @@ public final class MoveTracker {
         if (reports != null) {
             group.setShardReports(reports);
             reports.forEach(report -> highestMoveId = Math.max(highestMoveId, report.highestMoveId()));
-            if (OwnershipClaims.isAdmitted(state, group)) {
-                reports.forEach(report -> handleReport(group, heartbeat.term(), report));
-            }
+            conflicts.compareReports(group, reports);
+            reports.forEach(report -> handleReport(group, heartbeat.term(), report));
             endMovesOfDroppedShards(group, reports);
         }
         for (Move move : group.listOutgoingMoves()) {
@@ -210,10 +208,7 @@ public final class MoveTracker {
 
     private void handleReport(Group group, long term, ShardReport report) {
         Shard shard = state.findShard(report.route().shardId());
-        if (shard == null) {
-            return;
-        }
-        if (!ownerConflicts.admitReport(shard, report)) {
+        if (shard == null || conflicts.isContested(shard.id)) {
             return;
         }
         if (report.isServed() || !state.hasOtherKnownOwner(shard, group)) {

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PoolReplicator {
     private static final Logger LOGGER = LoggerFactory.getLogger(PoolReplicator.class);
-    /** A restore advances each generation to the Unix time in seconds. Moves alone never reach this value. */
+    /** A restore by release 0.2.0 advanced each generation to the Unix time in seconds. Moves alone never reach this value. */
     private static final long MIN_RESTORED_GENERATION = 1_000_000_000;
 
     private final CoordinatorContext context;
@@ -117,7 +117,7 @@ public final class PoolReplicator {
         return state.getShards().stream().anyMatch(shard -> shard.getRoute().generation() >= MIN_RESTORED_GENERATION);
     }
 
-    /** Any restart of a whole group may have been a restore. It advances the term to the clock, as a restore does generations. */
+    /** A restore, like any restart of a whole group, advances the term to the clock. */
     private boolean hasGroupRestarted() {
         return state.getGroups().values().stream()
                         .anyMatch(group -> group.getAllocatedTerm() >= MIN_RESTORED_GENERATION)

@@ -7,9 +7,7 @@ import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Move;
 import io.shardgate.coordinator.state.Node;
-import io.shardgate.coordinator.state.OwnershipClaims;
 import io.shardgate.coordinator.state.Shard;
-import io.shardgate.coordinator.state.ShardHistory;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.message.RecoveryMessage.MoveRole;
 import io.shardgate.core.message.RecoveryMessage.ShardView;
@@ -197,7 +195,7 @@ final class RecoveryPlan {
         }
         ShardRoute newRoute = new ShardRoute(
                 shard.id,
-                Math.max(route.generation() + GENERATION_STEP, state.getRecord().minRecoveredGeneration()),
+                route.generation() + GENERATION_STEP,
                 chooseOwner(shard.id, isOwnerRecovering ? owner : primary).id);
         routesByShardId.put(shard.id, newRoute);
         if (newRoute.groupId() == group.id) {
@@ -211,11 +209,7 @@ final class RecoveryPlan {
      */
     private boolean isRouteCredible(Shard shard, Answer reporter) {
         ShardView view = reporter.findView(shard.id);
-        if (view == null
-                || isViewOfLaterGroup(reporter, view)
-                || (state.hasOtherKnownOwner(shard, reporter.group())
-                        && new ShardHistory(view.lostRanges(), view.sequence())
-                                .hasDivergedFrom(state.getHistory(shard)))) {
+        if (view == null) {
             return false;
         } else if (view.route().groupId() == reporter.group().id
                 || !state.hasOtherKnownOwner(shard, reporter.group())) {
@@ -230,19 +224,6 @@ final class RecoveryPlan {
                         || streamViews(List.of(reportedOwner), shard.id)
                                 .anyMatch(own -> own.route().generation() + 1
                                         >= view.route().generation()));
-    }
-
-    /** Rebuilt coordinators may know no owner of the shard, so the view is compared with that of each other claimant. */
-    private boolean isViewOfLaterGroup(Answer reporter, ShardView view) {
-        int groupId = reporter.group().id;
-        ShardHistory history = new ShardHistory(view.lostRanges(), view.sequence());
-        return OwnershipClaims.isContested(state, reporter.group())
-                || (OwnershipClaims.isUnconfirmed(state, reporter.group())
-                        && streamViews(primariesByGroupId.values(), view.route().shardId())
-                                .filter(other -> other.sequence() >= 0)
-                                .anyMatch(other -> history.isAbandonedBy(
-                                        new ShardHistory(other.lostRanges(), other.sequence()),
-                                        groupId > other.route().groupId())));
     }
 
     private void findAwaitedNodes(HoldingsSurvey survey, KeptShard kept) {

@@ -16,15 +16,15 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The terms that each group has appointed and skipped. The former tell which entries of an old log a later term replaced, and
- * the latter which data directories belong to a history that a restore has abandoned.
+ * The terms that each group has appointed, which tell the entries of an old log that a later term replaced. Release 0.2.0 also stored the
+ * terms that a restore skipped, because its restores kept the cluster ID.
  */
 public final class AppointmentHistory {
     /** A record is rewritten with each appointment, so it passes this many to an archive page when it has twice as many. */
     private static final int ARCHIVE_PAGE_SIZE = 128;
     /** No log has this term, so a chain of appointments ends here without a result. */
     private static final LogPosition UNKNOWN_LOG_END = new LogPosition(-1, 0);
-    /** The end of the skipped range between a declared restore and the group's next appointment. */
+    /** The end of the skipped range between a restore by release 0.2.0 and the group's next appointment. */
     private static final long UNBOUNDED_TERM = Long.MAX_VALUE;
 
     private final CoordinatorContext context;
@@ -52,36 +52,11 @@ public final class AppointmentHistory {
         saveRecord(current.withAppointments(appointments).withSkippedTerms(skippedTerms));
     }
 
-    /** Refuses every log that is ahead of the restored metadata of {@code group}, until its next appointment bounds the range. */
-    public void abandonLaterTerms(Group group) {
-        if (group.isRebuilding()) {
-            return;
-        }
-        long restoredTerm = group.getAllocatedTerm();
-        if (getRecord(group.id, group.getMembership()).appointments().isEmpty()) {
-            recordAppointment(group, new Appointment(restoredTerm, UNKNOWN_LOG_END, false));
-        }
-        recordSkippedTerms(
-                group,
-                new TermRange(
-                        restoredTerm + 1, UNBOUNDED_TERM, group.getMembership().version()));
-        // The clock is no bound for a term that is ahead of it, so as many terms as that difference are skipped.
-        long skippedTermCount = Math.max(0, restoredTerm - context.getWallClockSeconds());
-        group.updateRecord(stored -> stored.withAllocatedTerm(restoredTerm + skippedTermCount));
-    }
-
     /** Begins the chain again at the term of a healthy group, if the metadata has lost that appointment. */
     public void learnAppointment(Group group) {
         if (getLastAppointedTerm(group) < group.getAllocatedTerm() && group.isHealthy()) {
             recordAppointment(group, new Appointment(group.getAllocatedTerm(), UNKNOWN_LOG_END, false));
         }
-    }
-
-    /** Returns whether {@code group} had a log but no primary when the metadata first knew it, and no operator recovered it then. */
-    boolean hasRestartedWithoutMetadata(Group group) {
-        return listStoredAppointments(group.id, group.getMembership()).stream()
-                .limit(1)
-                .anyMatch(first -> !first.isForced() && first.logEnd().index() > 0);
     }
 
     /** Returns an empty list if a primary of a later term is known, which shows that metadata was lost. */
@@ -104,31 +79,16 @@ public final class AppointmentHistory {
     }
 
     /**
-     * Returns the next term of {@code group}. If all of its members have restarted, the cluster may have been restored from a
-     * backup, and the following terms used already. The term then advances to the clock, and the skipped ones are stored.
-     * A forced recovery advances it too, because an absent member may have terms that no running one and no metadata knows.
+     * Returns the next term of {@code group}. It advances to the clock if all members have restarted, or in a forced recovery, because
+     * the following terms may then be on a disk that neither a running member nor the metadata knows.
      */
     public long reserveNextTerm(Group group) {
         long nextTerm = group.getAllocatedTerm() + 1;
-        long clockTerm = context.getWallClockSeconds();
-        if (clockTerm <= nextTerm) {
-            return nextTerm;
-        } else if (group.getRoute() == null
-                || !group.listNodes(Node::isVerified).isEmpty()) {
-            return group.isRecovering() ? clockTerm : nextTerm;
-        } else if (!group.isRecovering() && group.listNodes(Node::isActive).isEmpty()) {
-            // Silent members have not been seen to restart, and the metadata may be behind all of them.
-            return nextTerm;
-        }
-        // Metadata that is behind a member cannot tell that no absent member has a skipped term.
-        long appointedTerm = getLastAppointedTerm(group);
-        if (appointedTerm > 0
-                && group.listNodes(node -> mayHaveCurrentLog(group, node)
-                                && node.getHeartbeat().lastTerm() > appointedTerm)
-                        .isEmpty()) {
-            recordSkippedTerms(group, new TermRange(nextTerm, clockTerm - 1, 0));
-        }
-        return clockTerm;
+        // Silent members have not been seen to restart.
+        boolean hasRestarted = group.getRoute() != null
+                && group.listNodes(Node::isVerified).isEmpty()
+                && !group.listNodes(Node::isActive).isEmpty();
+        return hasRestarted || group.isRecovering() ? Math.max(nextTerm, context.getWallClockSeconds()) : nextTerm;
     }
 
     /** Returns whether the sender's log ends in a skipped term, and was therefore written after a restored backup. */
@@ -139,6 +99,12 @@ public final class AppointmentHistory {
                         .anyMatch(range -> range.first() <= heartbeat.lastTerm()
                                 && (heartbeat.lastTerm() <= range.last()
                                         || membership.version() < range.listVersion()));
+    }
+
+    /** Returns whether the sender's log reaches the last commit that the metadata knows. */
+    public boolean hasKnownCommits(Group group, Heartbeat heartbeat) {
+        LogPosition floor = group.getRecord().commitFloor();
+        return floor == null || new LogPosition(heartbeat.lastTerm(), heartbeat.lastIndex()).compareTo(floor) >= 0;
     }
 
     /** Returns whether the sender has committed an entry that the group's current log lacks, although no forced recovery dropped it. */
@@ -159,20 +125,6 @@ public final class AppointmentHistory {
         return !keptEnd.equals(UNKNOWN_LOG_END)
                 && keptEnd.term() <= heartbeat.lastTerm()
                 && keptEnd.index() < heartbeat.commitIndex();
-    }
-
-    /** A member that is not admitted yet counts too, unless both other members have joined without confirming its term. */
-    private boolean mayHaveCurrentLog(Group group, Node node) {
-        return node.isActive()
-                || (group.getMembership()
-                                .hasDisk(node.getId(), node.getHeartbeat().diskId())
-                        && !isAbandoned(node.getHeartbeat())
-                        && group.countActivePeers(node.getId()) < 2);
-    }
-
-    private void recordSkippedTerms(Group group, TermRange range) {
-        AppointmentsRecord current = getRecord(group.id, group.getMembership());
-        saveRecord(current.withSkippedTerms(appendElement(current.skippedTerms(), range)));
     }
 
     private long getLastAppointedTerm(Group group) {

@@ -8,7 +8,6 @@ import io.shardgate.coordinator.metadata.ShardPins;
 import io.shardgate.coordinator.metadata.StoredMetadata;
 import io.shardgate.coordinator.runtime.AdminCommandException;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
-import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Membership;
@@ -159,14 +158,6 @@ public final class ClusterState {
         return owner != null && !owner.isRebuilding() && !owner.equals(reporter);
     }
 
-    /** Returns whether every member of {@code group} has restarted at a format level without restart skips. */
-    public boolean mayBeRestored(Group group) {
-        return context.writer.getFormatLevel() < FormatLevels.RESTART_SKIPS
-                && group.getRoute() != null
-                && !group.isRecovering()
-                && group.listNodes(Node::isVerified).isEmpty();
-    }
-
     public List<Shard> listShards(PoolDefinition pool) {
         return List.copyOf(shards.subList(pool.firstShardId(), pool.firstShardId() + pool.shardCount()));
     }
@@ -269,17 +260,6 @@ public final class ClusterState {
         if (applyRoute(route)) {
             context.writer.putEntry(new StoredMetadata.ShardRecord(route));
         }
-    }
-
-    /** Keeps {@code route} even if its generation is not newer than the shard's. */
-    public void replaceShardRoute(ShardRoute route) {
-        setRoute(shards.get(route.shardId()), route);
-        context.writer.putEntry(new StoredMetadata.ShardRecord(route));
-        publisher.restartStream();
-    }
-
-    public ShardHistory getHistory(Shard shard) {
-        return new ShardHistory(recoveryRecords.listLostRanges(shard.id), shard.getSequence());
     }
 
     /** Returns the shards that the group creates in its first term. Shards that are known to exist are excluded. */

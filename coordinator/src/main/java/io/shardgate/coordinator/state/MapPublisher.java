@@ -48,8 +48,7 @@ public final class MapPublisher {
 
     private final Map<Long, MapUpdate> updatesByBaseVersion = new HashMap<>();
     private Versioned<PoolCatalog> pools = new Versioned<>(0, PoolCatalog.EMPTY);
-    private long streamId;
-    private boolean hasRestartedStream;
+    private final long streamId;
     private long clusterId;
     private long version = 1;
     private long flushedAtMillis = CoordinatorContext.NEVER;
@@ -90,13 +89,6 @@ public final class MapPublisher {
         checksums.replaceShard(replaced == null ? null : replaced.value(), route);
     }
 
-    /** Makes the routers subscribe again. Only a new stream can lower their generations. */
-    void restartStream() {
-        streamId = context.createRandomId();
-        hasRestartedStream = true;
-        advanceVersion();
-    }
-
     void publishGroup(GroupRoute route) {
         Versioned<GroupRoute> replaced = groupRoutes.putLast(route.groupId(), new Versioned<>(advanceVersion(), route));
         checksums.replaceGroup(route.groupId(), replaced == null ? null : replaced.value(), route);
@@ -112,10 +104,7 @@ public final class MapPublisher {
         // A router with every update may still have taken routes from a deposed coordinator that answered first.
         boolean hasOtherRoutes = request.version() == version
                 && !checksums.findDifferentBuckets(request.checksums()).isEmpty();
-        if (hasOtherRoutes && hasRestartedStream && request.streamId() == streamId) {
-            // A late refusal may have given the router the replaced route again.
-            restartStream();
-        }
+
         if (request.streamId() != streamId || request.version() <= 0 || request.version() > version || hasOtherRoutes) {
             enqueueResync(router, request.checksums());
         } else if (!resyncQueue.containsKey(router)) {

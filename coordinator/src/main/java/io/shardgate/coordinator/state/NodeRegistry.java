@@ -8,6 +8,7 @@ import io.shardgate.core.message.ControlMessage.StallReport;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.Member;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,13 +79,14 @@ public final class NodeRegistry {
         }
     }
 
-    public void acknowledgeHeartbeat(Node node, boolean needsShardReports) {
+    public void acknowledgeHeartbeat(Node node, boolean needsShardReports, @Nullable List<Integer> contestedShardIds) {
         boolean hasNewVerdict = node.isLagging() != node.getHeartbeat().isLagging();
         if (needsShardReports
                 || hasNewVerdict
                 || context.getMillis() - node.acknowledgedAtMillis >= ACKNOWLEDGEMENT_INTERVAL_MILLIS) {
             node.acknowledgedAtMillis = context.getMillis();
-            node.sendMessage(new HeartbeatAck(needsShardReports, node.isLagging(), context.clock.getReading()));
+            node.sendMessage(new HeartbeatAck(
+                    needsShardReports, node.isLagging(), context.clock.getReading(), contestedShardIds));
         }
     }
 

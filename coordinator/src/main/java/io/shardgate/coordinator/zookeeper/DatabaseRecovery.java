@@ -86,7 +86,7 @@ final class DatabaseRecovery {
         Files.write(directory.resolve("initialize"), new byte[0]);
     }
 
-    private Database readDatabase() throws IOException {
+    Database readDatabase() throws IOException {
         DurableProgress recorded = DurableProgress.readFile(databaseDirectory);
         if (recorded == null) {
             recorded = DurableProgress.EMPTY.withEpochs(

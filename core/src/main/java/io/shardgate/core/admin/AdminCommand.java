@@ -2,6 +2,7 @@ package io.shardgate.core.admin;
 
 import io.shardgate.core.codec.Tag;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -102,11 +103,30 @@ public sealed interface AdminCommand {
     }
 
     /**
-     * Declares that the cluster was restored from a backup, while no member runs. Every group then starts with a forced recovery,
-     * so that no sequence of the abandoned history is used again.
+     * Makes empty coordinators a new cluster with the metadata of a backup, and returns {@link AdminResult.Restored}. A repetition
+     * returns the same cluster ID.
+     *
+     * @param backupId not 0
+     * @param groupIds the groups whose directories the caller will give the new cluster ID; none may have served since the restore
      */
-    @Tag(31)
-    record RestoreCluster() implements AdminCommand {}
+    @Tag(430)
+    record RestoreCluster(
+            @Tag(1) long backupId,
+            @Tag(2) List<MetadataEntry> metadata,
+            @Tag(3) List<Integer> groupIds) implements AdminCommand {
+        public record MetadataEntry(
+                @Tag(1) String key, @Tag(2) byte[] value) {}
+
+        public static RestoreCluster createCommand(
+                long backupId, Map<String, byte[]> metadata, List<Integer> groupIds) {
+            return new RestoreCluster(
+                    backupId,
+                    metadata.entrySet().stream()
+                            .map(entry -> new MetadataEntry(entry.getKey(), entry.getValue()))
+                            .toList(),
+                    groupIds);
+        }
+    }
 
     /** Returns {@link AdminResult.Recovery}. It changes nothing, except that {@code mayAdoptCluster} lets empty coordinators adopt a cluster ID. */
     @Tag(30)

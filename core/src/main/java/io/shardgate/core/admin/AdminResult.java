@@ -42,4 +42,7 @@ public sealed interface AdminResult {
 
     @Tag(20)
     record Recovery(@Tag(1) RecoveryPreview preview) implements AdminResult {}
+
+    @Tag(430)
+    record Restored(@Tag(1) long clusterId) implements AdminResult {}
 }

@@ -124,12 +124,16 @@ public sealed interface ControlMessage extends Message {
     /**
      * Tells a node that this coordinator is elected. After 1 s without any message from it, the node sends to every
      * coordinator again, so the coordinator acknowledges a heartbeat at least every 700 ms.
+     *
+     * @param contestedShardIds the shards that two groups claim, and that no node may serve; null keeps the node's list
      */
     @Tag(72)
     record HeartbeatAck(
             @Tag(1) boolean needsShardReports,
             @Tag(10) boolean isLagging,
-            @Tag(11) @Nullable ClockReading clock) implements ControlMessage {}
+            @Tag(11) @Nullable ClockReading clock,
+            @Tag(60) @Nullable List<Integer> contestedShardIds)
+            implements ControlMessage {}
 
     /** Tells a process that asks to join which version of the member list its heartbeats must name. */
     @Tag(86)

@@ -34,9 +34,7 @@ public final class StateFiles {
             Path path = directory.resolve(name);
             if (FORMAT_1_ENVELOPE.hasVersion(path)) {
                 // The replaced member file stops release 0.1.0 before it can read a log entry of format 2.
-                ENVELOPE.writeFile(
-                        path,
-                        Format1Migration.convertStateFile(name, requireNonNull(FORMAT_1_ENVELOPE.readFile(path))));
+                ENVELOPE.writeFile(path, requireNonNull(inspectFile(directory, name)));
                 LOGGER.info("Converted file={} from format 1 to format 2", path);
             }
             return ENVELOPE.readFile(path);
@@ -47,6 +45,14 @@ public final class StateFiles {
         synchronized (getLock(name)) {
             ENVELOPE.writeFile(directory.resolve(name), content);
         }
+    }
+
+    /** Reads a file of any format from {@code directory}, and changes nothing there. */
+    public static byte @Nullable [] inspectFile(Path directory, String name) throws IOException {
+        Path path = directory.resolve(name);
+        return FORMAT_1_ENVELOPE.hasVersion(path)
+                ? Format1Migration.convertStateFile(name, requireNonNull(FORMAT_1_ENVELOPE.readFile(path)))
+                : ENVELOPE.readFile(path);
     }
 
     private Object getLock(String name) {

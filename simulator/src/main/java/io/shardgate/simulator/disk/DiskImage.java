@@ -6,6 +6,8 @@ import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.storage.log.ReplicatedLog;
+import io.shardgate.storage.state.LocalMember;
+import io.shardgate.storage.state.MemberIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +134,12 @@ public final class DiskImage {
 
     public byte @Nullable [] readStateFile(String name) {
         return stateFiles.get(name);
+    }
+
+    /** Changes the member file as {@code cluster restore} does. */
+    public void assignClusterId(long clusterId) {
+        stateFiles.computeIfPresent(
+                LocalMember.FILE_NAME, (_, content) -> MemberIdentity.replaceClusterId(content, clusterId));
     }
 
     public long getStoreSequence(StoreId storeId) {

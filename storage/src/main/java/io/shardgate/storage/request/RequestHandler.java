@@ -329,7 +329,7 @@ public final class RequestHandler {
                 && context.space().getGroupLevel() != SpaceLevel.FULL) {
             // Both followers have space, so the coordinator is about to switch over.
             heldCalls.holdCall(call, RefusalReason.UNAVAILABLE);
-        } else if (!shard.hasTwoCopies()) {
+        } else if (!shard.hasTwoCopies() || data.member().isShardContested(shard.getShardId())) {
             heldCalls.holdCall(call, RefusalReason.DAMAGED);
         } else if (serving.primary().isLogFull() || data.replicas().isTailAbove(1) || pendingReplies.isFull()) {
             heldCalls.holdCall(call, RefusalReason.OVERLOADED);
@@ -446,7 +446,7 @@ public final class RequestHandler {
             responder.sendReply(call, data.state().getPools().encodeReply(), shard.getSequence(), false);
         } else if (shard.isSequenceLost(call.request.tokenSequence())) {
             responder.sendRefusal(call, RefusalReason.BAD_TOKEN);
-        } else if (shard.isDamaged() || shard.isDisputed()) {
+        } else if (shard.isDamaged() || shard.isDisputed() || data.member().isShardContested(shard.getShardId())) {
             responder.sendRefusal(call, RefusalReason.DAMAGED);
         } else {
             reads.executeRead(call, shard);

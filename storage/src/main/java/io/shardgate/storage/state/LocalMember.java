@@ -11,12 +11,13 @@ import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.runtime.NodeContext;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** This process as a member of its group: the durable identity and term, and what this incarnation has established. */
 public final class LocalMember {
-    private static final String FILE_NAME = "member";
-    private static final RecordCodec<Saved> CODEC = new RecordCodec<>(Saved.class);
+    public static final String FILE_NAME = "member";
+    static final RecordCodec<Saved> CODEC = new RecordCodec<>(Saved.class);
 
     /**
      * The content of the member file.
@@ -24,7 +25,7 @@ public final class LocalMember {
      * @param fenceAttemptId the attempt answered in {@code term}, or 0
      * @param diskId 0 in a migrated file
      */
-    private record Saved(
+    record Saved(
             @Tag(1) String nodeId,
             @Tag(2) long clusterId,
             @Tag(3) int groupId,
@@ -57,6 +58,7 @@ public final class LocalMember {
     private boolean hasJoined;
     private boolean isLogVerified;
     private boolean areStoresVerified;
+    private List<Integer> contestedShardIds = List.of();
 
     /** Reads the member file on the calling thread. */
     public LocalMember(NodeContext context) {
@@ -163,6 +165,15 @@ public final class LocalMember {
     /** Returns whether it has also had every store since it last deleted one or began to need one. Later damage is ignored. */
     public boolean isVerified() {
         return isLogVerified && areStoresVerified;
+    }
+
+    /** Returns whether the coordinator has reported that two groups claim the shard. */
+    public boolean isShardContested(int shardId) {
+        return !contestedShardIds.isEmpty() && contestedShardIds.contains(shardId);
+    }
+
+    public void setContestedShardIds(List<Integer> shardIds) {
+        contestedShardIds = shardIds;
     }
 
     public boolean isInGroup(long otherClusterId, int otherGroupId) {

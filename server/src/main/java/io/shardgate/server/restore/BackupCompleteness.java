@@ -1,0 +1,91 @@
+package io.shardgate.server.restore;
+
+import io.shardgate.coordinator.metadata.GroupRecord;
+import io.shardgate.coordinator.metadata.MetadataStore;
+import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.topology.Member;
+import io.shardgate.storage.state.MemberIdentity;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A backup is complete if it has metadata that no storage directory is ahead of, and two current directories of each group. Each commit is on two
+ * of a group's three disks, so any two have every commit.
+ */
+public final class BackupCompleteness {
+    private BackupCompleteness() {}
+
+    /** Returns why the backup may lack acknowledged writes, or an empty list. */
+    public static List<String> listProblems(BackupManifest manifest) {
+        Map<String, byte[]> contents = manifest.decodeMetadata();
+        FormatLevels.checkSupported(
+                "the backup",
+                StoredMetadata.decodeFormatLevel(contents.get(MetadataStore.FORMAT_KEY)),
+                FormatLevels.MAX_SUPPORTED);
+        StoredMetadata metadata = StoredMetadata.decodeEntries(contents);
+        if (metadata.cluster().clusterId() == 0) {
+            return List.of("no coordinator's directory has the metadata of an initialized cluster");
+        }
+        List<MemberIdentity> members = manifest.storageNodes().stream()
+                .map(BackupManifest.StorageCopy::member)
+                .toList();
+        List<String> problems = new ArrayList<>();
+        Set<String> nodeIds = new HashSet<>();
+        for (MemberIdentity member : members) {
+            if (!nodeIds.add(member.nodeId())) {
+                problems.add(member.nodeId() + " has two different directories");
+            }
+            findMemberProblem(metadata, member).ifPresent(problems::add);
+        }
+        metadata.groups().stream()
+                .filter(group -> group.allocatedTerm() > 0
+                        && !metadata.cluster().removedGroupIds().contains(group.groupId()))
+                .forEach(group -> findGroupProblem(group, members).ifPresent(problems::add));
+        return problems;
+    }
+
+    private static Optional<String> findMemberProblem(StoredMetadata metadata, MemberIdentity member) {
+        if (member.clusterId() != metadata.cluster().clusterId()) {
+            return Optional.of(
+                    member.nodeId() + " has clusterId=" + member.clusterId() + ", but the coordinators have clusterId="
+                            + metadata.cluster().clusterId());
+        }
+        boolean isTermKnown = metadata.cluster().removedGroupIds().contains(member.groupId())
+                || metadata.groups().stream()
+                        .anyMatch(
+                                group -> group.groupId() == member.groupId() && group.allocatedTerm() >= member.term());
+        return isTermKnown
+                ? Optional.empty()
+                : Optional.of(member.nodeId() + " was copied later than the coordinators, which lack term="
+                        + member.term() + " of groupId=" + member.groupId());
+    }
+
+    /** Two members store each term before it is appointed, so a directory of an earlier term may be from an earlier backup. */
+    private static Optional<String> findGroupProblem(GroupRecord group, List<MemberIdentity> members) {
+        long lastTerm = Math.max(
+                group.appointedTerm(), group.route() == null ? 0 : group.route().term());
+        List<String> defects = new ArrayList<>();
+        for (Member listed : group.membership().members()) {
+            MemberIdentity copy = members.stream()
+                    .filter(member -> member.nodeId().equals(listed.nodeId()) && member.groupId() == group.groupId())
+                    .findFirst()
+                    .orElse(null);
+            if (copy == null) {
+                defects.add(listed.nodeId() + " is missing");
+            } else if (copy.isBlank() || (listed.diskId() != 0 && listed.diskId() != copy.diskId())) {
+                defects.add(listed.nodeId() + " is blank or was replaced");
+            } else if (copy.term() < lastTerm) {
+                defects.add(listed.nodeId() + " has term=" + copy.term() + " instead of " + lastTerm);
+            }
+        }
+        return defects.size() < 2
+                ? Optional.empty()
+                : Optional.of("group " + group.groupId() + " needs two current directories, but "
+                        + String.join(", and ", defects));
+    }
+}

@@ -1,0 +1,93 @@
+package io.shardgate.server.restore;
+
+import io.shardgate.coordinator.zookeeper.DatabaseContents;
+import io.shardgate.core.disk.CorruptionException;
+import io.shardgate.core.file.DurableFiles;
+import io.shardgate.disk.file.StateFiles;
+import io.shardgate.storage.state.LocalMember;
+import io.shardgate.storage.state.MemberIdentity;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the manifest of data directories, and changes nothing in them. */
+public final class BackupInspector {
+    static final String STATE_DIRECTORY = "live/state";
+
+    private BackupInspector() {}
+
+    /** {@code path} is a data directory, a directory of data directories, or a manifest. */
+    public static BackupManifest inspectPath(Path path) throws IOException {
+        if (Files.isRegularFile(path)) {
+            return BackupManifest.readFile(path);
+        }
+        List<BackupManifest> parts = new ArrayList<>();
+        for (Path directory : isDataDirectory(path) ? List.of(path) : DurableFiles.listDirectory(path)) {
+            if (isDataDirectory(directory)) {
+                parts.add(inspectDirectory(directory));
+            }
+        }
+        if (parts.isEmpty()) {
+            throw new IOException("path=" + path + " has no data directory of a storage node or a coordinator");
+        }
+        return BackupManifest.mergeManifests(parts);
+    }
+
+    /** Returns null for a directory that has never joined a group, as that of a spare. */
+    static @Nullable MemberIdentity readMember(Path directory) throws IOException {
+        try {
+            byte[] content = StateFiles.inspectFile(directory.resolve(STATE_DIRECTORY), LocalMember.FILE_NAME);
+            MemberIdentity member = content == null ? null : MemberIdentity.decodeFile(content);
+            return member == null || member.clusterId() == 0 ? null : member;
+        } catch (CorruptionException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private static boolean isDataDirectory(Path path) {
+        return Stream.of("live", "zookeeper/version-2", "version-2")
+                .anyMatch(name -> Files.isDirectory(path.resolve(name)));
+    }
+
+    private static BackupManifest inspectDirectory(Path directory) throws IOException {
+        Path lockFile = directory.resolve("lock");
+        if (!Files.exists(lockFile)) {
+            return readDirectory(directory);
+        }
+        try (FileChannel channel = FileChannel.open(lockFile)) {
+            if (channel.tryLock(0, Long.MAX_VALUE, true) == null) {
+                throw new IOException("dataDirectory=" + directory + " is in use; a backup needs a stopped cluster");
+            }
+            return readDirectory(directory);
+        }
+    }
+
+    private static BackupManifest readDirectory(Path directory) throws IOException {
+        MemberIdentity member = readMember(directory);
+        if (member != null) {
+            return new BackupManifest(
+                    List.of(new BackupManifest.StorageCopy(member, FileChecksums.computeChecksums(directory))),
+                    List.of());
+        }
+        DatabaseContents database = DatabaseContents.readDirectory(directory);
+        if (database == null) {
+            return new BackupManifest(List.of(), List.of());
+        }
+        SortedMap<String, String> metadata = new TreeMap<>();
+        database.metadata()
+                .forEach((key, value) -> metadata.put(key, Base64.getEncoder().encodeToString(value)));
+        String name = String.valueOf(directory.toAbsolutePath().normalize().getFileName());
+        return new BackupManifest(
+                List.of(),
+                List.of(new BackupManifest.CoordinatorCopy(
+                        name, database.zxid(), FileChecksums.computeChecksums(directory), metadata)));
+    }
+}

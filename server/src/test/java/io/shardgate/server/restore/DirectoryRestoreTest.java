@@ -1,0 +1,166 @@
+package io.shardgate.server.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shardgate.core.file.DurableFiles;
+import io.shardgate.storage.state.MemberIdentity;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Inspects and restores the directories of a stopped cluster with two groups. */
+class DirectoryRestoreTest {
+    private static final long NEW_CLUSTER_ID = 7;
+
+    @TempDir
+    Path directory;
+
+    private Path dataRoot;
+    private Path nodeDirectory;
+    private BackupManifest manifest;
+
+    @BeforeEach
+    void inspectBackup() throws IOException {
+        dataRoot = directory.resolve("data");
+        nodeDirectory = dataRoot.resolve("storage-0-0");
+        try (FileSystem archive = FileSystems.newFileSystem(Path.of("../fixtures/format-1/stopped.zip"));
+                Stream<Path> paths = Files.walk(archive.getPath("data"))) {
+            for (Path path : paths.toList()) {
+                // No test reads the large log segments.
+                if (!path.toString().endsWith(".log") || path.endsWith("000000000001.log")) {
+                    Files.copy(path, directory.resolve(path.toString()));
+                }
+            }
+        }
+        manifest = BackupInspector.inspectPath(dataRoot);
+    }
+
+    @Test
+    void inspectionIsIndependentOfItsOrderAndChangesNoFile() throws IOException {
+        List<BackupManifest> parts = new ArrayList<>();
+        for (Path path : DurableFiles.listDirectory(dataRoot).reversed()) {
+            BackupInspector.inspectPath(path).writeFile(directory.resolve("part"));
+            parts.add(BackupInspector.inspectPath(directory.resolve("part")));
+        }
+
+        assertThat(BackupManifest.mergeManifests(parts)).isEqualTo(manifest);
+        assertThat(BackupManifest.mergeManifests(parts).computeBackupId()).isEqualTo(manifest.computeBackupId());
+        assertThat(BackupCompleteness.listProblems(manifest)).isEmpty();
+        assertThat(ByteBuffer.wrap(Files.readAllBytes(nodeDirectory.resolve("live/state/member")))
+                        .getInt(Integer.BYTES))
+                .as("the format version of the member file")
+                .isOne();
+    }
+
+    @Test
+    void namesEachMissingAlteredAndAdditionalFile() throws IOException {
+        Files.delete(nodeDirectory.resolve("live/state/group"));
+        Files.writeString(nodeDirectory.resolve("live/log/000000000001.log"), "x", StandardOpenOption.WRITE);
+        Files.createFile(nodeDirectory.resolve("live/log/000000000009.log"));
+
+        assertThatThrownBy(() -> DirectoryRestore.verifyBackup(
+                        manifest, List.of(nodeDirectory, directory.resolve("absent")), List.of(), true))
+                .hasMessageContainingAll(
+                        "state/group is missing",
+                        "1.log was altered",
+                        "9.log is not in the manifest",
+                        "absent is missing");
+    }
+
+    @Test
+    void refusesAnAlteredManifestAndAnyOtherFile() throws IOException {
+        Path file = directory.resolve(BackupManifest.FILE_NAME);
+        manifest.writeFile(file);
+        String text = Files.readString(file);
+
+        for (String content : List.of(
+                text.replace("storage-1-2", "storage-1-3"),
+                text.substring(0, 500),
+                "",
+                "[]",
+                "{\"formatVersion\":1}")) {
+            Files.writeString(file, content);
+            assertThatThrownBy(() -> BackupManifest.readFile(file))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining(file.toString());
+        }
+    }
+
+    @Test
+    void needsTwoDirectoriesOfEachGroupAndOneOfACoordinator() throws IOException {
+        BackupManifest incomplete = new BackupManifest(manifest.storageNodes().subList(0, 4), manifest.coordinators());
+
+        assertThat(BackupCompleteness.listProblems(new BackupManifest(
+                        manifest.storageNodes().subList(1, 5),
+                        List.of(manifest.coordinators().getLast()))))
+                .isEmpty();
+        assertThat(BackupCompleteness.listProblems(new BackupManifest(manifest.storageNodes(), List.of())))
+                .singleElement()
+                .asString()
+                .contains("no coordinator");
+        assertThatThrownBy(() -> DirectoryRestore.verifyBackup(incomplete, List.of(nodeDirectory), List.of(), false))
+                .hasMessageContainingAll("storage-1-1 is missing", "storage-1-2 is missing");
+        assertThat(DirectoryRestore.verifyBackup(incomplete, List.of(nodeDirectory), List.of(), true)
+                        .createCommand()
+                        .groupIds())
+                .containsExactly(0);
+    }
+
+    /** The backup lacks storage-1-2, so it depends on storage-1-1. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, 0, false, has clusterId=",
+        "0, -1, false, has term=",
+        "0, 1, false, was copied later",
+        "0, 0, true, is blank"
+    })
+    void refusesADirectoryOfAnotherClusterOrTime(
+            long clusterIdOffset, long termOffset, boolean isBlank, String expectedProblem) {
+        List<BackupManifest.StorageCopy> copies =
+                new ArrayList<>(manifest.storageNodes().subList(0, 5));
+        MemberIdentity member = copies.removeLast().member();
+        copies.add(new BackupManifest.StorageCopy(
+                new MemberIdentity(
+                        member.nodeId(),
+                        member.clusterId() + clusterIdOffset,
+                        member.groupId(),
+                        member.diskId(),
+                        member.term() + termOffset,
+                        isBlank),
+                new TreeMap<>()));
+
+        assertThat(BackupCompleteness.listProblems(new BackupManifest(copies, manifest.coordinators())))
+                .singleElement()
+                .asString()
+                .contains("storage-1-1 " + expectedProblem);
+    }
+
+    @Test
+    void repetitionAcceptsOnlyTheClusterIdOfTheSameRestore() throws IOException {
+        DirectoryRestore.verifyBackup(manifest, List.of(nodeDirectory), List.of(), false)
+                .assignClusterId(NEW_CLUSTER_ID);
+        Path secondDirectory = dataRoot.resolve("storage-1-0");
+        DirectoryRestore repetition =
+                DirectoryRestore.verifyBackup(manifest, List.of(nodeDirectory, secondDirectory), List.of(), false);
+
+        assertThat(repetition.createCommand().groupIds()).containsExactly(1);
+        assertThatThrownBy(() -> repetition.assignClusterId(NEW_CLUSTER_ID + 1))
+                .hasMessageContaining(nodeDirectory + " has clusterId=7");
+        repetition.assignClusterId(NEW_CLUSTER_ID);
+        assertThat(BackupInspector.readMember(secondDirectory).clusterId()).isEqualTo(NEW_CLUSTER_ID);
+    }
+}

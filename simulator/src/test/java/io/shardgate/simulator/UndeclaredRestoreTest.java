@@ -1,0 +1,142 @@
+package io.shardgate.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.runtime.Host;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Directories are copied back without a restore, and no host remembers their later state. Directories from after the backup then start. */
+@ParameterizedClass
+@ValueSource(ints = {2, FormatLevels.MAX_SUPPORTED})
+class UndeclaredRestoreTest extends AbandonedHistoryFixture {
+    UndeclaredRestoreTest(int formatLevel) {
+        super(formatLevel);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberThatJoinedAfterTheBackupIsRefused(boolean startsFirst) {
+        StorageHost laterMember = replaceMember(2);
+        stopServers();
+        copyFilesBack(backup);
+        if (startsFirst) {
+            cluster.getCoordinators().forEach(Host::startProcess);
+            laterMember.startProcess();
+            runForSeconds(5);
+        }
+        startServers();
+
+        assertHostsChangeNothing(List.of(laterMember));
+        assertThat(laterMember.getStatus().hasJoined()).isFalse();
+    }
+
+    @Test
+    void twoLaterMembersThatConfirmEachOtherAreRefused() {
+        List<StorageHost> laterMembers = List.of(replaceMember(1), replaceMember(2));
+        stopServers();
+        copyFilesBack(backup);
+        cluster.getCoordinators().forEach(Host::startProcess);
+        laterMembers.forEach(Host::startProcess);
+        runForSeconds(5);
+        startServers();
+
+        assertHostsChangeNothing(laterMembers);
+        assertThat(laterMembers).noneMatch(host -> host.getStatus().hasJoined());
+    }
+
+    @Test
+    void groupThatWasAddedAfterTheBackupIsRefused() {
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        runUndeclaredRestore();
+
+        assertHostsChangeNothing(laterHosts);
+        assertThat(cluster.fetchStatus().groups()).hasSize(3);
+    }
+
+    @Test
+    void emptyLaterGroupDoesNotRepeatTheUndoneMoves() {
+        startDrainedLaterGroup();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void forcedRecoveryDoesNotRepeatTheUndoneMovesOfAnEmptyLaterGroup(int recoveredGroupId) {
+        startDrainedLaterGroup();
+        cluster.getGroupHosts(recoveredGroupId).getFirst().killProcess();
+        cluster.getGroupHosts(recoveredGroupId).getFirst().startProcess();
+        for (StorageHost host : cluster.getGroupHosts(recoveredGroupId).subList(1, 3)) {
+            host.replaceImage(new DiskImage());
+            host.startProcess();
+        }
+        runForSeconds(6);
+
+        cluster.runCommand(new AdminCommand.RecoverGroup(recoveredGroupId), AdminResult.Done.class);
+
+        cluster.waitUntilHealthy();
+        assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isZero();
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    @Test
+    void forcedRecoveryReplaysNoUndoneWriteOfAnEmptyLaterGroup() {
+        runUndeclaredRestore();
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        writeValue("undone");
+        moveShard(1);
+        runForSeconds(3);
+        runUndeclaredRestore();
+        laterHosts.forEach(Host::startProcess);
+        runForSeconds(10);
+
+        recoverFromFirstMember(0);
+
+        assertThat(runCommand("GET", KEY)).isEqualTo("saved");
+    }
+
+    @Test
+    void undeclaredRestoreIgnoresTheStoreOfADrainedLaterGroup() {
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        laterHosts.getLast().killProcess();
+        cluster.runCommand(new AdminCommand.DrainGroup(3), AdminResult.Done.class);
+        runForSeconds(3);
+        copyFilesBackExcept(backup, List.of());
+        cluster.getCoordinators().forEach(Host::startProcess);
+        laterHosts.forEach(Host::startProcess);
+        runForSeconds(3);
+
+        startServers();
+
+        assertHostsChangeNothing(laterHosts);
+    }
+
+    /** Its later member list makes the other members exit once. */
+    @Test
+    void laterDirectoryOfAListedMemberUndoesNoWrite() {
+        StorageHost member = cluster.getGroupHosts(0).getLast();
+        stopServers();
+        DiskImage laterImage = member.getImage().createCopy();
+        runUndeclaredRestore();
+        member.replaceImage(laterImage);
+        runForSeconds(3);
+        writeValue("new");
+
+        for (int index = 0; index < 3; index++) {
+            cluster.listStorageHosts().forEach(Host::startProcess);
+            runForSeconds(10);
+        }
+
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+}
