@@ -46,6 +46,7 @@ public final class Coordinator implements StateMachine {
     private final UnansweredNodeRelay relay;
     private List<ElectionCandidate> candidates = List.of();
     private @Nullable ElectedCoordinator elected;
+    private long metadataEpoch;
 
     public Coordinator(
             Environment environment,
@@ -147,7 +148,7 @@ public final class Coordinator implements StateMachine {
     }
 
     private CoordinatorContext createContext() {
-        return new CoordinatorContext(environment, store, settings, metrics, objectStores);
+        return new CoordinatorContext(environment, store, settings, metrics, objectStores, metadataEpoch);
     }
 
     private void stopElectedCoordinator() {
@@ -170,8 +171,9 @@ public final class Coordinator implements StateMachine {
 
     private final class ElectionListener implements MetadataStore.Listener {
         @Override
-        public void handleElected(Map<String, byte[]> contents) {
+        public void handleElected(Map<String, byte[]> contents, long newMetadataEpoch) {
             handleDeposed();
+            metadataEpoch = newMetadataEpoch;
             LOGGER.info("coordinator {} is elected: keyCount={}", settings.nodeId(), contents.size());
             metrics.elections.accept(1);
             CoordinatorContext context = createContext();

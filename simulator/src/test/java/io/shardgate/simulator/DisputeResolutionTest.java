@@ -149,7 +149,7 @@ class DisputeResolutionTest {
         Fault reportLoss = dropReports();
         List<Envelope> notices = scenario.recordMessages(hasType(DecisionNotice.class));
         List<AdminResult> earlierResults = logDecision(alteredHost);
-        damage.waitForProblem("the store of " + alteredHost + " was chosen");
+
         List<AdminResult> laterResults = logDecision(correctHost);
         scenario.sendProbe(correctHost, notices.getFirst().message());
         scenario.runForMillis(1_000);
@@ -224,6 +224,7 @@ class DisputeResolutionTest {
         scenario.runUntil(() -> members.stream()
                 .map(host -> getDispute(host).decision())
                 .allMatch(decision -> decision != null && decision.nodeId().equals(keptHost.getNodeId())));
+        damage.waitForProblem("the store of " + keptHost + " was chosen");
         return results;
     }
 

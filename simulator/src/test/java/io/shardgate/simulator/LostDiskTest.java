@@ -357,7 +357,6 @@ class LostDiskTest extends RecoveryFixture {
     }
 
     @Test
-    @ExpectedFailure("the write after the crash")
     void rebuildEndsAfterTheOtherFollowerFailsTogetherWithTheElectedCoordinator() {
         scenario.submitDeposit();
         restartCoordinators(scenario.cluster.getMetadata().copyContents());

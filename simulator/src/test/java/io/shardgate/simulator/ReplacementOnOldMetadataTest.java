@@ -60,8 +60,9 @@ class ReplacementOnOldMetadataTest {
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
     }
 
-    @Test
-    void supersededSpareDoesNotLetADeposedPrimaryCommit() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void supersededSpareDoesNotLetADeposedPrimaryCommit(boolean keepsTwoCoordinatorsRunning) {
         Fault copyLoss = startBlockedRebuild();
         Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();
         Fault partition = isolateHosts(primary, spare);
@@ -69,7 +70,13 @@ class ReplacementOnOldMetadataTest {
         scenario.submitDeposit();
 
         List.of(follower, replaced).forEach(Host::killProcess);
-        restoreMetadataWithoutRouters(oldMetadata);
+        if (keepsTwoCoordinatorsRunning) {
+            scenario.cluster.getRouters().forEach(Host::killProcess);
+            scenario.cluster.getMetadata().restoreContentsThrough(scenario.getElectedCoordinator(), oldMetadata);
+            scenario.cluster.getRouters().forEach(Host::startProcess);
+        } else {
+            restoreMetadataWithoutRouters(oldMetadata);
+        }
         List.of(partition, copyLoss).forEach(Fault::endFault);
 
         assertPrimaryCommitsNothing();

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.membership;
 
+import io.shardgate.coordinator.metadata.GroupRecord.Confirmation;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
@@ -31,11 +32,6 @@ final class MemberListManager {
     private final Group group;
     /** The last entries of a serving primary's list that named another disk than the metadata. */
     private final Map<Integer, Member> conflictsByPosition = new HashMap<>();
-    /**
-     * The most advanced log of the first two listed disks that have reported since the election. The metadata may be old, so a new disk
-     * without that log may have been verified by a deposed primary.
-     */
-    private @Nullable LogPosition confirmedLogEnd;
 
     MemberListManager(CoordinatorContext context, ClusterState state, Group group) {
         this.context = context;
@@ -47,8 +43,8 @@ final class MemberListManager {
     void handleHeartbeat(Node node) {
         Heartbeat heartbeat = node.getHeartbeat();
         Member listed = group.getMembership().getMember(node.getId());
-        if (confirmedLogEnd == null) {
-            confirmedLogEnd = findConfirmedLogEnd();
+        if (findConfirmedLogEnd() == null) {
+            confirmGroup();
         }
         if (!heartbeat.hasJoined()) {
             handleJoinRequest(node, listed);
@@ -122,7 +118,22 @@ final class MemberListManager {
         context.writer.runWhenDurable(() -> receiver.accept(update));
     }
 
+    /** The metadata may be old at the start of an epoch, so a new disk without the confirmed log may have been verified by a deposed primary. */
     private @Nullable LogPosition findConfirmedLogEnd() {
+        Confirmation confirmation = group.getConfirmation();
+        return confirmation != null && confirmation.metadataEpoch() == context.getMetadataEpoch()
+                ? confirmation.logEnd()
+                : null;
+    }
+
+    private void confirmGroup() {
+        LogPosition logEnd = findReportedLogEnd();
+        if (logEnd != null) {
+            group.updateRecord(stored -> stored.withConfirmation(new Confirmation(context.getMetadataEpoch(), logEnd)));
+        }
+    }
+
+    private @Nullable LogPosition findReportedLogEnd() {
         List<Node> listedNodes = group.listNodes(node -> node.isActive()
                 && group.getMembership()
                         .hasDisk(node.getId(), node.getHeartbeat().diskId()));
@@ -137,6 +148,7 @@ final class MemberListManager {
     }
 
     private boolean hasConfirmedLog(Heartbeat heartbeat) {
+        LogPosition confirmedLogEnd = findConfirmedLogEnd();
         return confirmedLogEnd != null
                 && new LogPosition(heartbeat.lastTerm(), heartbeat.durableIndex()).compareTo(confirmedLogEnd) >= 0;
     }

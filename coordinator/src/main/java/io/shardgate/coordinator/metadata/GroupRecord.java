@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param excludesBlankFollowers no member ran an earlier release when the group last had a primary
  * @param initialExclusion the exclusion with which {@code appointedTerm} begins, if one is known
  * @param downtime how long successive coordinators have seen the excluded member down, if one is
+ * @param confirmation void in any other metadata epoch than its own
  */
 @Tag(2)
 public record GroupRecord(
@@ -39,17 +40,22 @@ public record GroupRecord(
         @Tag(21) long appointeeIncarnation,
         @Tag(22) boolean excludesBlankFollowers,
         @Tag(23) @Nullable InitialExclusion initialExclusion,
-        @Tag(26) @Nullable Downtime downtime)
+        @Tag(26) @Nullable Downtime downtime,
+        @Tag(72) @Nullable Confirmation confirmation)
         implements StoredMetadata.Entry {
     /** The appointee, whose log ended at {@code logEnd}, logs the exclusion of {@code position} as the second entry of its term. */
     public record InitialExclusion(
             @Tag(1) int position, @Tag(2) LogPosition logEnd) {}
 
+    /** The most advanced log of the first two listed disks that have reported in {@code metadataEpoch}. */
+    public record Confirmation(
+            @Tag(1) long metadataEpoch, @Tag(2) LogPosition logEnd) {}
+
     public record Downtime(@Tag(1) String nodeId, @Tag(2) long downMillis) {}
 
     public static GroupRecord createInitial(int groupId, Membership membership) {
         return new GroupRecord(
-                groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null, null);
+                groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null, null, null);
     }
 
     @Override
@@ -73,7 +79,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                downtime);
+                downtime,
+                confirmation);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -92,7 +99,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                downtime);
+                downtime,
+                confirmation);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -111,7 +119,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                downtime);
+                downtime,
+                confirmation);
     }
 
     public GroupRecord withCreated(boolean isNowCreated) {
@@ -130,7 +139,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                downtime);
+                downtime,
+                confirmation);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -149,7 +159,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                downtime);
+                downtime,
+                confirmation);
     }
 
     public GroupRecord withRecovering(boolean isNowRecovering) {
@@ -168,7 +179,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                downtime);
+                downtime,
+                confirmation);
     }
 
     public GroupRecord withAppointedTerm(
@@ -188,7 +200,8 @@ public record GroupRecord(
                 newAppointeeIncarnation,
                 excludesBlankFollowers,
                 newInitialExclusion,
-                downtime);
+                downtime,
+                confirmation);
     }
 
     public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
@@ -207,7 +220,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                downtime);
+                downtime,
+                confirmation);
     }
 
     public GroupRecord withBlankFollowerExclusion(boolean isSupported) {
@@ -226,7 +240,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 isSupported,
                 initialExclusion,
-                downtime);
+                downtime,
+                confirmation);
     }
 
     public GroupRecord withRebuilding(boolean isNowRebuilding) {
@@ -245,7 +260,8 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                downtime);
+                downtime,
+                confirmation);
     }
 
     public GroupRecord withDowntime(@Nullable Downtime newDowntime) {
@@ -264,6 +280,27 @@ public record GroupRecord(
                 appointeeIncarnation,
                 excludesBlankFollowers,
                 initialExclusion,
-                newDowntime);
+                newDowntime,
+                confirmation);
+    }
+
+    public GroupRecord withConfirmation(Confirmation newConfirmation) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding,
+                commitFloor,
+                appointeeIncarnation,
+                excludesBlankFollowers,
+                initialExclusion,
+                downtime,
+                newConfirmation);
     }
 }

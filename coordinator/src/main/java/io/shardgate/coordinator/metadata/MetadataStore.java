@@ -14,8 +14,12 @@ public interface MetadataStore {
 
     /** Receives the changes of this process's election state. */
     interface Listener {
-        /** {@code contents} includes every durable write of earlier coordinators, none of which can write again. */
-        void handleElected(Map<String, byte[]> contents);
+        /**
+         * {@code contents} includes every durable write of earlier coordinators, none of which can write again.
+         *
+         * @param metadataEpoch that of an earlier election only if old or lost disks have lost no acknowledged write since; never 0
+         */
+        void handleElected(Map<String, byte[]> contents, long metadataEpoch);
 
         /** Pending writes may or may not take effect, and their callbacks never run. */
         void handleDeposed();

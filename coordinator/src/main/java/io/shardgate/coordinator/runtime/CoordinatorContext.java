@@ -28,6 +28,7 @@ public final class CoordinatorContext {
     public final int coordinatorCount;
     private final Environment environment;
     private final long electedAtNanos;
+    private final long metadataEpoch;
     private final TaskScope tasks;
 
     public CoordinatorContext(
@@ -35,13 +36,15 @@ public final class CoordinatorContext {
             MetadataStore store,
             CoordinatorSettings settings,
             CoordinatorMetrics metrics,
-            ObjectStore.Factory objectStores) {
+            ObjectStore.Factory objectStores,
+            long metadataEpoch) {
         this.objectStores = objectStores;
         this.environment = environment;
         this.tasks = new TaskScope(environment);
         this.clock = new ProcessClock(environment);
         this.settings = settings;
         this.metrics = metrics;
+        this.metadataEpoch = metadataEpoch;
         this.electedAtNanos = environment.getNanoTime();
         this.quorumSize = store.getQuorumSize();
         this.coordinatorCount = store.getCoordinatorCount();
@@ -51,6 +54,11 @@ public final class CoordinatorContext {
     /** Returns monotonic milliseconds since the election. */
     public long getMillis() {
         return NANOSECONDS.toMillis(environment.getNanoTime() - electedAtNanos);
+    }
+
+    /** Returns a number that is not 0. If an entry was stored with the same one, the metadata has lost no acknowledged write since. */
+    public long getMetadataEpoch() {
+        return metadataEpoch;
     }
 
     public int getMaxFormatLevel() {

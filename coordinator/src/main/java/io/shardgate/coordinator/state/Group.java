@@ -163,6 +163,10 @@ public final class Group {
         return stored.isRebuilding();
     }
 
+    public GroupRecord.@Nullable Confirmation getConfirmation() {
+        return stored.confirmation();
+    }
+
     public @Nullable Downtime getDowntime() {
         return stored.downtime();
     }

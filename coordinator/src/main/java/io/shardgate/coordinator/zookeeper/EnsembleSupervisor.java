@@ -2,15 +2,19 @@ package io.shardgate.coordinator.zookeeper;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.coordinator.metadata.RestartWitness;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.topology.CoordinatorAddresses;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +35,7 @@ final class EnsembleSupervisor implements AutoCloseable {
     private final Consumer<CoordinatorAddresses> addressListener;
     private final DiskWatchdog watchdog;
     private final long joinId = new SecureRandom().nextLong() | 1;
+    private final RestartWitness witness = new RestartWitness(EpochWitnesses::createRandomId);
     private final CountDownLatch firstStart = new CountDownLatch(1);
     private final Thread thread;
 
@@ -88,6 +93,27 @@ final class EnsembleSupervisor implements AutoCloseable {
                         .toList();
     }
 
+    EpochWitnesses createEpochWitnesses() {
+        return new EpochWitnesses(this::getRecentWitnessIds, this::queryWitnessId);
+    }
+
+    /** Returns the last witness IDs of the current members, by address. */
+    Map<String, Long> getRecentWitnessIds() {
+        Ensemble current = ensemble;
+        return listReports().stream()
+                .filter(report ->
+                        report.ensemble().equals(current) && !report.isWaitingToJoin() && report.witnessId() != 0)
+                .collect(Collectors.toMap(MemberReport::address, MemberReport::witnessId));
+    }
+
+    private void queryWitnessId(String address, LongConsumer callback) {
+        if (address.equals(settings.advertisedAddress())) {
+            callback.accept(witness.getWitnessId());
+        } else {
+            requireNonNull(peers).queryWitnessId(address, callback);
+        }
+    }
+
     /** Returns whether a quorum of members with intact data and working disks remains without the one at {@code address}. */
     boolean hasQuorumWithout(String address) {
         return hasQuorumWithout(address, Long.MAX_VALUE);
@@ -120,7 +146,7 @@ final class EnsembleSupervisor implements AutoCloseable {
         DatabaseRecovery.Database database = recoverDatabase(recovery);
         hasPosition = hasPosition || database.tree() != null;
         try (watchdog;
-                MemberReports startedPeers = new MemberReports(settings, this::getReport)) {
+                MemberReports startedPeers = new MemberReports(settings, witness, this::getReport)) {
             peers = startedPeers;
             watchdog.startChecks();
             while (true) {
@@ -290,7 +316,8 @@ final class EnsembleSupervisor implements AutoCloseable {
                 hasPosition ? 0 : joinId,
                 watchdog.getDelayMillis(),
                 committed != null && committed.isLaterVersionOf(ensemble) ? committed : ensemble,
-                startedPeers == null ? List.of() : startedPeers.listCallerAddresses());
+                startedPeers == null ? List.of() : startedPeers.listCallerAddresses(),
+                witness.getWitnessId());
     }
 
     private void awaitCurrentWrite() {

@@ -11,6 +11,7 @@ import java.util.List;
  * @param diskDelayMillis see {@link DiskWatchdog#getDelayMillis}
  * @param decidedEnsemble the newest list that is known to have committed, which the server may not use yet
  * @param callerAddresses the coordinators that probe this one. A new one need not know the elected one's address
+ * @param witnessId see {@link io.shardgate.coordinator.metadata.RestartWitness}; 0 from release 0.2.0
  */
 record MemberReport(
         @Tag(1) String nodeId,
@@ -20,7 +21,8 @@ record MemberReport(
         @Tag(5) long joinId,
         @Tag(6) long diskDelayMillis,
         @Tag(7) Ensemble decidedEnsemble,
-        @Tag(8) List<String> callerAddresses) {
+        @Tag(8) List<String> callerAddresses,
+        @Tag(72) long witnessId) {
     static final RecordCodec<MemberReport> CODEC = new RecordCodec<>(MemberReport.class);
 
     boolean isWaitingToJoin() {

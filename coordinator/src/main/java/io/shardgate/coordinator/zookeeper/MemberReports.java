@@ -3,6 +3,7 @@ package io.shardgate.coordinator.zookeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shardgate.coordinator.metadata.RestartWitness;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +42,13 @@ final class MemberReports implements AutoCloseable {
 
     private final HistoryProbe probe;
 
-    MemberReports(ZooKeeperSettings settings, Supplier<MemberReport> ownReport) throws IOException {
+    MemberReports(ZooKeeperSettings settings, RestartWitness witness, Supplier<MemberReport> ownReport)
+            throws IOException {
         this.ownReport = ownReport;
-        probe = new HistoryProbe(settings, ownReport, address -> callNanosByAddress.put(address, System.nanoTime()));
+        probe = new HistoryProbe(settings, witness.getIncarnation(), ownReport, (address, incarnation) -> {
+            witness.recordProbe(address, incarnation);
+            callNanosByAddress.put(address, System.nanoTime());
+        });
         var _ = timer.scheduleWithFixedDelay(this::queryPeers, 0, PROBE_INTERVAL_MILLIS, MILLISECONDS);
     }
 
@@ -89,6 +95,14 @@ final class MemberReports implements AutoCloseable {
         }
     }
 
+    /** Starts a new query, and passes its witness ID to {@code callback} on another thread; or 0 if it fails. */
+    void queryWitnessId(String address, LongConsumer callback) {
+        queryExecutor.execute(() -> {
+            MemberReport report = fetchAnswer(address).report();
+            callback.accept(report == null ? 0 : report.witnessId());
+        });
+    }
+
     @Override
     public void close() throws IOException {
         timer.shutdownNow();
@@ -97,19 +111,21 @@ final class MemberReports implements AutoCloseable {
     }
 
     private void queryPeer(String address) {
+        try {
+            answersByAddress.put(address, fetchAnswer(address));
+        } finally {
+            pendingAddresses.remove(address);
+        }
+    }
+
+    private Answer fetchAnswer(String address) {
         long queryNanos = System.nanoTime();
         try {
             MemberReport report = probe.queryReport(address);
-            answersByAddress.put(
-                    address,
-                    new Answer(
-                            report,
-                            report.history() + " of " + report.ensemble().listAddresses(),
-                            queryNanos));
+            return new Answer(
+                    report, report.history() + " of " + report.ensemble().listAddresses(), queryNanos);
         } catch (IOException | RuntimeException e) {
-            answersByAddress.put(address, new Answer(null, String.valueOf(e.getMessage()), queryNanos));
-        } finally {
-            pendingAddresses.remove(address);
+            return new Answer(null, String.valueOf(e.getMessage()), queryNanos);
         }
     }
 

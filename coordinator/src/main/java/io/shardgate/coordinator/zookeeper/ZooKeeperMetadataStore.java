@@ -165,6 +165,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         }
     }
 
+    @Nullable
+    EnsembleSupervisor getSupervisor() {
+        return supervisor;
+    }
+
     /** Returns whether this process has a session with a ZooKeeper quorum. Any thread may call it. */
     public boolean isConnected() {
         return isConnected;
@@ -317,6 +322,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         sessionTimeoutMillis = handle.getSessionTimeout();
         FencedSession session = new FencedSession(handle, ZooKeeperClients.getAcl(settings), electionPath);
         Map<String, byte[]> contents = session.readAll();
+        EpochWitnesses witnesses = supervisor == null ? EpochWitnesses.NONE : supervisor.createEpochWitnesses();
+        long epochId =
+                witnesses.selectEpochId(session.getStoredEpoch(), ensemble == null ? 1 : ensemble.getQuorumSize());
+        session.writeEpoch(witnesses.describeEpoch(epochId));
         byte[] replacementEntry = contents.remove(MemberReplacer.ENTRY_KEY);
         if (replacementEntry != null && replacer != null && ensemble != null) {
             if (replacer.resumeReplacement(ensemble, replacementEntry)) {
@@ -331,7 +340,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
         postTask(() -> {
             writes = queue;
-            listener.handleElected(contents);
+            listener.handleElected(contents, epochId);
         });
         try {
             while (!isClosed && latch.hasLeadership() && electionPath.equals(latch.getOurPath())) {
@@ -340,6 +349,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                     session.writeEntries(write.updates(), write.deletedKeys());
                     postTask(write.onDurable());
                 }
+                session.writeEpoch(witnesses.describeEpoch(epochId));
                 candidateNames = reportCandidates(handle, candidateNames, listener);
                 if (isResigning
                         || (replacer != null && ensemble != null && replacer.commitReplacement(ensemble, session))) {

@@ -64,6 +64,25 @@ abstract class EnsembleTestBase {
         return running.getLast();
     }
 
+    /** Starts one of three members, which the others reach only through these proxies. */
+    void startBehindProxies(int index, PartitionProxy quorumProxy, PartitionProxy probeProxy) throws IOException {
+        ZooKeeperSettings direct = createSettings(index, 3, null, null, null);
+        int listenPort = direct.listenPort() + 3 * PORTS_PER_MEMBER;
+        for (int portOffset = 3; portOffset < PORTS_PER_MEMBER; portOffset++) {
+            PartitionProxy proxy = portOffset == PORTS_PER_MEMBER - 1 ? probeProxy : quorumProxy;
+            proxy.forwardPort(direct.listenPort() + portOffset, listenPort + portOffset);
+        }
+        startCandidate(new ZooKeeperSettings(
+                direct.dataDirectory(),
+                HOST,
+                listenPort,
+                direct.advertisedAddress(),
+                direct.coordinatorAddresses(),
+                null,
+                null,
+                null));
+    }
+
     void stopCandidate(TestCandidate candidate) {
         candidate.close();
         running.remove(candidate);

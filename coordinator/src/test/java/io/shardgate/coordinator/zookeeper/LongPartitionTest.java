@@ -8,7 +8,7 @@ class LongPartitionTest extends EnsembleTestBase {
     void electionDoesNotWaitForTheConnectionsFromBeforeAPartition() throws Exception {
         try (PartitionProxy proxy = new PartitionProxy()) {
             for (int index = 0; index < 3; index++) {
-                startBehindProxy(proxy, createSettings(index, 3, null, null, null));
+                startBehindProxies(index, proxy, proxy);
             }
             awaitElected(3);
             proxy.beginPartition();
@@ -18,21 +18,5 @@ class LongPartitionTest extends EnsembleTestBase {
 
             writeEntries(3, Map.of("a", "1"));
         }
-    }
-
-    private void startBehindProxy(PartitionProxy proxy, ZooKeeperSettings direct) throws Exception {
-        int listenPort = direct.listenPort() + 3 * PORTS_PER_MEMBER;
-        for (int portOffset = 3; portOffset < PORTS_PER_MEMBER; portOffset++) {
-            proxy.forwardPort(direct.listenPort() + portOffset, listenPort + portOffset);
-        }
-        startCandidate(new ZooKeeperSettings(
-                direct.dataDirectory(),
-                HOST,
-                listenPort,
-                direct.advertisedAddress(),
-                direct.coordinatorAddresses(),
-                null,
-                null,
-                null));
     }
 }

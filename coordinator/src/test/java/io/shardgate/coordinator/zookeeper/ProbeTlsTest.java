@@ -61,8 +61,9 @@ class ProbeTlsTest extends EnsembleTestBase {
                 0,
                 0,
                 ensemble,
-                List.of());
-        return new HistoryProbe(settings, () -> report, callerAddresses::add);
+                List.of(),
+                0);
+        return new HistoryProbe(settings, 1, () -> report, (callerAddress, _) -> callerAddresses.add(callerAddress));
     }
 
     private String getAddress(int index) {

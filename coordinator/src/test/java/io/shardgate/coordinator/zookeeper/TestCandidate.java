@@ -19,6 +19,7 @@ final class TestCandidate implements MetadataStore.Listener, AutoCloseable {
     volatile Map<String, String> contentsAtElection;
 
     volatile List<String> candidateIds = List.of();
+    volatile long metadataEpoch;
     volatile Throwable failure;
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
     private CompletableFuture<Boolean> lastWrite = new CompletableFuture<>();
@@ -45,7 +46,8 @@ final class TestCandidate implements MetadataStore.Listener, AutoCloseable {
     }
 
     @Override
-    public void handleElected(Map<String, byte[]> stored) {
+    public void handleElected(Map<String, byte[]> stored, long epoch) {
+        metadataEpoch = epoch;
         Map<String, String> decoded = new TreeMap<>();
         stored.forEach((key, value) -> decoded.put(key, new String(value, UTF_8)));
         contentsAtElection = decoded;

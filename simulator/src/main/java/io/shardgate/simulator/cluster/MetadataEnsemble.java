@@ -4,9 +4,11 @@ import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.coordinator.metadata.MetadataStore;
+import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +21,8 @@ public final class MetadataEnsemble {
     private final SimulationContext context;
     private final List<Client> candidates = new ArrayList<>();
     private final List<Client> runningClients = new ArrayList<>();
+    private final MetadataEpochs epochs;
+    private final IdentityHashMap<Map<String, byte[]>, MetadataEpochs.Version> versionsByCopy = new IdentityHashMap<>();
     private Map<String, byte[]> contents = new TreeMap<>();
     private @Nullable Client leader;
     private long electionNumber;
@@ -29,6 +33,7 @@ public final class MetadataEnsemble {
 
     MetadataEnsemble(SimulationContext context) {
         this.context = context;
+        this.epochs = new MetadataEpochs(context);
         context.scheduler().scheduleAction(MILLISECOND, this::runElection);
     }
 
@@ -59,13 +64,30 @@ public final class MetadataEnsemble {
     }
 
     public Map<String, byte[]> copyContents() {
-        return new TreeMap<>(contents);
+        Map<String, byte[]> copy = new TreeMap<>(contents);
+        versionsByCopy.put(copy, epochs.getVersion());
+        return copy;
     }
 
-    /** Replaces the contents, as a restore from a backup does. */
+    /** Replaces the contents, as the start of all coordinators on old disks does. A result of {@link #copyContents} brings its epoch back too. */
     public void restoreContents(Map<String, byte[]> oldContents) {
+        epochs.restartWitnesses();
+        replaceContents(oldContents);
+    }
+
+    /** Stops {@code host}, whose next process votes with an old disk beside a lagging member, and stops too. The other processes keep running. */
+    public void restoreContentsThrough(Host host, Map<String, byte[]> oldContents) {
+        host.cutPower();
+        if (!epochs.admitProcess(host.getAddress())) {
+            epochs.restartWitnesses();
+        }
+        replaceContents(oldContents);
+    }
+
+    private void replaceContents(Map<String, byte[]> oldContents) {
         deposeLeader(0);
         contents = new TreeMap<>(oldContents);
+        epochs.restoreVersion(versionsByCopy.getOrDefault(oldContents, MetadataEpochs.Version.NONE));
     }
 
     public long getWrittenBytes() {
@@ -76,6 +98,10 @@ public final class MetadataEnsemble {
         context.scheduler().scheduleAction(ELECTION_INTERVAL_NANOS, this::runElection);
         candidates.removeIf(candidate -> candidate.process.isStopped());
         reportCandidates();
+        epochs.runProbes();
+        if (leader != null && leader.isResponsive()) {
+            epochs.storeWitnessIds();
+        }
         if (leader != null && !leader.isResponsive() && context.random().nextBoolean(0.3)) {
             deposeLeader(0);
         }
@@ -87,9 +113,10 @@ public final class MetadataEnsemble {
             candidates.remove(elected);
             leader = elected;
             long number = ++electionNumber;
-            Map<String, byte[]> electedContents = copyContents();
+            Map<String, byte[]> electedContents = new TreeMap<>(contents);
+            long epochId = epochs.selectEpochId();
             context.recordEvent("metadata.election", number);
-            elected.notifyInOrder(chooseLatencyNanos(), () -> elected.handleElected(number, electedContents));
+            elected.notifyInOrder(chooseLatencyNanos(), () -> elected.handleElected(number, electedContents, epochId));
         }
     }
 
@@ -138,6 +165,7 @@ public final class MetadataEnsemble {
         public void joinElection(Listener newListener) {
             listener = newListener;
             runningClients.add(this);
+            epochs.addProcess(process);
             candidates.add(this);
         }
 
@@ -175,6 +203,7 @@ public final class MetadataEnsemble {
                 }
                 contents.putAll(copiedUpdates);
                 copiedDeletedKeys.forEach(contents::remove);
+                epochs.recordWrite();
 
                 copiedUpdates.forEach((key, value) -> writtenBytes += key.length() + value.length);
                 context.writeTrace(() -> "metadata wrote " + copiedUpdates.keySet() + " deleted " + copiedDeletedKeys);
@@ -197,10 +226,10 @@ public final class MetadataEnsemble {
             context.scheduler().scheduleAction(lastNoticeNanos - nowNanos, () -> process.runEvent(notice));
         }
 
-        void handleElected(long number, Map<String, byte[]> electedContents) {
+        void handleElected(long number, Map<String, byte[]> electedContents, long epochId) {
             knownElectionNumber = number;
             if (listener != null) {
-                listener.handleElected(electedContents);
+                listener.handleElected(electedContents, epochId);
             }
         }
 

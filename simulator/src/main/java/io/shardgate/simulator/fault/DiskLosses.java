@@ -243,8 +243,12 @@ final class DiskLosses implements NetworkObserver {
             return false;
         }
         isMetadataRolledBack = true;
-        cluster.getCoordinators().forEach(Host::cutPower);
-        cluster.getMetadata().restoreContents(chooseMostlyRecent(oldMetadata));
+        if (random.nextBoolean()) {
+            cluster.getCoordinators().forEach(Host::cutPower);
+        }
+        cluster.getMetadata()
+                .restoreContentsThrough(
+                        random.chooseElement(cluster.getCoordinators()), chooseMostlyRecent(oldMetadata));
         blockedGroups.recordMetadataRollback();
         return true;
     }

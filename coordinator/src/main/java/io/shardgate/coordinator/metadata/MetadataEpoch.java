@@ -1,0 +1,28 @@
+package io.shardgate.coordinator.metadata;
+
+import io.shardgate.core.codec.Tag;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Within one epoch the metadata has lost no acknowledged write. Each write stores this record.
+ *
+ * @param witnessIds the {@link RestartWitness} IDs that members of the store had at some time before that write
+ */
+public record MetadataEpoch(@Tag(1) long id, @Tag(2) List<Long> witnessIds) {
+    /** That of empty metadata, and of metadata that release 0.2.0 has written. No election continues it. */
+    public static final MetadataEpoch NONE = new MetadataEpoch(0, List.of());
+
+    /**
+     * Returns the epoch of an election that has read this record. Only the vote of a restarted member can have lost a later write.
+     *
+     * @param currentWitnessIds the IDs that distinct members have reported after that read
+     */
+    public long selectNextId(List<Long> currentWitnessIds, int quorumSize, LongSupplier idSupplier) {
+        return countListed(currentWitnessIds) >= quorumSize ? id : idSupplier.getAsLong();
+    }
+
+    public long countListed(List<Long> currentWitnessIds) {
+        return currentWitnessIds.stream().filter(witnessIds::contains).count();
+    }
+}
