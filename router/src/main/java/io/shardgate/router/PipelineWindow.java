@@ -1,11 +1,8 @@
 package io.shardgate.router;
 
-import java.util.HashMap;
-import java.util.Map;
-
 /**
  * Limits the unfinished commands of all ordered connections of one router. As their total grows, each connection may have
- * fewer, down to one. The excess then waits in the clients' sockets, where no timeout or admission limit refuses it.
+ * fewer, down to one. The excess then waits in the clients' sockets.
  */
 public final class PipelineWindow {
     private static final int MAX_COMMAND_COUNT = 4_096;
@@ -17,17 +14,12 @@ public final class PipelineWindow {
     private static final int SHORT_PIPELINE_COMMAND_COUNT = 16;
     private static final long SHORT_PIPELINE_BYTES = 64 << 10;
 
-    private final Map<Integer, PipelinedWriteWindow> writeWindowsByGroupId = new HashMap<>();
     private int commandCount;
 
     /** The unanswered requests of those commands, one for each shard that a command names. */
     private int partCount;
 
     private long byteCount;
-
-    public PipelinedWriteWindow getWriteWindow(int groupId) {
-        return writeWindowsByGroupId.computeIfAbsent(groupId, _ -> new PipelinedWriteWindow());
-    }
 
     /** {@code deltaBytes} covers the requests and their expected replies. */
     public void addCommands(int deltaCount, int deltaPartCount, long deltaBytes) {

@@ -7,12 +7,12 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.topology.PoolCatalog;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.protocol.admission.AdmissionLimits;
 import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.protocol.command.ScanCursors;
 import io.shardgate.protocol.command.UnknownPoolException;
-import io.shardgate.router.dispatch.CallDispatcher;
-import io.shardgate.router.dispatch.CallMonitor;
 import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.RequestDispatcher;
 import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.router.routing.RoutingTable;
 import java.util.ArrayList;
@@ -42,16 +42,15 @@ public final class PoolRefresher {
 
     private final Environment environment;
     private final RoutingTable routes;
-    private final CallDispatcher dispatcher;
-    private final CallMonitor monitor;
+    private final RequestDispatcher dispatcher;
+
     private List<Waiter> waiters = new ArrayList<>();
     private boolean isReading;
 
-    PoolRefresher(Environment environment, RoutingTable routes, CallDispatcher dispatcher, CallMonitor monitor) {
+    PoolRefresher(Environment environment, RoutingTable routes, RequestDispatcher dispatcher) {
         this.environment = environment;
         this.routes = routes;
         this.dispatcher = dispatcher;
-        this.monitor = monitor;
     }
 
     /** Runs {@code callback} in a later event. Concurrent callers share one read, which starts after their calls. */
@@ -77,7 +76,9 @@ public final class PoolRefresher {
                     0, new RespWriter().writeBulkString(Long.toString(cursor)).toByteArray());
             callback.accept(
                     isLastPage && outcome != Outcome.CONFIRMED
-                            ? CallResult.createError(CallResult.Status.TRYAGAIN, UNCONFIRMED_REASON)
+                            ? CallResult.createError(
+                                    scan.isOrdered() ? CallResult.Status.TIMEOUT : CallResult.Status.TRYAGAIN,
+                                    UNCONFIRMED_REASON)
                             : new CallResult(page.status(), RespValues.joinArray(elements), page.sequence()));
         };
         if (nextPoolIndex < routes.getPools().getPoolCount()) {
@@ -97,22 +98,19 @@ public final class PoolRefresher {
     private void startRead() {
         List<Waiter> batch = waiters;
         waiters = new ArrayList<>();
-        long deadlineNanos = batch.getFirst().deadlineNanos();
+        // An ordered command may wait without a limit, but the next read should try another shard.
+        long nowNanos = environment.getNanoTime();
+        long timeoutNanos = batch.stream()
+                .mapToLong(waiter -> waiter.deadlineNanos() - nowNanos)
+                .reduce(AdmissionLimits.REQUEST_TIMEOUT_NANOS, Math::min);
         dispatcher.submitRequest(
-                new ShardRequest(
+                ShardRequest.createInternal(
                         routes.selectNearShardId(),
                         InternalCommands.READ_POOLS,
                         NO_SEQUENCE,
-                        NO_SEQUENCE,
-                        true,
                         null,
-                        deadlineNanos,
-                        false,
-                        null,
-                        0,
-                        deadlineNanos),
+                        nowNanos + timeoutNanos),
                 result -> finishRead(batch, result));
-        monitor.scheduleTimeoutCheck();
     }
 
     private void finishRead(List<Waiter> batch, CallResult result) {
@@ -120,7 +118,7 @@ public final class PoolRefresher {
         long nextReadNanos = environment.getNanoTime() + PROPOSAL_POLL_NANOS;
         List<Waiter> remaining = new ArrayList<>();
         for (Waiter waiter : batch) {
-            if (isConfirmed || result.isError() || dispatcher.isDeadlineNear(waiter.deadlineNanos(), nextReadNanos)) {
+            if (isConfirmed || dispatcher.isDeadlineNear(waiter.deadlineNanos(), nextReadNanos)) {
                 waiter.callback().accept(isConfirmed ? Outcome.CONFIRMED : Outcome.UNCONFIRMED);
             } else {
                 remaining.add(waiter);

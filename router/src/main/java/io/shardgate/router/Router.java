@@ -9,12 +9,12 @@ import io.shardgate.core.message.DataMessage.DataReply;
 import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.message.MapMessage.MapUpdate;
+import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
-import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StallDetector;
@@ -25,11 +25,10 @@ import io.shardgate.core.topology.ShardRoute;
 import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.PoolTable;
-import io.shardgate.router.dispatch.CallDispatcher;
-import io.shardgate.router.dispatch.CallMonitor;
 import io.shardgate.router.dispatch.CallResult;
-import io.shardgate.router.dispatch.FloorAnnouncer;
 import io.shardgate.router.dispatch.ReachabilityReporter;
+import io.shardgate.router.dispatch.RequestDispatcher;
+import io.shardgate.router.dispatch.RequestMonitor;
 import io.shardgate.router.dispatch.ResponseHandler;
 import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.router.dispatch.ShardRequest;
@@ -40,7 +39,6 @@ import io.shardgate.router.routing.MapSubscription;
 import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.TrafficReporter;
-import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +54,7 @@ public final class Router implements StateMachine {
     private static final long ROUTE_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
     private static final long PRECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(5_000);
 
-    private static final long MAP_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+    private static final long MAP_TIMEOUT_NANOS = MILLISECONDS.toNanos(OutageNotice.MIN_OUTAGE_MILLIS);
     private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     private final Environment environment;
@@ -66,17 +64,17 @@ public final class Router implements StateMachine {
     private final ClusterContact contact;
     private final ReachabilityReporter reachability;
     private final CommitReporter commits;
-    private final CallDispatcher dispatcher;
+    private final RequestDispatcher dispatcher;
     private final ResponseHandler responses;
-    private final CallMonitor monitor;
+    private final RequestMonitor monitor;
     private final PoolRefresher poolRefresher;
-    private final FloorAnnouncer floorAnnouncer;
+
     private final TrafficReporter trafficReporter;
     private final StallDetector stallDetector;
     private final PipelineWindow pipelineWindow = new PipelineWindow();
-    private final FailedWrites failedWrites = new FailedWrites();
+
     private final SequenceFloors sequenceFloors;
-    private OptionalLong mapDeadlineNanos = OptionalLong.empty();
+    private final long startNanos;
     private boolean isIgnoringMapUpdates;
     private boolean hasLoggedForeignCluster;
 
@@ -89,6 +87,7 @@ public final class Router implements StateMachine {
         this.sequenceFloors = sequenceFloors;
         this.environment = environment;
         this.settings = settings;
+        startNanos = environment.getNanoTime();
         stallDetector = new StallDetector(environment);
         routes = new RoutingTable(environment);
         subscription =
@@ -96,11 +95,11 @@ public final class Router implements StateMachine {
         contact = new ClusterContact(environment, routes, subscription);
         commits = new CommitReporter(subscription);
         reachability = new ReachabilityReporter(environment, routes, subscription, stallDetector);
-        dispatcher = new CallDispatcher(environment, settings, routes, reachability);
+        dispatcher = new RequestDispatcher(environment, settings, routes, reachability);
         responses = new ResponseHandler(routes, dispatcher);
-        monitor = new CallMonitor(environment, routes, dispatcher);
-        poolRefresher = new PoolRefresher(environment, routes, dispatcher, monitor);
-        floorAnnouncer = new FloorAnnouncer(environment);
+        monitor = dispatcher.getMonitor();
+        poolRefresher = new PoolRefresher(environment, routes, dispatcher);
+
         trafficReporter = new TrafficReporter(environment, routes, subscription);
     }
 
@@ -161,10 +160,6 @@ public final class Router implements StateMachine {
         return stallDetector;
     }
 
-    public FailedWrites getFailedWrites() {
-        return failedWrites;
-    }
-
     public PipelineWindow getPipelineWindow() {
         return pipelineWindow;
     }
@@ -187,9 +182,14 @@ public final class Router implements StateMachine {
         return dispatcher.isDeadlineNear(deadlineNanos, environment.getNanoTime());
     }
 
-    /** Returns the deadline of a request that arrives now. */
+    /** Returns the deadline of a {@code CALL} that arrives now. */
     public long computeDeadlineNanos() {
-        return environment.getNanoTime() + MILLISECONDS.toNanos(settings.requestTimeoutMillis());
+        return environment.getNanoTime() + settings.getRequestTimeoutNanos();
+    }
+
+    /** Returns the deadline of any other command that arrives now. */
+    public long computeOrderedDeadlineNanos() {
+        return environment.getNanoTime() + settings.getOrderedTimeoutNanos();
     }
 
     /** Routes {@code request}, and calls {@code callback} exactly once, possibly before returning. */
@@ -200,40 +200,16 @@ public final class Router implements StateMachine {
         } else {
             dispatcher.submitRequest(request, callback);
         }
-        monitor.scheduleTimeoutCheck();
     }
 
-    /** See {@link FloorAnnouncer#announceFloor}. */
-    public void announceFloor(int shardId, long sequence, Runnable callback) {
-        Group group = routes.findGroup(getShardGroupId(shardId));
-        if (group == null) {
-            callback.run();
-        } else {
-            floorAnnouncer.announceFloor(group, new ReadFloor(getClusterId(), shardId, sequence), callback);
-        }
-    }
-
-    /** Returns whether commands wait for the first shard map. After one request timeout, a client had better use another router. */
+    /** Returns whether ordered commands still wait for the first shard map, as they would for a shard that does not serve. */
     public boolean isExpectingShardMap() {
-        return !isReady() && (mapDeadlineNanos.isEmpty() || !isDeadlineNear(mapDeadlineNanos.getAsLong()));
+        return environment.getNanoTime() - startNanos < MAP_TIMEOUT_NANOS;
     }
 
-    /** Runs {@code callback} in a later event, once {@link #isExpectingShardMap} is false. */
-    public void awaitShardMap(Runnable callback) {
-        if (mapDeadlineNanos.isEmpty()) {
-            mapDeadlineNanos = OptionalLong.of(computeDeadlineNanos());
-        }
-        environment.scheduleTask(MAP_POLL_INTERVAL_NANOS, () -> {
-            if (isExpectingShardMap()) {
-                awaitShardMap(callback);
-            } else {
-                callback.run();
-            }
-        });
-    }
-
-    public void countRefusalWithoutMap() {
-        dispatcher.countError(CallResult.Status.TRYAGAIN);
+    /** Counts the error of a command that was not submitted. */
+    public void countError(CallResult.Status status) {
+        dispatcher.countError(status);
     }
 
     /** Runs {@code task}, which would occupy the event loop for too long, on a worker thread. */
@@ -256,6 +232,9 @@ public final class Router implements StateMachine {
             return;
         } else if (message instanceof SlowMemberNotice notice) {
             reachability.handleSlowMember(notice);
+            return;
+        } else if (message instanceof OutageNotice notice) {
+            dispatcher.handleOutageNotice(notice);
             return;
         } else if (message instanceof SurveyRequest request) {
             reachability.handleSurveyRequest(sender, request);
@@ -286,10 +265,7 @@ public final class Router implements StateMachine {
                 responses.handlePing(node, ping, nowNanos);
                 return;
             }
-            case PingReply reply -> {
-                floorAnnouncer.handleReply(node, reply);
-                reachability.handlePingReply(node, reply);
-            }
+            case PingReply reply -> reachability.handlePingReply(node, reply);
             case RouteReply reply
             when reply.clusterId() == routes.getClusterId() -> {
                 learnRoutes(null, reply.route(), false);

@@ -1,5 +1,6 @@
 package io.shardgate.router;
 
+import static io.shardgate.router.RouterFixture.COORDINATORS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +20,7 @@ import io.shardgate.protocol.Slots;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.dispatch.CallResult;
-import io.shardgate.router.dispatch.CallTable;
+import io.shardgate.router.dispatch.RequestTable;
 import io.shardgate.router.dispatch.RouterSettings;
 import io.shardgate.router.dispatch.ShardRequest;
 import io.shardgate.testing.FakeEnvironment;
@@ -134,7 +135,7 @@ public final class RouterFixture {
     /** Removes and returns the requests that were sent for clients; probes are dropped. */
     public List<SentMessage<DataRequest>> takeRequests() {
         return environment.takeMessages(DataRequest.class).stream()
-                .filter(sent -> sent.message().callId() != CallTable.NO_CALL_ID)
+                .filter(sent -> sent.message().callId() != RequestTable.NO_CALL_ID)
                 .toList();
     }
 

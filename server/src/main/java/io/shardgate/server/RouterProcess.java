@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Independent routers, one on each event loop, behind one RESP port. */
 public final class RouterProcess extends ServerProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(RouterProcess.class);
-    private static final Duration MAXIMUM_DRAIN_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
     private final RouterProcessSettings settings;
     private @Nullable RespServer respServer;
@@ -77,11 +77,10 @@ public final class RouterProcess extends ServerProcess {
     @Override
     void drainComponents() {
         stopReporter.run();
-        Duration timeout =
-                Duration.ofMillis(Math.min(2 * settings.requestTimeout().toMillis(), MAXIMUM_DRAIN_TIMEOUT.toMillis()));
+        
         try {
-            if (!requireNonNull(respServer).drainConnections(timeout)) {
-                LOGGER.warn("Closing the client connections that still have replies after {} ms", timeout.toMillis());
+            if (!requireNonNull(respServer).drainConnections(DRAIN_TIMEOUT)) {
+                LOGGER.warn("Closing the client connections that still have replies after {} ms", DRAIN_TIMEOUT.toMillis());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

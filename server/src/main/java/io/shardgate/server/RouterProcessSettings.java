@@ -9,12 +9,13 @@ import java.time.Duration;
  * The configuration of a router process.
  *
  * @param eventLoopCount the number of threads, each with its own clients and its own connections to storage nodes
+ * @param orderedTimeout zero if commands outside {@code CALL} wait for their results
  * @param arePlainIncrementsAllowed see {@link RouterSettings}
  */
 public record RouterProcessSettings(
         ProcessSettings process,
         int eventLoopCount,
-        Duration requestTimeout,
+        Duration requestTimeout, Duration orderedTimeout,
         boolean isFaultInjectionEnabled,
         boolean arePlainIncrementsAllowed) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT =
@@ -31,14 +32,17 @@ public record RouterProcessSettings(
             throw new IllegalArgumentException(
                     "requestTimeout=" + requestTimeout.toMillis() + " ms must be at least 1 ms");
         }
-        process.requireClusterSecretUnlessLoopback();
+        if (!orderedTimeout.isZero() && orderedTimeout.toMillis() <= 0) {
+throw new IllegalArgumentException("orderedTimeout=" + orderedTimeout.toNanos() + " ns must be 0 or at least 1 ms");
+}
+process.requireClusterSecretUnlessLoopback();
         process.requireSecretUnlessLoopback(
                 process.security().clientPassword(), "client password", SecuritySettings.CLIENT_PASSWORD_VARIABLE);
     }
 
     public RouterProcessSettings(
             ProcessSettings process, int eventLoopCount, Duration requestTimeout, boolean isFaultInjectionEnabled) {
-        this(process, eventLoopCount, requestTimeout, isFaultInjectionEnabled, false);
+        this(process, eventLoopCount, requestTimeout, Duration.ZERO, isFaultInjectionEnabled, false);
     }
 
     RouterSettings createRouterSettings() {
@@ -48,6 +52,6 @@ public record RouterProcessSettings(
                 requestTimeout.toMillis(),
                 password == null ? null : password.getText(),
                 isFaultInjectionEnabled,
-                arePlainIncrementsAllowed);
+                arePlainIncrementsAllowed).withOrderedTimeout(orderedTimeout.toMillis());
     }
 }

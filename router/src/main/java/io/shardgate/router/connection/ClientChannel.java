@@ -55,6 +55,11 @@ public interface ClientChannel {
         return 0;
     }
 
+    /** Returns an upper bound of the bytes that have reached this host, including those in the socket's receive buffer. */
+    default long estimateArrivedBytes() {
+        return getReceivedBytes();
+    }
+
     /** Returns the number of received bytes up to the end of the last command that was passed to the connection. */
     default long getParsedBytes() {
         return 0;

@@ -1,19 +1,10 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.protocol.InvalidTokenException;
 import io.shardgate.protocol.RespRequestException;
-import io.shardgate.protocol.RespValues;
-import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.command.Arguments;
-import io.shardgate.protocol.command.CommandException;
-import io.shardgate.protocol.command.UnknownPoolException;
-import io.shardgate.router.PoolRefresher;
 import io.shardgate.router.Router;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,21 +12,16 @@ import org.jspecify.annotations.Nullable;
  * It runs on the thread of its {@link Router} and uses no socket, so the simulator can drive it.
  */
 public final class ClientConnection {
-    private static final byte[] PONG =
-            new RespWriter().writeSimpleString("PONG").toByteArray();
 
     private final Router router;
     private final ClientChannel channel;
     private final ClientState state;
     private final ConnectionMemory memory;
     private final CommandPipeline pipeline;
-    private final DataCommands dataCommands;
+    private final CommandDecoder decoder;
     private final TransactionCommands transaction;
-    private @Nullable MultiplexedCalls multiplexedCalls;
-    private @Nullable RefusedCommands refusedCommands;
 
-    /** Present while a command waits for the first shard map, or for a refresh of the pools. It holds the commands that arrived after that one. */
-    private @Nullable List<Runnable> deferredCommands;
+    private @Nullable RefusedCommands refusedCommands;
 
     private boolean isInputEnded;
     private boolean isClosed;
@@ -51,8 +37,8 @@ public final class ClientConnection {
         memory = new ConnectionMemory(channel);
         this.state = state;
         pipeline = new CommandPipeline(router, channel, memory, this::handleProgress);
-        dataCommands = new DataCommands(router, pipeline, memory, state);
-        transaction = new TransactionCommands(router, pipeline, dataCommands);
+        decoder = new CommandDecoder(router, channel, state, memory, pipeline, this::handleProgress, this::endInput);
+        transaction = decoder.getTransaction();
     }
 
     /**
@@ -63,14 +49,14 @@ public final class ClientConnection {
         return (newRouter, newChannel) -> {
             ClientConnection successor = new ClientConnection(newRouter, newChannel, state);
             successor.transaction.inheritTransaction(transaction);
-            successor.pipeline.getFailures().inheritHistory(pipeline.getFailures());
+
             return successor;
         };
     }
 
-    /** Returns whether the connection still refuses the delayed rest of a failed pipeline, which a successor would run. */
-    public boolean isHoldingSlots() {
-        return pipeline.getFailures().isHoldingSlots();
+    /** Returns whether a failed write still affects later commands, which a successor would run. */
+    public boolean hasFailedWrites() {
+        return pipeline.hasFailedWrites();
     }
 
     public boolean isAuthenticated() {
@@ -79,15 +65,16 @@ public final class ClientConnection {
 
     /** Returns false while the caller should withhold commands, in order to keep the connection's memory bounded. */
     public boolean isAcceptingCommands() {
+        MultiplexedCalls calls = decoder.findMultiplexedCalls();
         if (isInputEnded || refusedCommands != null) {
             return !isInputEnded;
-        } else if (deferredCommands != null) {
+        } else if (decoder.isDeferring()) {
             return false;
         }
-        if (multiplexedCalls == null) {
+        if (calls == null) {
             return channel.isWritable() && pipeline.hasCapacity();
         }
-        return multiplexedCalls.isAcceptingCalls() && (pipeline.isEmpty() || pipeline.hasCapacity());
+        return calls.isAcceptingCalls() && (pipeline.isEmpty() || pipeline.hasCapacity());
     }
 
     /** Returns the approximate size of the requests and unwritten replies that the connection holds. */
@@ -101,9 +88,10 @@ public final class ClientConnection {
     }
 
     public boolean hasPendingCommands() {
+        MultiplexedCalls calls = decoder.findMultiplexedCalls();
         return !pipeline.isEmpty()
-                || deferredCommands != null
-                || (multiplexedCalls != null && !multiplexedCalls.isEmpty())
+                || decoder.isDeferring()
+                || (calls != null && !calls.isEmpty())
                 || (refusedCommands != null && !refusedCommands.isEmpty());
     }
 
@@ -118,7 +106,7 @@ public final class ClientConnection {
     }
 
     public boolean isMultiplexed() {
-        return multiplexedCalls != null;
+        return decoder.findMultiplexedCalls() != null;
     }
 
     public boolean hasOpenTransaction() {
@@ -152,12 +140,19 @@ public final class ClientConnection {
 
     /** Reports new input, before {@link ClientChannel#hasUnparsedInput} includes it. */
     public void handleInputArrival() {
-        if (!channel.hasUnparsedInput() && deferredCommands == null) {
-            pipeline.handleNewInput(isIdle());
+        MultiplexedCalls calls = decoder.findMultiplexedCalls();
+        pipeline.limitSkippedWrites();
+        if (isIdle()) {
+            pipeline.handlePipelineStart();
         }
-        if (multiplexedCalls != null) {
-            multiplexedCalls.handleInputArrival();
+        if (calls != null) {
+            calls.handleInputArrival();
         }
+    }
+
+    /** Reports that the channel has passed its output to the socket, as far as that accepts it. */
+    public void handleFlush() {
+        pipeline.limitSkippedWrites();
     }
 
     /** Reports that the client has closed its side. Commands that it sent before may still follow. */
@@ -171,37 +166,21 @@ public final class ClientConnection {
         refusedCommands = new RefusedCommands(errorText);
     }
 
-    /** Makes the ordered commands that start from now on time out by {@code deadlineNanos}. */
-    public void limitDeadlines(long deadlineNanos) {
-        pipeline.limitDeadlines(deadlineNanos);
-    }
-
-    /** Answers the commands that have not started with {@code TRYAGAIN}, because the process is about to exit. */
-    public void refuseUnstartedCommands() {
-        if (multiplexedCalls == null && refusedCommands == null) {
-            refuseFurtherCommands("TRYAGAIN not executed, because the router is stopping");
-        }
-        pipeline.refuseWaitingCommands();
-    }
-
-    /** Releases the large replies of reads that have not begun to be written. Those reads get {@code TRYAGAIN}. */
-    public void discardWaitingReplies() {
-        pipeline.discardWaitingReplies();
-    }
-
     public boolean isRefusingCommands() {
         return refusedCommands != null;
     }
 
     /** Returns whether a large reply waits for {@link #writeFragment}. */
     public boolean hasFragments() {
-        return multiplexedCalls != null && multiplexedCalls.hasFragments();
+        MultiplexedCalls calls = decoder.findMultiplexedCalls();
+        return calls != null && calls.hasFragments();
     }
 
     /** Writes the next fragment of a large reply, if there is one. Later small replies queue behind it. */
     public void writeFragment() {
-        if (multiplexedCalls != null && multiplexedCalls.hasFragments()) {
-            multiplexedCalls.writeFragment();
+        MultiplexedCalls calls = decoder.findMultiplexedCalls();
+        if (calls != null && calls.hasFragments()) {
+            calls.writeFragment();
         }
     }
 
@@ -217,105 +196,21 @@ public final class ClientConnection {
 
     /** Returns a task for any thread, whose result saves {@link #handleCommand} the parsing of {@code arguments}. */
     public Callable<CommandParser> createParseTask(byte[][] arguments) {
+        MultiplexedCalls calls = decoder.findMultiplexedCalls();
         long clusterId = router.getClusterId();
-        int callCommandIndex = multiplexedCalls == null ? 0 : multiplexedCalls.getCommandIndex();
+        int callCommandIndex = calls == null ? 0 : calls.getCommandIndex();
         return () -> CommandParser.parseInAdvance(arguments, clusterId, callCommandIndex);
     }
 
     public void handleCommand(byte[][] arguments, CommandParser parser) {
-        if (!isInputEnded) {
-            executeCommand(arguments, parser, PoolRefresher.Outcome.NOT_REFRESHED);
+        if (!isInputEnded && !countRefusedCommand()) {
+            decoder.decodeCommand(arguments, parser);
         }
-    }
-
-    /** Holds a command, and those behind it, until {@code operation} has passed its outcome to the callback. */
-    private void deferCommand(
-            byte[][] arguments, CommandParser parser, Consumer<Consumer<PoolRefresher.Outcome>> operation) {
-        List<Runnable> laterCommands = new ArrayList<>();
-        deferredCommands = laterCommands;
-        long requestBytes = Arguments.estimateHeapBytes(arguments);
-        memory.addBytes(requestBytes);
-        long startNanos = router.getEnvironment().getNanoTime();
-        operation.accept(outcome -> {
-            pipeline.getStallGuard().recordWait(router.getEnvironment().getNanoTime() - startNanos);
-            deferredCommands = null;
-            memory.addBytes(-requestBytes);
-            executeCommand(arguments, parser, outcome);
-            laterCommands.forEach(Runnable::run);
-            handleProgress();
-        });
-    }
-
-    private void executeCommand(byte[][] arguments, CommandParser parser, PoolRefresher.Outcome refreshOutcome) {
-        if (countRefusedCommand()) {
-            return;
-        } else if (deferredCommands != null) {
-            deferredCommands.add(() -> executeCommand(arguments, parser, refreshOutcome));
-            return;
-        } else if (refreshOutcome == PoolRefresher.Outcome.NOT_REFRESHED && shouldAwaitShardMap(arguments)) {
-            deferCommand(arguments, parser, this::awaitShardMap);
-            return;
-        }
-        try {
-            dispatchCommand(arguments, parser);
-        } catch (UnknownPoolException error) {
-            // EXEC has already ended its transaction. It meets an unknown pool only if it was queued before the first
-            // map.
-            if (refreshOutcome == PoolRefresher.Outcome.NOT_REFRESHED
-                    && !pipeline.isRefusingAllSlots()
-                    && RouterCommand.findCommand(arguments[0]) != RouterCommand.EXEC) {
-                deferCommand(
-                        arguments,
-                        parser,
-                        callback -> router.getPoolRefresher().refreshPools(router.computeDeadlineNanos(), callback));
-            } else {
-                refuseCommand(arguments, refreshOutcome.formatError(error));
-            }
-        } catch (CommandException error) {
-            refuseCommand(arguments, error.getMessage());
-        } catch (InvalidTokenException error) {
-            refuseCommand(arguments, "BADTOKEN " + error.getMessage());
-        }
-    }
-
-    /** The client of a refused {@code MULTIPLEX} tries another router, so that command does not wait. */
-    private boolean shouldAwaitShardMap(byte[][] arguments) {
-        if (!router.isExpectingShardMap() || !state.isAuthenticated() || pipeline.isRefusingAllSlots()) {
-            return false;
-        }
-        RouterCommand command = RouterCommand.findCommand(arguments[0]);
-        return switch (command) {
-            case EXEC, TOKENMERGE -> true;
-            case SESSION, WATCH -> !transaction.isQueuing();
-            case null -> !transaction.isQueuing() && isDataCommand(arguments);
-            default -> false;
-        };
-    }
-
-    private static boolean isDataCommand(byte[][] arguments) {
-        try {
-            var _ = CommandParser.INLINE.parseCommand(arguments, 0);
-            return true;
-        } catch (CommandException _) {
-            return false;
-        }
-    }
-
-    private void awaitShardMap(Consumer<PoolRefresher.Outcome> callback) {
-        router.awaitShardMap(() -> callback.accept(
-                router.isReady() ? PoolRefresher.Outcome.NOT_REFRESHED : PoolRefresher.Outcome.UNCONFIRMED));
-    }
-
-    private void refuseCommand(byte[][] arguments, String errorText) {
-        if (RouterCommand.findCommand(arguments[0]) == RouterCommand.WATCH) {
-            // A pipelined EXEC must not run unguarded.
-            transaction.abortTransaction(TransactionCommands.ABORT_ERROR);
-        }
-        addError(errorText);
     }
 
     /** Answers a frame that the parser refused, and ends the connection if the error is fatal. */
     public void handleRefusedFrame(RespRequestException error) {
+        MultiplexedCalls calls = decoder.findMultiplexedCalls();
         if (isInputEnded) {
             return;
         }
@@ -334,27 +229,25 @@ public final class ClientConnection {
         }
         List<byte[]> arguments = error.getLeadingArguments();
         RouterCommand command = arguments.isEmpty() ? null : RouterCommand.findCommand(arguments.getFirst());
-        if (command == RouterCommand.WATCH || arguments.isEmpty()) {
-            // A frame without a known name may have been a WATCH too.
-            transaction.abortTransaction(TransactionCommands.ABORT_ERROR);
-        }
-        boolean isCallAnswered = multiplexedCalls != null
+
+        boolean isCallAnswered = calls != null
                 && command == RouterCommand.CALL
                 && arguments.size() > 1
-                && multiplexedCalls.refuseCall(arguments.get(1), error.getMessage());
+                && calls.refuseCall(arguments.get(1), error.getMessage());
         if (!isCallAnswered) {
-            transaction.recordQueueError();
-            pipeline.addReply(RespWriter.encodeError(error.getMessage()), state.isResp3(), arguments);
+            // A frame without a known name may have been a WATCH too.
+            transaction.handleFailedCommand(command == RouterCommand.WATCH || arguments.isEmpty());
+            pipeline.addError(error.getMessage(), state.isResp3());
         }
         // A multiplexing client cannot match a plain error to a call.
-        if (isFatal || (multiplexedCalls != null && !isCallAnswered)) {
+        if (isFatal || (calls != null && !isCallAnswered)) {
             endInput();
         }
     }
 
     /** Sends {@code errorText} and ends the connection. */
     public void refuseClient(String errorText) {
-        addError(errorText);
+        pipeline.addError(errorText, state.isResp3());
         endInput();
     }
 
@@ -372,11 +265,22 @@ public final class ClientConnection {
 
     /** Reports that no reply can be delivered any more. The writes that were received still run, in order. */
     public void handleClose() {
+        MultiplexedCalls calls = decoder.findMultiplexedCalls();
         pipeline.closePipeline();
-        if (multiplexedCalls != null) {
-            multiplexedCalls.closeCalls();
+        if (calls != null) {
+            calls.closeCalls();
             closeIfDrained();
         }
+    }
+
+    /**
+     * Sends no further request or reply, and closes the channel. After an error, a client would resend only the commands behind it, such as
+     * an unlock without its save.
+     */
+    public void abortConnection() {
+        pipeline.getStallGuard().abandonConnection();
+        handleClose();
+        endInput();
     }
 
     private boolean countRefusedCommand() {
@@ -389,7 +293,7 @@ public final class ClientConnection {
     }
 
     private void handleProgress() {
-        if (refusedCommands != null && pipeline.isEmpty()) {
+        if (refusedCommands != null && pipeline.isEmpty() && !decoder.isDeferring()) {
             refusedCommands.writeReplies(channel);
         }
         closeIfDrained();
@@ -401,133 +305,5 @@ public final class ClientConnection {
             isClosed = true;
             channel.closeChannel();
         }
-    }
-
-    private void dispatchCommand(byte[][] arguments, CommandParser parser) {
-        RouterCommand command = RouterCommand.findCommand(arguments[0]);
-        if (!state.isAuthenticated()
-                && command != RouterCommand.AUTH
-                && command != RouterCommand.HELLO
-                && command != RouterCommand.QUIT) {
-            throw new CommandException("NOAUTH Authentication required.");
-        }
-        if (command == null) {
-            if (transaction.isQueuing()) {
-                addReply(transaction.queueCommand(arguments));
-            } else {
-                dataCommands.addPlainCommand(parser.parseCommand(arguments, 0), state.isResp3());
-            }
-            return;
-        }
-        command.checkArity(arguments);
-        switch (command) {
-            case MULTI -> addReply(transaction.beginTransaction());
-            case EXEC -> transaction.addExec(state.isResp3());
-            case DISCARD -> addReply(transaction.discardTransaction());
-            case WATCH -> transaction.addWatch(arguments, state.isResp3());
-            case UNWATCH ->
-                addReply(
-                        transaction.isQueuing()
-                                ? transaction.queueLocalReply(RespValues.OK)
-                                : transaction.clearTransaction());
-            case QUIT -> {
-                addReply(RespValues.OK);
-                endInput();
-            }
-            case PING -> addOrQueueReply(executePing(arguments));
-            case ECHO -> addOrQueueReply(encodeBulkString(arguments[1]));
-            case SELECT -> addOrQueueReply(executeSelect(arguments));
-            case INFO -> addOrQueueReply(ServerDescription.executeInfo(arguments, router));
-            case COMMAND -> addOrQueueReply(ServerDescription.executeCommand(arguments, memory));
-            case CONFIG -> addOrQueueReply(ServerDescription.executeConfig(arguments));
-            case TOKENMERGE -> addOrQueueReply(dataCommands.mergeTokens(arguments));
-            default -> dispatchOutsideTransaction(command, arguments, parser);
-        }
-    }
-
-    private void dispatchOutsideTransaction(RouterCommand command, byte[][] arguments, CommandParser parser) {
-        if (transaction.isQueuing()) {
-            throw new CommandException("ERR " + command + " inside MULTI is not allowed");
-        }
-        switch (command) {
-            case SESSION -> dataCommands.addSessionCommand(arguments, parser, state.isResp3());
-            case CALL -> {
-                if (multiplexedCalls == null) {
-                    throw new CommandException("ERR CALL needs MULTIPLEX first");
-                }
-                multiplexedCalls.startCall(arguments, parser);
-            }
-            case HELLO -> addReply(state.executeHello(arguments));
-            case AUTH -> addReply(state.executeAuth(arguments));
-            case CLIENT -> addReply(state.executeClient(arguments));
-            case MULTIPLEX -> addReply(executeMultiplex(arguments));
-            case FAULT -> addReply(executeFault(arguments));
-            default -> throw new IllegalStateException("command=" + command + " has no handler");
-        }
-    }
-
-    private byte[] executeMultiplex(byte[][] arguments) {
-        MultiplexOptions options = MultiplexOptions.parseOptions(arguments);
-        DataCommands.checkReady(router);
-        if (router.getPools().hasPools() && !options.supportsPools()) {
-            throw new CommandException(
-                    "ERR this cluster has pools, so MULTIPLEX needs the option POOLS; upgrade the client");
-        } else if (!pipeline.isEmpty()) {
-            throw new CommandException("ERR MULTIPLEX must wait for the replies of earlier data commands");
-        }
-        if (multiplexedCalls == null) {
-            multiplexedCalls = new MultiplexedCalls(
-                    router, channel, memory, state, pipeline.getStallGuard(), this::handleProgress);
-        }
-        multiplexedCalls.enableOptions(options);
-        if (options.clientName() != null) {
-            state.setName(options.clientName());
-        }
-        state.switchToResp3();
-        return multiplexedCalls.encodeHandshake(options);
-    }
-
-    private byte[] executeFault(byte[][] arguments) {
-        if (!router.getSettings().isFaultInjectionEnabled()) {
-            throw new CommandException("ERR FAULT needs a router that was started with --enable-fault-injection");
-        }
-        boolean isIgnoring = Arguments.isKeyword(arguments[2], "ON");
-        if (!Arguments.isKeyword(arguments[1], "HOLDMAP")
-                || !(isIgnoring || Arguments.isKeyword(arguments[2], "OFF"))) {
-            throw new CommandException("ERR syntax error; expected FAULT HOLDMAP ON|OFF");
-        }
-        router.setIgnoringMapUpdates(isIgnoring);
-        channel.broadcastIgnoringMapUpdates(isIgnoring);
-        return RespValues.OK;
-    }
-
-    private static byte[] executePing(byte[][] arguments) {
-        if (arguments.length > 2) {
-            return RespWriter.encodeError(Arguments.formatArityError("ping"));
-        }
-        return arguments.length == 1 ? PONG : encodeBulkString(arguments[1]);
-    }
-
-    private static byte[] executeSelect(byte[][] arguments) {
-        return Arguments.parseInteger(arguments[1]) == 0
-                ? RespValues.OK
-                : RespWriter.encodeError("ERR DB index is out of range");
-    }
-
-    private static byte[] encodeBulkString(byte[] value) {
-        return new RespWriter().writeBulkString(value).toByteArray();
-    }
-
-    private void addOrQueueReply(byte[] reply) {
-        addReply(transaction.isQueuing() ? transaction.queueLocalReply(reply) : reply);
-    }
-
-    private void addError(String errorText) {
-        transaction.recordQueueError();
-        addReply(RespWriter.encodeError(errorText));
-    }
-
-    private void addReply(byte[] reply) {
-        pipeline.addReply(reply, state.isResp3());
     }
 }

@@ -11,7 +11,6 @@ import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.ShardRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends consecutive commands of one connection that wait on the same slot in one round trip. */
 final class CommandBatcher {
     /** The errors of a batch that has changed nothing, and that its commands may not get by themselves. */
-    private static final List<byte[]> UNBATCH_PREFIXES = Stream.of("-TOOLARGE", "-UNBATCH", "-REQIDEXPIRED", "-NOSPACE")
+    private static final List<byte[]> UNBATCH_PREFIXES = Stream.of("-TOOLARGE", "-UNBATCH", "-REQIDEXPIRED")
             .map(prefix -> prefix.getBytes(StandardCharsets.US_ASCII))
             .toList();
 
@@ -68,7 +67,6 @@ final class CommandBatcher {
                         && (next.session == null) == (command.session == null)
                         && next.tokenSequence == command.tokenSequence
                         && next.predecessorCount == 1
-                        && !next.hasFailed
                 ? next
                 : null;
     }
@@ -76,7 +74,7 @@ final class CommandBatcher {
     /** Sends {@code first} and its batchable successors as one {@code EXEC}, in which each succeeds or fails by itself. */
     void sendBatch(PendingCommand first, int shardId) {
         List<PendingCommand> batch = collectBatch(first);
-        batch.forEach(pending -> pending.isSubmitted = true);
+        
         DataCommand exec = createExec(batch);
         // A batch of reads is fresh, so no batch needs a floor.
         long sequence = first.session == null ? NO_SEQUENCE : first.tokenSequence;
@@ -96,27 +94,20 @@ final class CommandBatcher {
             CallResult result = memory.admitResult(received, exec.isWrite());
             resultListener.accept(
                     result, router.getPools().getPoolOfShard(shardId).getClusterSlot(exec.slot()));
-            if (UNBATCH_PREFIXES.stream().anyMatch(prefix -> RespValues.hasPrefix(result.reply(), prefix))) {
+            if (result.status() == CallResult.Status.NOSPACE
+                    || UNBATCH_PREFIXES.stream().anyMatch(prefix -> RespValues.hasPrefix(result.reply(), prefix))) {
                 pipeline.cancelBatch(batch);
-                return;
-            }
-            List<byte[]> replies = result.isError()
-                    ? Collections.nCopies(batch.size(), result.reply())
-                    : RespValues.splitArray(result.reply());
-            if (first.session != null
-                    && replies.stream()
-                            .anyMatch(
-                                    reply -> SessionReplies.revealsNewerState(first.session, shardId, result, reply))) {
-                router.announceFloor(
-                        shardId, result.sequence(), () -> completeBatch(batch, shardId, exec, result, replies));
+            } else if (result.isError()) {
+                batch.forEach(pending -> pipeline.failCommand(
+                        pending, result, SessionReplies.appendToken(pending.session, shardId, result, result.reply())));
             } else {
-                completeBatch(batch, shardId, exec, result, replies);
+                completeBatch(batch, shardId, exec, result);
             }
         });
     }
 
-    private void completeBatch(
-            List<PendingCommand> batch, int shardId, DataCommand exec, CallResult result, List<byte[]> replies) {
+    private void completeBatch(List<PendingCommand> batch, int shardId, DataCommand exec, CallResult result) {
+        List<byte[]> replies = RespValues.splitArray(result.reply());
         for (int i = 0; i < batch.size(); i++) {
             PendingCommand pending = batch.get(i);
             byte[] reply = replies.get(i);

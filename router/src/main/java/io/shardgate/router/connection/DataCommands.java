@@ -25,13 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the data commands of one connection, plain or inside {@code SESSION}, through its pipeline. */
 final class DataCommands {
-    private static final byte[] REPLY_TOO_LARGE = RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR);
+    private static final CallResult REPLY_TOO_LARGE = new CallResult(
+            CallResult.Status.EXECUTED, RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR), NO_SEQUENCE);
 
     /** Replaces the refusal of a node that has started after the {@code WATCH} of a transaction. */
     private static final CallResult FAILED_WATCH =
             new CallResult(CallResult.Status.EXECUTED, RespValues.NULL, NO_SEQUENCE);
 
-    /** With more arguments in flight, the parts of one read would time out behind each other on the nodes. */
+    /** With more arguments in flight, the parts of one read would expire behind each other on the nodes. */
     private static final int MAX_IN_FLIGHT_ARGUMENT_COUNT = 100_000;
 
     private final Router router;
@@ -51,14 +52,6 @@ final class DataCommands {
                 router, pipeline, memory, client, (result, slot) -> floors.recordResult(slot, result));
     }
 
-    /** Throws {@code TRYAGAIN} unless the router has a shard map. */
-    static void checkReady(Router router) {
-        if (!router.isReady()) {
-            router.countRefusalWithoutMap();
-            throw new CommandException("TRYAGAIN the router has not received the shard map yet");
-        }
-    }
-
     /** Throws {@code REQIDREQUIRED} if {@code command}, which has no request ID, is unsafe for a client to resend. */
     static void checkPlainIncrement(Router router, DataCommand command) {
         if (command.isWrite() && !router.getSettings().arePlainIncrementsAllowed() && command.hasIncrement()) {
@@ -70,12 +63,12 @@ final class DataCommands {
 
     void addPlainCommand(DataCommand command, boolean isResp3) {
         checkPlainIncrement(router, command);
-        checkReady(router);
+
         addCommand(command, null, isResp3);
     }
 
     void addSessionCommand(byte[][] arguments, CommandParser parser, boolean isResp3) {
-        checkReady(router);
+
         SessionOptions session = SessionOptions.parseOptions(arguments, router.getClusterId());
         DataCommand command = parser.parseCommand(arguments, session.commandIndex());
         if (command.needsRequestId() && session.requestId() == null) {
@@ -86,7 +79,7 @@ final class DataCommands {
 
     /** Returns the reply of {@code TOKENMERGE}. */
     byte[] mergeTokens(byte[][] arguments) {
-        checkReady(router);
+
         SessionToken merged = SessionToken.parseToken(arguments[1], router.getClusterId());
         for (int i = 2; i < arguments.length; i++) {
             merged = merged.mergeWith(SessionToken.parseToken(arguments[i], router.getClusterId()));
@@ -99,7 +92,7 @@ final class DataCommands {
      * first error.
      */
     void sendParts(PendingCommand pending, List<ShardCommand> parts, Consumer<CallResult[]> callback) {
-        pending.isSubmitted = true;
+        
         new ResultCollector(pending, parts, callback).sendNextParts();
     }
 
@@ -129,14 +122,8 @@ final class DataCommands {
             }
             if (slots.length == 0) {
                 floors.raiseShardFloor(part.shardId(), result.sequence());
-            } else if (pending.slots.length > 1) {
-                pipeline.recordGroupReply(pending, slots[0], result.reply());
             }
-            if (SessionReplies.revealsNewerState(session, part.shardId(), result, result.reply())) {
-                router.announceFloor(part.shardId(), result.sequence(), () -> collector.addResult(partIndex, result));
-            } else {
-                collector.addResult(partIndex, result);
-            }
+            collector.addResult(partIndex, result);
         });
     }
 
@@ -157,7 +144,7 @@ final class DataCommands {
         PendingCommand added =
                 new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
         added.partCount = parts.size();
-        added.commands = List.of(command);
+
         added.batchableCommand =
                 (session == null || command.isWrite()) && CommandBatcher.isBatchable(command) ? command : null;
         if (session != null) {
@@ -208,7 +195,7 @@ final class DataCommands {
         private int sentCount;
         private int inFlightArgumentCount;
         private long replyBytes;
-        private byte @Nullable [] error;
+        private @Nullable CallResult error;
 
         ResultCollector(PendingCommand pending, List<ShardCommand> parts, Consumer<CallResult[]> callback) {
             this.parts = parts;
@@ -239,8 +226,11 @@ final class DataCommands {
 
         void addResult(int partIndex, CallResult result) {
             if (error == null && result.isError()) {
-                error = SessionReplies.appendToken(
-                        pending.session, parts.get(partIndex).shardId(), result, result.reply());
+                error = new CallResult(
+                        result.status(),
+                        SessionReplies.appendToken(
+                                pending.session, parts.get(partIndex).shardId(), result, result.reply()),
+                        result.sequence());
             } else if (error == null
                     && results.length > 1
                     && replyBytes + result.reply().length > Limits.MAX_REPLY_BYTES) {
@@ -253,10 +243,7 @@ final class DataCommands {
             inFlightArgumentCount -= countArguments(partIndex);
             if (inFlightArgumentCount > 0 || canSendPart()) {
                 pipeline.releasePart(pending);
-                if (canSendPart()) {
-                    pending.deadlineNanos = router.computeDeadlineNanos();
-                    sendNextParts();
-                }
+                sendNextParts();
                 return;
             }
             memory.addBytes(-replyBytes);
@@ -264,7 +251,7 @@ final class DataCommands {
             if (error == null) {
                 callback.accept(results);
             } else {
-                pipeline.completeCommand(pending, null, error);
+                pipeline.failCommand(pending, error, error.reply());
             }
         }
     }

@@ -372,7 +372,8 @@ final class MultiplexedCalls {
                         stallGuard,
                         command.isWrite() && requestId == null,
                         arrival.inputOffset(),
-                        OptionalLong.empty()),
+                        OptionalLong.empty(),
+                        null),
                 client.getClientHash(),
                 clientDeadlineNanos);
     }

@@ -2,24 +2,16 @@ package io.shardgate.router.connection;
 
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.protocol.command.DataCommand;
-import io.shardgate.protocol.command.PoolTable;
-import io.shardgate.router.FailedWrites.WriteHash;
-import io.shardgate.router.PipelinedWriteWindow;
-import java.nio.ByteBuffer;
+import io.shardgate.router.dispatch.CallResult;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
-import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
-/** A command in a {@link CommandPipeline}, from its arrival until its reply is written. */
+/** A command in a {@link CommandPipeline}. It waits for its predecessors, starts, completes, and then has its reply written. */
 final class PendingCommand {
-    /** The {@linkplain PoolTable.Pool#getClusterSlot cluster slots} that the command is limited to; none for a scan of all keys. */
+    /** The cluster slots that the command is limited to; none for a scan of all keys. */
     final int[] slots;
 
     final boolean isWrite;
@@ -33,9 +25,6 @@ final class PendingCommand {
     @Nullable
     DataCommand batchableCommand;
 
-    /** The command or the queued commands of an {@code EXEC}, until it has ended. */
-    List<DataCommand> commands = List.of();
-
     /** The options of a {@code SESSION} command, of which only writes are batchable; otherwise null. */
     @Nullable
     SessionOptions session;
@@ -46,8 +35,11 @@ final class PendingCommand {
     /** Whether it has started as part of a batch, before its predecessor completed. */
     boolean isBatched;
 
-    /** The end of the command in the connection's input. */
-    long inputOffset;
+    /** The number of earlier commands of the connection. */
+    long index;
+
+    long inputStartOffset;
+    long inputEndOffset;
 
     /** For an {@code EXEC} with watched keys, when the first {@code WATCH} arrived. */
     OptionalLong watchStartNanos = OptionalLong.empty();
@@ -64,34 +56,17 @@ final class PendingCommand {
     /** The size of the request and its expected reply. */
     long windowBytes;
 
-    /** Whether the command has been passed to the router for a storage node. */
-    boolean isSubmitted;
-
-    /** Whether the command arrived on an idle connection. */
-    boolean isFirstInPipeline;
-
-    /** Whether this is a write that a resent pipeline would apply again, or whose effect its earlier reads would then see. */
-    boolean isUnsafeToResend;
-
     /** The number of earlier commands that must complete before this one starts. */
     int predecessorCount;
 
     private @Nullable List<PendingCommand> successors;
 
-    /** Whether the commands behind this one must not run. Before it starts, whether that holds for a predecessor. */
-    boolean hasFailed;
-
-    /** Whether this write has failed by itself, and not because of a predecessor. */
-    boolean isFailureCause;
-
-    /** For the error of a discarded request, the slots of the arguments that may have been its first key. */
-    int @Nullable [] discardedSlots;
-    /** The window in which this write counts until it has completed. */
+    /** Set if the command has failed. */
     @Nullable
-    PipelinedWriteWindow writeWindow;
-    /** Set once this write has failed. */
-    @Nullable
-    WriteHash failedWriteHash;
+    CallResult error;
+
+    /** Set if the writes behind this command must not run. */
+    SkippedWrites.@Nullable Cause skipCause;
 
     byte @Nullable [] replyPrefix;
     byte @Nullable [] reply;
@@ -110,33 +85,11 @@ final class PendingCommand {
         return isWrite && session == null;
     }
 
-    WriteHash computeWriteHash() {
-        DataCommand firstWrite = commands.stream()
-                .flatMap(command -> command.steps().isEmpty() ? Stream.of(command) : command.steps().stream())
-                .filter(DataCommand::isWrite)
-                .findFirst()
-                .orElseThrow();
-        return new WriteHash(
-                hashArguments(Stream.ofNullable(firstWrite.findFirstKey())),
-                hashArguments(
-                        session != null
-                                ? Stream.ofNullable(session.requestId())
-                                : commands.stream().flatMap(command -> Arrays.stream(command.arguments()))));
-    }
-
-    /** Unlike {@link Arrays#deepHashCode}, two CRCs differ for similar arguments. */
-    private static long hashArguments(Stream<byte[]> arguments) {
-        List<Checksum> checksums = List.of(new CRC32(), new CRC32C());
-        arguments.forEach(argument -> checksums.forEach(checksum -> {
-            checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, argument.length));
-            checksum.update(argument);
-        }));
-        return (checksums.getFirst().getValue() << Integer.SIZE)
-                | checksums.getLast().getValue();
-    }
-
+    /** Makes {@code successor} wait for this command, unless it has completed. */
     void addSuccessor(PendingCommand successor) {
-        if (successors == null) {
+        if (reply != null) {
+            return;
+        } else if (successors == null) {
             successors = new ArrayList<>(2);
         }
         if (successors.isEmpty() || !successors.getLast().equals(successor)) {
@@ -147,5 +100,12 @@ final class PendingCommand {
 
     List<PendingCommand> getSuccessors() {
         return successors == null ? List.of() : successors;
+    }
+
+    /** Unlinks the successors, which a transaction would otherwise retain through its {@code WATCH}. */
+    List<PendingCommand> takeSuccessors() {
+        List<PendingCommand> taken = getSuccessors();
+        successors = null;
+        return taken;
     }
 }

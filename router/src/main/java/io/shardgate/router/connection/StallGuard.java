@@ -4,6 +4,7 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.StallObserver;
+import io.shardgate.router.dispatch.StallObserver.Decision;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,12 +13,13 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A stall of the router or of any one request covers all input that the client has sent until then. The close follows that
  * input, so the router reads ahead during a stall, and plain writes wait until the queued input has been read.
+ *
+ * <p>A closed connection that has made no progress for the request timeout is abandoned: not even a write with a request ID is sent for it.
  */
 final class StallGuard implements StallObserver {
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int ROUTER_STALL_CHECK_COUNT = 20;
 
-    /** Fewer, because the stalled request may be a plain write that has to be sent again within its timeout. */
     private static final int REQUEST_STALL_CHECK_COUNT = 10;
 
     /** A connection that delivers this much between two checks may still be delivering queued input. */
@@ -32,6 +34,7 @@ final class StallGuard implements StallObserver {
     private final StallDetector detector;
     private final ClientChannel channel;
     private final Runnable decisionListener;
+    private final long requestTimeoutNanos;
     private long pipelineStartNanos;
     private int checkedStallCount;
 
@@ -45,6 +48,8 @@ final class StallGuard implements StallObserver {
     private boolean hasStalledSinceCheck;
     private boolean hasInputFromAcceptQueue;
     private boolean isClientClosed;
+    private boolean isAbandoned;
+    private long lastCompletionNanos;
 
     /** {@code decisionListener} runs when a {@link Decision#WAIT} ends. */
     StallGuard(Router router, ClientChannel channel, Runnable decisionListener) {
@@ -52,6 +57,8 @@ final class StallGuard implements StallObserver {
         this.decisionListener = decisionListener;
         environment = router.getEnvironment();
         detector = router.getStallDetector();
+        requestTimeoutNanos = router.getSettings().getRequestTimeoutNanos();
+        lastCompletionNanos = environment.getNanoTime();
     }
 
     /** Reports input on an idle connection. */
@@ -74,6 +81,34 @@ final class StallGuard implements StallObserver {
 
     void recordClientClose() {
         isClientClosed = true;
+    }
+
+    void abandonConnection() {
+        isClientClosed = true;
+        isAbandoned = true;
+    }
+
+    /** Reports the result of a command that started at {@code startNanos}. */
+    void recordCompletion(long startNanos) {
+        long nowNanos = environment.getNanoTime();
+        recordWait(nowNanos - startNanos);
+        if (!isAbandoned(startNanos)) {
+            lastCompletionNanos = nowNanos;
+        }
+    }
+
+    @Override
+    public boolean isClientClosed() {
+        return isClientClosed;
+    }
+
+    @Override
+    public boolean isAbandoned(long startNanos) {
+        if (isClientClosed && !isAbandoned) {
+            long nowNanos = environment.getNanoTime();
+            isAbandoned = Math.min(nowNanos - startNanos, nowNanos - lastCompletionNanos) >= requestTimeoutNanos;
+        }
+        return isAbandoned;
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.shardgate.protocol.command.InternalCommands;
 import io.shardgate.protocol.command.InternalCommands.Watch;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.Router;
+import io.shardgate.router.dispatch.CallResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code MULTI}, {@code EXEC}, {@code DISCARD}, {@code WATCH} and {@code UNWATCH} for one connection. */
 final class TransactionCommands {
-    static final String ABORT_ERROR = "EXECABORT Transaction discarded because of previous errors.";
+    private static final String ABORT_ERROR = "EXECABORT Transaction discarded because of previous errors.";
 
     private static final byte[] QUEUED =
             new RespWriter().writeSimpleString("QUEUED").toByteArray();
@@ -42,9 +43,11 @@ final class TransactionCommands {
     /** A key of {@code WATCH}. Its sequence arrives later, and stays missing if that read fails. */
     private static final class WatchedKey {
         final byte[] key;
+        final PendingCommand watch;
         long sequence = NO_SEQUENCE;
 
-        WatchedKey(byte[] key) {
+        WatchedKey(byte[] key, PendingCommand watch) {
+            this.watch = watch;
             this.key = key;
         }
     }
@@ -85,9 +88,9 @@ final class TransactionCommands {
         return transaction.byteCount;
     }
 
-    /** Makes the open {@code MULTI}, if any, end in {@code EXECABORT}. */
-    void recordQueueError() {
-        if (transaction.isQueuing) {
+    /** Makes the open {@code MULTI} end in {@code EXECABORT}, or the next one, which would run without its failed {@code WATCH}. */
+    void handleFailedCommand(boolean mayBeWatch) {
+        if (transaction.isQueuing || mayBeWatch) {
             abortTransaction(ABORT_ERROR);
         }
     }
@@ -143,7 +146,7 @@ final class TransactionCommands {
         List<ShardCommand> parts = new ArrayList<>();
         int[] partIndexes = new int[keys.size()];
         long requestBytes = Arguments.estimateHeapBytes(arguments);
-        DataCommands.checkReady(router);
+
         Map<Integer, Integer> partIndexesByShardId = new TreeMap<>();
         for (int i = 0; i < keys.size(); i++) {
             DataCommand read = InternalCommands.createWatch(keys.get(i));
@@ -158,15 +161,13 @@ final class TransactionCommands {
             transaction.watchStartNanos =
                     OptionalLong.of(router.getEnvironment().getNanoTime());
         }
-        List<WatchedKey> watchedKeys = keys.stream().map(WatchedKey::new).toList();
+        PendingCommand watch = new PendingCommand(
+                keys.stream().mapToInt(router.getPools()::computeClusterSlot).toArray(), false, isResp3);
+        List<WatchedKey> watchedKeys =
+                keys.stream().map(key -> new WatchedKey(key, watch)).toList();
         transaction.watchedKeys.addAll(watchedKeys);
         pipeline.addCommand(
-                new PendingCommand(
-                        keys.stream()
-                                .mapToInt(router.getPools()::computeClusterSlot)
-                                .toArray(),
-                        false,
-                        isResp3),
+                watch,
                 requestBytes,
                 pending -> dataCommands.sendParts(pending, parts, results -> {
                     for (int i = 0; i < partIndexes.length; i++) {
@@ -190,7 +191,7 @@ final class TransactionCommands {
             return;
         }
         queued.commands.forEach(command -> DataCommands.checkPlainIncrement(router, command));
-        DataCommands.checkReady(router);
+
         int[] slots = IntStream.concat(
                         queued.watchedKeys.stream()
                                 .mapToInt(watchedKey -> router.getPools().computeClusterSlot(watchedKey.key)),
@@ -199,7 +200,7 @@ final class TransactionCommands {
                 .toArray();
         boolean isWrite = queued.commands.stream().anyMatch(DataCommand::isWrite);
         PendingCommand exec = new PendingCommand(slots, isWrite, isResp3);
-        exec.commands = queued.commands;
+
         exec.watchStartNanos = queued.watchStartNanos;
         pipeline.addCommand(exec, queued.byteCount, pending -> sendExec(pending, queued));
     }
@@ -216,9 +217,10 @@ final class TransactionCommands {
         byte[] abortReply = pending.isResp3 ? RespValues.NULL : RespValues.RESP2_NULL_ARRAY;
         List<Watch> watches = new ArrayList<>();
         for (WatchedKey watchedKey : queued.watchedKeys) {
-            if (watchedKey.sequence == NO_SEQUENCE) {
+            CallResult watchError = watchedKey.watch.error;
+            if (watchError != null) {
                 // Null would be silent for the next user of a pooled connection, who has watched nothing.
-                pipeline.completeCommand(pending, null, RespWriter.encodeError(ABORT_ERROR));
+                pipeline.failCommand(pending, watchError, RespWriter.encodeError(ABORT_ERROR));
                 return;
             }
             watches.add(new Watch(watchedKey.key, watchedKey.sequence));

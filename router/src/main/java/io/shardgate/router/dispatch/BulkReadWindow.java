@@ -25,7 +25,7 @@ final class BulkReadWindow {
     private final FairQueue<RoutedRequest> waitingReads = new FairQueue<>();
     private final RecentBytes bytesInFlight = new RecentBytes(PERIOD_NANOS);
 
-    /** {@code router} gets a call and the time, and sends, holds or completes the call. */
+    /** {@code router} gets a request and the time, and sends, holds or completes the request. */
     BulkReadWindow(Environment environment, ObjLongConsumer<RoutedRequest> router) {
         this.environment = environment;
         this.router = router;
@@ -33,19 +33,19 @@ final class BulkReadWindow {
         timedReleaseTask = new CoalescedTask(environment, this::releaseReads);
     }
 
-    void addRead(RoutedRequest call, long nowNanos) {
+    void addRead(RoutedRequest request, long nowNanos) {
         if (waitingReads.isEmpty() && hasCapacity(nowNanos)) {
-            startRead(call, nowNanos);
+            startRead(request, nowNanos);
         } else {
-            call.transitionTo(State.AWAITING_WINDOW);
-            waitingReads.addRequest(call, call.flowId, call.deadlineNanos);
+            request.transitionTo(State.AWAITING_WINDOW);
+            waitingReads.addRequest(request, request.flowId, request.startNanos);
             timedReleaseTask.scheduleRun(TIME_SLICE_NANOS);
         }
     }
 
-    void handleCompletion(RoutedRequest call) {
-        if (call.isInBulkWindow) {
-            bytesInFlight.removeBytes(call.expectedReplyBytes, call.bulkWindowNanos);
+    void handleCompletion(RoutedRequest request) {
+        if (request.isInBulkWindow) {
+            bytesInFlight.removeBytes(request.expectedReplyBytes, request.bulkWindowNanos);
             deferredReleaseTask.deferRun();
         }
     }
@@ -54,19 +54,19 @@ final class BulkReadWindow {
         return bytesInFlight.getBytes(nowNanos) < BULK_WINDOW_BYTES;
     }
 
-    private void startRead(RoutedRequest call, long nowNanos) {
-        call.isInBulkWindow = true;
-        call.bulkWindowNanos = nowNanos;
-        bytesInFlight.addBytes(call.expectedReplyBytes, nowNanos);
-        router.accept(call, nowNanos);
+    private void startRead(RoutedRequest request, long nowNanos) {
+        request.isInBulkWindow = true;
+        request.bulkWindowNanos = nowNanos;
+        bytesInFlight.addBytes(request.expectedReplyBytes, nowNanos);
+        router.accept(request, nowNanos);
     }
 
     private void releaseReads() {
         while (!waitingReads.isEmpty() && hasCapacity(environment.getNanoTime())) {
-            RoutedRequest call = waitingReads.removeNext(waitingReads.getNext().expectedReplyBytes);
-            if (call.getState() == State.AWAITING_WINDOW) {
-                call.stopWaiting();
-                startRead(call, environment.getNanoTime());
+            RoutedRequest request = waitingReads.removeNext(waitingReads.getNext().expectedReplyBytes);
+            if (request.getState() == State.AWAITING_WINDOW) {
+                request.stopWaiting();
+                startRead(request, environment.getNanoTime());
             }
         }
         if (!waitingReads.isEmpty()) {

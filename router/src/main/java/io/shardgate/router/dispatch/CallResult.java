@@ -22,8 +22,21 @@ public record CallResult(Status status, byte[] reply, long sequence) {
         TIMEOUT,
         BADTOKEN,
         /** Not applied, now or later. A retry helps only after space was freed. */
-        NOSPACE
+        NOSPACE,
+        /** An ordered request was not applied, now or later, because its shard is down or its slot has an unresolved write. */
+        CLUSTERDOWN,
+        /** An ordered request was not applied, now or later, because its client has closed the connection. */
+        DROPPED,
+        /** The request ID of an ordered write with an unknown outcome has expired, so no reply is possible. */
+        INDETERMINATE
     }
+
+    public static final CallResult DROPPED = new CallResult(
+            Status.DROPPED,
+            RespWriter.encodeError("ERR not executed, because the client closed the connection during a stall"),
+            NO_SEQUENCE);
+    public static final CallResult BEHIND_UNRESOLVED_WRITE = createError(
+            Status.CLUSTERDOWN, "not executed, because the outcome of an earlier write on its slot is unknown");
 
     /** Returns an error whose prefix is the name of {@code status}. */
     public static CallResult createError(Status status, String description) {

@@ -12,15 +12,15 @@ import java.util.PriorityQueue;
 import java.util.function.ObjLongConsumer;
 
 /**
- * The calls that one group's failover has delayed. Completing thousands of them at once would delay the other groups'
+ * The requests that one group's failover has delayed. Completing thousands of them at once would delay the other groups'
  * requests in this router and in the clients; see journal/failover-backlog.md.
  *
  * <p>They are released oldest first, at a multiple of the rate at which they arrived. So the rate follows the load, and no
- * call waits longer than the oldest one did. New calls do not wait for them.
+ * request waits longer than the oldest one did. New requests do not wait for them.
  */
 final class FailoverQueue {
-    static final int MIN_CALLS_PER_INTERVAL = 8;
-    static final int MAX_CALLS_PER_INTERVAL = DeferredCalls.RESENDS_PER_INTERVAL;
+    static final int MIN_REQUESTS_PER_INTERVAL = 8;
+    static final int MAX_REQUESTS_PER_INTERVAL = DeferredRequests.RESENDS_PER_INTERVAL;
     static final int ARRIVAL_RATE_FACTOR = 4;
     private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
@@ -29,59 +29,59 @@ final class FailoverQueue {
     private final ObjLongConsumer<RoutedRequest> router;
     private final CoalescedTask releaseTask;
 
-    /** May include calls that have left the queue. */
-    private final PriorityQueue<RoutedRequest> calls =
+    /** May include requests that have left the queue. */
+    private final PriorityQueue<RoutedRequest> requests =
             new PriorityQueue<>((first, second) -> Long.signum(first.startNanos - second.startNanos));
 
     private long lastReleaseNanos;
 
-    /** {@code router} gets a call and the time, and sends, holds or completes the call. */
+    /** {@code router} gets a request and the time, and sends, holds or completes the request. */
     FailoverQueue(Environment environment, RoutingTable routes, ObjLongConsumer<RoutedRequest> router) {
         this.environment = environment;
         this.routes = routes;
         this.router = router;
-        releaseTask = new CoalescedTask(environment, this::releaseCalls);
+        releaseTask = new CoalescedTask(environment, this::releaseRequests);
     }
 
-    void addCall(RoutedRequest call, long nowNanos) {
-        if (calls.isEmpty()) {
+    void addRequest(RoutedRequest request, long nowNanos) {
+        if (requests.isEmpty()) {
             lastReleaseNanos = nowNanos;
             releaseTask.deferRun();
         }
-        call.transitionTo(State.AWAITING_FAILOVER);
-        calls.add(call);
+        request.transitionTo(State.AWAITING_FAILOVER);
+        requests.add(request);
     }
 
-    private void releaseCalls() {
+    private void releaseRequests() {
         long nowNanos = environment.getNanoTime();
         long arrivalSpanNanos = ARRIVAL_RATE_FACTOR * (nowNanos - lastReleaseNanos);
         lastReleaseNanos = nowNanos;
         long oldestStartNanos = 0;
         int releasedCount = 0;
-        while (!calls.isEmpty() && releasedCount < MAX_CALLS_PER_INTERVAL) {
-            RoutedRequest call = calls.element();
-            if (call.getState() != State.AWAITING_FAILOVER) {
-                calls.remove();
+        while (!requests.isEmpty() && releasedCount < MAX_REQUESTS_PER_INTERVAL) {
+            RoutedRequest request = requests.element();
+            if (request.getState() != State.AWAITING_FAILOVER) {
+                requests.remove();
                 continue;
             }
-            oldestStartNanos = releasedCount == 0 ? call.startNanos : oldestStartNanos;
-            boolean isDue =
-                    releasedCount < MIN_CALLS_PER_INTERVAL || call.startNanos - oldestStartNanos <= arrivalSpanNanos;
-            if (!isDue || isBlocked(call, nowNanos)) {
+            oldestStartNanos = releasedCount == 0 ? request.startNanos : oldestStartNanos;
+            boolean isDue = releasedCount < MIN_REQUESTS_PER_INTERVAL
+                    || request.startNanos - oldestStartNanos <= arrivalSpanNanos;
+            if (!isDue || isBlocked(request, nowNanos)) {
                 break;
             }
-            calls.remove().stopWaiting();
+            requests.remove().stopWaiting();
             releasedCount++;
-            router.accept(call, nowNanos);
+            router.accept(request, nowNanos);
         }
-        if (!calls.isEmpty()) {
+        if (!requests.isEmpty()) {
             releaseTask.scheduleRun(INTERVAL_NANOS);
         }
     }
 
-    private boolean isBlocked(RoutedRequest call, long nowNanos) {
-        Shard shard = routes.getShard(call.shardId);
+    private boolean isBlocked(RoutedRequest request, long nowNanos) {
+        Shard shard = routes.getShard(request.shardId);
         Group group = routes.findGroup(shard.groupId);
-        return group != null && call.isBlockedByFailover(shard, group, nowNanos);
+        return group != null && request.isBlockedByFailover(shard, group, nowNanos);
     }
 }

@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Looks for the new route of a call that is delayed. */
+/** Looks for the new route of a request that is delayed. */
 final class GroupProber {
     private static final long OWNER_SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long OWNER_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -25,23 +25,23 @@ final class GroupProber {
         this.reachability = reachability;
     }
 
-    /** Asks the members of the call's group whether the primary has changed, or the shard has moved. */
-    void probeGroup(RoutedRequest call, long nowNanos) {
-        Group group = routes.findGroup(routes.getShard(call.shardId).groupId);
+    /** Asks the members of the request's group whether the primary has changed, or the shard has moved. */
+    void probeGroup(RoutedRequest request, long nowNanos) {
+        Group group = routes.findGroup(routes.getShard(request.shardId).groupId);
         if (group == null) {
             return;
         }
         group.probeRoles(nowNanos);
         if (!reachability.hasCoordinator()
-                && nowNanos - call.startNanos >= OWNER_SEARCH_DELAY_NANOS
-                && !group.hasAnsweredSince(call.startNanos + 1)) {
-            searchOwner(call, group, nowNanos);
+                && nowNanos - request.startNanos >= OWNER_SEARCH_DELAY_NANOS
+                && !group.hasAnsweredSince(request.startNanos + 1)) {
+            searchOwner(request, group, nowNanos);
         }
-        if (call.isWrite) {
-            reachability.recordWaitingWrite(group, call.startNanos, nowNanos);
+        if (request.isWrite) {
+            reachability.recordWaitingWrite(group, request.startNanos, nowNanos);
         }
-        if (call.isWrite && group.getNode(Role.PRIMARY).health != Node.Health.RESPONSIVE) {
-            requestShardOwner(group, call.request, nowNanos);
+        if (request.isWrite && group.getNode(Role.PRIMARY).health != Node.Health.RESPONSIVE) {
+            requestShardOwner(group, request.shardRequest, nowNanos);
         }
     }
 
@@ -59,7 +59,7 @@ final class GroupProber {
             Node node = group.getNode(role);
             if (node.health == Node.Health.RESPONSIVE) {
                 node.peer.sendMessage(new DataRequest(
-                        CallTable.NO_CALL_ID,
+                        RequestTable.NO_CALL_ID,
                         routes.getClusterId(),
                         write.shardId(),
                         0,
@@ -76,15 +76,15 @@ final class GroupProber {
      * Asks the other groups for a shard whose last known group may have been drained and removed. No shard has generation 0, so
      * the owner refuses such a write with its route. The command would change nothing.
      */
-    private void searchOwner(RoutedRequest call, Group silentGroup, long nowNanos) {
-        Long searchNanos = searchTimesByShardId.get(call.shardId);
+    private void searchOwner(RoutedRequest request, Group silentGroup, long nowNanos) {
+        Long searchNanos = searchTimesByShardId.get(request.shardId);
         if (searchNanos != null && nowNanos - searchNanos < OWNER_SEARCH_INTERVAL_NANOS) {
             return;
         }
-        searchTimesByShardId.put(call.shardId, nowNanos);
+        searchTimesByShardId.put(request.shardId, nowNanos);
         byte[] name = CommandType.TYPE.name().getBytes(StandardCharsets.US_ASCII);
         DataRequest probe = new DataRequest(
-                CallTable.NO_CALL_ID, routes.getClusterId(), call.shardId, 0, 0, 0, false, name, new byte[][] {
+                RequestTable.NO_CALL_ID, routes.getClusterId(), request.shardId, 0, 0, 0, false, name, new byte[][] {
                     name, name
                 });
         Role role = Role.values()[Math.floorMod(nowNanos / OWNER_SEARCH_INTERVAL_NANOS, Role.values().length)];

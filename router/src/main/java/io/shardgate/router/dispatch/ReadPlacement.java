@@ -54,22 +54,22 @@ final class ReadPlacement {
         this.random = environment.getRandom();
     }
 
-    /** Returns the member for the next send of {@code call}, or null if none can take it now. */
+    /** Returns the member for the next send of {@code request}, or null if none can take it now. */
     @Nullable
-    Node selectNode(RoutedRequest call, Shard shard, Group group, long nowNanos) {
+    Node selectNode(RoutedRequest request, Shard shard, Group group, long nowNanos) {
         Node syncFollower = group.getNode(Role.SYNC_FOLLOWER);
         Node asyncFollower = group.getNode(Role.ASYNC_FOLLOWER);
         Node primary = group.getNode(Role.PRIMARY);
-        boolean isSyncUsable = checkUsable(syncFollower, call, nowNanos);
-        boolean isAsyncUsable = checkUsable(asyncFollower, call, nowNanos);
-        if (isAsyncUsable && checkAsyncCanAnswer(call, shard, group, nowNanos)) {
+        boolean isSyncUsable = checkUsable(syncFollower, request, nowNanos);
+        boolean isAsyncUsable = checkUsable(asyncFollower, request, nowNanos);
+        if (isAsyncUsable && checkAsyncCanAnswer(request, shard, group, nowNanos)) {
             Node follower = isSyncUsable ? selectFollower(syncFollower, asyncFollower, nowNanos) : asyncFollower;
-            return preferNearPrimary(follower, primary, call, nowNanos);
+            return preferNearPrimary(follower, primary, request, nowNanos);
         }
         if (isSyncUsable) {
-            return preferNearPrimary(syncFollower, primary, call, nowNanos);
+            return preferNearPrimary(syncFollower, primary, request, nowNanos);
         }
-        if (checkUsable(primary, call, nowNanos)) {
+        if (checkUsable(primary, request, nowNanos)) {
             return primary;
         }
         return isAsyncUsable && !isOverloaded(group, nowNanos) ? asyncFollower : null;
@@ -106,16 +106,16 @@ final class ReadPlacement {
     }
 
     /** Returns whether {@code node} may get the read. An unresponsive node is probed instead. */
-    private boolean checkUsable(Node node, RoutedRequest call, long nowNanos) {
+    private boolean checkUsable(Node node, RoutedRequest request, long nowNanos) {
         if (node.health != Node.Health.RESPONSIVE) {
             node.requestRoute(nowNanos, PROBE_INTERVAL_NANOS);
             return false;
         }
         // A read that every member has failed ignores earlier refusals, so that it is answered right after a failover.
-        boolean isAvoided = call.backoffNanos == 0 && node.unavailableUntilNanos - nowNanos > 0;
-        return (call.failedRoles & node.role.getBit()) == 0
+        boolean isAvoided = request.backoffNanos == 0 && node.unavailableUntilNanos - nowNanos > 0;
+        return (request.failedRoles & node.role.getBit()) == 0
                 && !isAvoided
-                && !isAtLimit(node, call.isInSparseFlow, nowNanos);
+                && !isAtLimit(node, request.isInSparseFlow, nowNanos);
     }
 
     private boolean isAtLimit(Node node, boolean isSparseFlow, long nowNanos) {
@@ -124,19 +124,20 @@ final class ReadPlacement {
     }
 
     /** Under lag, only token reads with a reached entry qualify, and rarely one more to refresh the position. */
-    private boolean checkAsyncCanAnswer(RoutedRequest call, Shard shard, Group group, long nowNanos) {
+    private boolean checkAsyncCanAnswer(RoutedRequest request, Shard shard, Group group, long nowNanos) {
         if (!group.isAsyncLagging(nowNanos)) {
             return true;
         }
-        ShardRequest request = call.request;
-        if (call.isFreshRead) {
+        ShardRequest shardRequest = request.shardRequest;
+        if (request.isFreshRead) {
             return false;
         }
         if (shard.hasReached(
-                group.getNode(Role.ASYNC_FOLLOWER), Math.max(request.tokenSequence(), request.floorSequence()))) {
+                group.getNode(Role.ASYNC_FOLLOWER),
+                Math.max(shardRequest.tokenSequence(), shardRequest.floorSequence()))) {
             return true;
         }
-        if (call.sendCount > 0
+        if (request.sendCount > 0
                 || ++unsampledReadCount < MIN_READS_PER_SAMPLE
                 || nowNanos - group.nextAsyncSampleNanos < 0) {
             return false;
@@ -179,10 +180,10 @@ final class ReadPlacement {
     }
 
     /** A primary takes a follower's read only to save a round trip to another region, and only while it has spare capacity. */
-    private Node preferNearPrimary(Node follower, Node primary, RoutedRequest call, long nowNanos) {
+    private Node preferNearPrimary(Node follower, Node primary, RoutedRequest request, long nowNanos) {
         boolean isPreferred = follower.distance == Distance.OTHER_REGION
                 && primary.distance != Distance.OTHER_REGION
-                && checkUsable(primary, call, nowNanos)
+                && checkUsable(primary, request, nowNanos)
                 && (drawPreference(primary, MAX_NEAR_PRIMARY_UTILIZATION_PERCENT)
                         || random.nextInt(READS_PER_PRIMARY_SAMPLE) == 0);
         return isPreferred ? primary : follower;

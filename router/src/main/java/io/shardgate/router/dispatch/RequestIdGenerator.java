@@ -45,17 +45,17 @@ final class RequestIdGenerator {
     }
 
     /**
-     * Gives {@code call} an ID with the time that {@code refusal} suggests, and returns whether it did. Every send with
+     * Gives {@code request} an ID with the time that {@code refusal} suggests, and returns whether it did. Every send with
      * the former ID must have been refused.
      */
-    boolean replaceRequestId(RoutedRequest call, Shard shard, byte[] refusal, long nowNanos) {
+    boolean replaceRequestId(RoutedRequest request, Shard shard, byte[] refusal, long nowNanos) {
         OptionalLong suggestedMillis =
                 RequestIds.findSuggestedTime(requireNonNull(RequestIds.findTimeRefusal(refusal)));
-        if (suggestedMillis.isEmpty() || call.requestIdReplacementCount++ >= RequestIds.MAX_REPLACEMENT_COUNT) {
+        if (suggestedMillis.isEmpty() || request.requestIdReplacementCount++ >= RequestIds.MAX_REPLACEMENT_COUNT) {
             return false;
         }
         shard.requestIdOffsetMillis = suggestedMillis.getAsLong() - clock.getTimeMillis(nowNanos);
-        call.requestId = generateRequestId(shard, nowNanos);
+        request.requestId = generateRequestId(shard, nowNanos);
         return true;
     }
 }

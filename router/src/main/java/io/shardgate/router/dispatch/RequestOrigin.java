@@ -1,6 +1,7 @@
 package io.shardgate.router.dispatch;
 
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each send of a request needs from its client connection.
@@ -8,6 +9,11 @@ import java.util.OptionalLong;
  * @param isPlainWrite whether the request is a write for which the client has sent no request ID
  * @param inputOffset the end of the request in the connection's input
  * @param watchStartNanos for an {@code EXEC} with watched keys, when the first {@code WATCH} arrived
+ * @param slotFence present exactly for an ordered request, which is one outside {@code CALL}
  */
 public record RequestOrigin(
-        StallObserver stallObserver, boolean isPlainWrite, long inputOffset, OptionalLong watchStartNanos) {}
+        StallObserver stallObserver,
+        boolean isPlainWrite,
+        long inputOffset,
+        OptionalLong watchStartNanos,
+        @Nullable SlotFence slotFence) {}

@@ -10,77 +10,79 @@ import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
 
-/** Decides whether a storage node's reply or refusal completes its call, or where the call goes next. */
+/** Decides whether a storage node's reply or refusal completes its request, or where the request goes next. */
 public final class ResponseHandler {
-    /** A larger write is sent again only once after a stall, because its transfers would add to the overload that delays it. */
-    private static final int MAX_REPEATEDLY_STALLED_BYTES = 256 << 10;
 
     private final RoutingTable routes;
-    private final CallDispatcher dispatcher;
-    private final CallTable calls;
+    private final RequestDispatcher dispatcher;
+    private final RequestTable requests;
     private final ReadPlacement placement;
     private final RouterMetrics metrics;
     private final RequestIdGenerator requestIds;
-    private final DeferredCalls deferredCalls;
+    private final DeferredRequests deferredRequests;
     private final GroupProber prober;
 
-    public ResponseHandler(RoutingTable routes, CallDispatcher dispatcher) {
+    public ResponseHandler(RoutingTable routes, RequestDispatcher dispatcher) {
         this.routes = routes;
         this.dispatcher = dispatcher;
-        calls = dispatcher.calls;
+        requests = dispatcher.requests;
         placement = dispatcher.placement;
         metrics = dispatcher.metrics;
         requestIds = dispatcher.requestIds;
-        deferredCalls = dispatcher.deferredCalls;
+        deferredRequests = dispatcher.deferredRequests;
         prober = dispatcher.prober;
     }
 
-    /** A reply to any send of a call is valid: each send began after the request arrived, with the same request ID. */
+    /** A reply to any send of a request is valid: each send began after the request arrived, with the same request ID. */
     public void handleReply(Node node, DataReply reply, long nowNanos) {
-        RoutedRequest call = calls.findCall(reply.callId());
-        if (call == null) {
+        RoutedRequest request = requests.findRequest(reply.callId());
+        if (request == null) {
             return;
         }
-        placement.recordHints(node, routes.getShard(call.shardId), reply.hints());
-        if (call.isWrite && RequestIdGenerator.isTimeRefusal(reply.reply())) {
-            if (call.isOutcomeUnknown) {
+        placement.recordHints(node, routes.getShard(request.shardId), reply.hints());
+        if (request.isWrite && RequestIdGenerator.isTimeRefusal(reply.reply())) {
+            if (request.isOutcomeUnknown) {
                 // Another send may have been applied, so the client must not conclude that it can replace the ID.
-                dispatcher.completeCall(call, CallErrors.REFUSED_ID_TIME, nowNanos);
+                dispatcher.completeRequest(
+                        request,
+                        request.isOrdered ? RequestErrors.INDETERMINATE : RequestErrors.REFUSED_ID_TIME,
+                        nowNanos);
                 return;
             }
-            if (call.findNode() == null || reply.callId() != call.lastCallId) {
+            if (request.findNode() == null || reply.callId() != request.lastCallId) {
                 // This repeats an earlier refusal. Replacing the ID again could execute the write under both new IDs.
                 return;
             }
-            if (call.hasOwnRequestId
-                    && requestIds.replaceRequestId(call, routes.getShard(call.shardId), reply.reply(), nowNanos)) {
-                call.stopWaiting();
-                dispatcher.routeCall(call, nowNanos);
+            if (request.hasOwnRequestId
+                    && requestIds.replaceRequestId(
+                            request, routes.getShard(request.shardId), reply.reply(), nowNanos)) {
+                request.stopWaiting();
+                dispatcher.routeRequest(request, nowNanos);
                 return;
             }
         }
-        long sendNanos = reply.callId() == call.lastCallId ? call.sendNanos : call.startNanos;
-        node.recordLatency(call.isWrite, nowNanos - sendNanos, true, nowNanos);
-        if (!call.isWrite) {
-            boolean isAbandonedSend = !node.equals(call.findNode());
+        long sendNanos = reply.callId() == request.lastCallId ? request.sendNanos : request.startNanos;
+        node.recordLatency(request.isWrite, nowNanos - sendNanos, true, nowNanos);
+        if (!request.isWrite) {
+            boolean isAbandonedSend = !node.equals(request.findNode());
             node.group.silenceTimeout.recordAnswer(nowNanos - sendNanos, isAbandonedSend, nowNanos);
             metrics.recordRead(node.role);
-            if (call.isSmallRead() && reply.callId() == call.lastCallId) {
+            if (request.isSmallRead() && reply.callId() == request.lastCallId) {
                 node.recordSmallRead(nowNanos - sendNanos, nowNanos);
             }
-            dispatcher.replySizes.recordReply(call.shape, reply.reply().length);
-            if (call.isFreshRead) {
-                routes.getShard(call.shardId).freshReadStall.recordAnswer(nowNanos);
+            dispatcher.replySizes.recordReply(request.shape, reply.reply().length);
+            if (request.isFreshRead) {
+                routes.getShard(request.shardId).freshReadStall.recordAnswer(nowNanos);
             }
         } else {
             // Large writes delay the other messages of their connection, so they reset the suspicion.
-            prober.recordWriteLatency(node, call.isLarge() ? 0 : nowNanos - sendNanos, nowNanos);
+            prober.recordWriteLatency(node, request.isLarge() ? 0 : nowNanos - sendNanos, nowNanos);
         }
         // The original of a client's ID may predate this request, even if this router has retried it too.
-        Status status = reply.isDuplicate() && !call.hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;
-        call.stopWaiting();
-        deferredCalls.excessWrites.releaseWrites(node, nowNanos);
-        dispatcher.completeCall(call, new CallResult(status, reply.reply(), reply.sequence()), nowNanos);
+        Status status = reply.isDuplicate() && !request.hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;
+        request.stopWaiting();
+        deferredRequests.pendingWrites.releaseWrites(node, nowNanos);
+        dispatcher.completeRequest(request, new CallResult(status, reply.reply(), reply.sequence()), nowNanos);
     }
 
     /** Answers with the time that a write would carry now, from which {@code node} bounds the transit time of later writes. */
@@ -88,65 +90,65 @@ public final class ResponseHandler {
         node.peer.sendMessage(new PingReply(ping.pingId(), requestIds.getTimeMillis(nowNanos)));
     }
 
-    /** Ends the call unless another of its sends may still be answered: that reply may be what has taken the memory. */
+    /** Ends the request unless another of its sends may still be answered: that reply may be what has taken the memory. */
     public void handleDiscardedReply(long callId, int replyBytes, long nowNanos) {
-        RoutedRequest call = calls.findCall(callId);
-        if (call != null && ++call.failedSendCount >= call.sendCount) {
-            dispatcher.completeCall(call, CallResult.createMemoryError(replyBytes, call.isWrite), nowNanos);
+        RoutedRequest request = requests.findRequest(callId);
+        if (request != null && ++request.failedSendCount >= request.sendCount) {
+            dispatcher.completeRequest(request, CallResult.createMemoryError(replyBytes, request.isWrite), nowNanos);
         }
     }
 
     /** The routes in {@code refusal} are already in the routing table. */
     public void handleRefusal(Node node, DataRefusal refusal, long nowNanos) {
-        RoutedRequest call = calls.findCall(refusal.callId());
-        if (call == null || call.findNode() == null || refusal.callId() != call.lastCallId) {
+        RoutedRequest request = requests.findRequest(refusal.callId());
+        if (request == null || request.findNode() == null || refusal.callId() != request.lastCallId) {
             return;
         }
         RefusalReason reason = refusal.reason();
-        call.failedSendCount++;
+        request.failedSendCount++;
         metrics.recordRefusal(reason);
-        node.recordLatency(call.isWrite, nowNanos - call.sendNanos, false, nowNanos);
-        call.stopWaiting();
-        call.delayReason = CallErrors.describeRefusal(reason);
-        call.isOutcomeUnknown |= call.isWrite && reason == RefusalReason.OUTCOME_UNKNOWN;
+        node.recordLatency(request.isWrite, nowNanos - request.sendNanos, false, nowNanos);
+        request.stopWaiting();
+        request.delayReason = RequestErrors.describeRefusal(reason);
+        request.isOutcomeUnknown |= request.isWrite && reason == RefusalReason.OUTCOME_UNKNOWN;
         if (reason == RefusalReason.STALLED) {
-            call.recordStall();
-            call.stalledSendCount++;
+            request.recordStall();
+            request.stalledSendCount++;
         }
         // A node has a separate limit for large requests, so their refusal says nothing about small ones.
-        if (reason == RefusalReason.OVERLOADED && !call.isLarge()) {
-            node.recordOverload(call.isWrite);
+        if (reason == RefusalReason.OVERLOADED && !request.isLarge()) {
+            node.recordOverload(request.isWrite);
         }
-        CallResult finalError = call.stalledSendCount > 1 && call.requestBytes > MAX_REPEATEDLY_STALLED_BYTES
-                ? CallErrors.GROUP_OVERLOADED
-                : CallErrors.findFinalError(reason);
-        boolean mayShed = !call.isOutcomeUnknown && !dispatcher.shouldResendAfterWait(call, node.group, nowNanos);
-        if (!call.isOutcomeUnknown && finalError != null) {
-            dispatcher.completeCall(call, finalError, nowNanos);
-        } else if (reason == RefusalReason.DISK_BUSY && mayShed && !hasOtherDisk(call, node)) {
-            dispatcher.shedCall(call, CallErrors.DISK_BUSY, nowNanos);
+        CallResult finalError = RequestErrors.findFinalError(reason, request.isOrdered);
+        boolean mayShed = !request.isOutcomeUnknown && !dispatcher.shouldResendAfterWait(request, node.group, nowNanos);
+        if (!request.isOutcomeUnknown && finalError != null) {
+            dispatcher.completeRequest(request, finalError, nowNanos);
+        } else if (finalError != null && request.isOrdered) {
+            dispatcher.completeRequest(request, RequestErrors.createRefusedResendError(request), nowNanos);
+        } else if (reason == RefusalReason.DISK_BUSY && mayShed && !hasOtherDisk(request, node)) {
+            dispatcher.shedRequest(request, RequestErrors.DISK_BUSY, nowNanos);
         } else if (reason == RefusalReason.EXPIRED && mayShed) {
-            dispatcher.shedCall(call, CallErrors.GROUP_OVERLOADED, nowNanos);
-        } else if (!call.isWrite) {
+            dispatcher.shedRequest(request, RequestErrors.GROUP_OVERLOADED, nowNanos);
+        } else if (!request.isWrite) {
             if (reason == RefusalReason.BEHIND) {
-                placement.recordHints(node, routes.getShard(call.shardId), refusal.hints());
+                placement.recordHints(node, routes.getShard(request.shardId), refusal.hints());
             }
 
             placement.recordRefusal(node, reason, nowNanos);
-            call.failedRoles |= node.role.getBit();
-            dispatcher.routeCall(call, nowNanos);
-        } else if (call.hasNewEpoch(routes)) {
-            dispatcher.routeCall(call, nowNanos);
+            request.failedRoles |= node.role.getBit();
+            dispatcher.routeRequest(request, nowNanos);
+        } else if (request.hasNewEpoch(routes)) {
+            dispatcher.routeRequest(request, nowNanos);
         } else {
             if (reason != RefusalReason.OVERLOADED && reason != RefusalReason.DISK_BUSY) {
-                prober.probeGroup(call, nowNanos);
+                prober.probeGroup(request, nowNanos);
             }
-            deferredCalls.holdCall(call, nowNanos);
+            deferredRequests.holdRequest(request, nowNanos);
         }
     }
 
     /** A read tries both followers. It leaves the primary's disk to the writes, unless a follower is unavailable. */
-    private static boolean hasOtherDisk(RoutedRequest call, Node node) {
-        return !call.isWrite && node.role != Role.PRIMARY && (call.failedRoles & ~node.role.getBit()) == 0;
+    private static boolean hasOtherDisk(RoutedRequest request, Node node) {
+        return !request.isWrite && node.role != Role.PRIMARY && (request.failedRoles & ~node.role.getBit()) == 0;
     }
 }

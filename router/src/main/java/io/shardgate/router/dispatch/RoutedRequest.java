@@ -1,5 +1,7 @@
 package io.shardgate.router.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.runtime.StallDetector;
@@ -15,7 +17,7 @@ import io.shardgate.router.routing.Shard;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An unanswered {@link ShardRequest}. The other classes of this package name it a call. */
+/** An unanswered {@link ShardRequest}. */
 final class RoutedRequest {
     /** Every state between the first and the last is entered from {@link #ROUTING}, and returns to it. */
     enum State {
@@ -23,23 +25,34 @@ final class RoutedRequest {
         ROUTING,
         /** Sent to {@link RoutedRequest#node}. */
         IN_FLIGHT,
-        /** Waits in {@link DeferredCalls} until {@link RoutedRequest#retryNanos}. */
+        /** Waits in {@link DeferredRequests} until {@link RoutedRequest#retryNanos}. */
         IN_BACKOFF,
         /** Waits in a {@link FailoverQueue}. */
         AWAITING_FAILOVER,
-        /** A write waits in {@link ExcessWrites}, and a read in the {@link BulkReadWindow}. */
+        /** A write waits in {@link PendingWriteQueue}, and a read in the {@link BulkReadWindow}. */
         AWAITING_WINDOW,
         COMPLETED
     }
 
-    final ShardRequest request;
+    private static final int MAX_RESEND_TIMEOUT_SHIFT = 3;
+
+    /** A write that always takes the time of a stall would otherwise never run. A close still stops a later send. */
+    private static final int MAX_STALLED_SEND_COUNT = 3;
+
+    /** A larger write counts as this size in {@link Node#bulkWriteBytes}, so that a few slow ones do not stop all others. */
+    private static final int MAX_COUNTED_WRITE_BYTES = Node.MAX_BULK_WRITE_BYTES / 16;
+
+    final ShardRequest shardRequest;
     final Consumer<CallResult> callback;
     final long startNanos;
     final boolean isWrite;
+
+    /** Whether the request waits through overload and faults, instead of ending in {@code TRYAGAIN}. */
+    final boolean isOrdered;
     /** The client has sent no request ID, so a write has one that this router generated. */
     final boolean hasOwnRequestId;
 
-    /** Copies from the request, which spare the timeout check of thousands of waiting calls a cache miss for each. */
+    /** Copies from the request, which spare the timeout check of thousands of waiting requests a cache miss for each. */
     final long deadlineNanos;
 
     final int shardId;
@@ -55,7 +68,7 @@ final class RoutedRequest {
     final int expectedReplyBytes;
     final int flowId;
 
-    /** Whether its flow had only a small part of the router's calls when this one arrived. */
+    /** Whether its flow had only a small part of the router's requests when this one arrived. */
     boolean isInSparseFlow;
 
     /** Present exactly for a write. */
@@ -63,7 +76,7 @@ final class RoutedRequest {
 
     int requestIdReplacementCount;
 
-    /** The group whose admission limit counts this call. */
+    /** The group whose admission limit counts this request. */
     @Nullable
     Group admittingGroup;
 
@@ -77,6 +90,10 @@ final class RoutedRequest {
     int failedSendCount;
 
     int stalledSendCount;
+
+    /** The number of sends that a responsive node has not answered within the resend timeout. */
+    int overdueSendCount;
+
     private boolean isAbandonmentReported;
 
     /** Present exactly in {@link State#IN_FLIGHT}. */
@@ -98,44 +115,72 @@ final class RoutedRequest {
 
     boolean isInBulkWindow;
 
-    /** When the {@link BulkReadWindow} began to count the call. */
+    /** When the {@link BulkReadWindow} began to count the request. */
     long bulkWindowNanos;
 
     long retryNanos;
     long backoffNanos;
 
-    /** Why the call is not answered yet; part of the error at its deadline. */
+    /** Why the request is not answered yet; part of the error at its deadline. */
     String delayReason = "the storage node did not answer";
 
     RoutedRequest(
-            ShardRequest request,
+            ShardRequest shardRequest,
             byte @Nullable [] requestId,
             ReplySizeEstimator replySizes,
             long startNanos,
             Consumer<CallResult> callback) {
-        this.request = request;
+        this.shardRequest = shardRequest;
         this.requestId = requestId;
         this.startNanos = startNanos;
         this.callback = callback;
         this.isWrite = requestId != null;
-        this.hasOwnRequestId = request.requestId() == null;
-        this.deadlineNanos = request.deadlineNanos();
-        this.shardId = request.shardId();
-        this.isFreshRead = !isWrite && (request.isFresh() || request.tokenSequence() == DataMessage.NO_SEQUENCE);
-        this.requestBytes = countBytes(request.command().arguments());
-        this.shape = isWrite ? 0 : replySizes.getShape(request.command());
+        this.isOrdered = shardRequest.isOrdered();
+        this.hasOwnRequestId = shardRequest.requestId() == null;
+        this.deadlineNanos = shardRequest.deadlineNanos();
+        this.shardId = shardRequest.shardId();
+        this.isFreshRead =
+                !isWrite && (shardRequest.isFresh() || shardRequest.tokenSequence() == DataMessage.NO_SEQUENCE);
+        this.requestBytes = countBytes(shardRequest.command().arguments());
+        this.shape = isWrite ? 0 : replySizes.getShape(shardRequest.command());
         this.expectedReplyBytes = isWrite ? 0 : replySizes.estimateBytes(shape);
-        this.flowId = classifyTraffic().createFlowId(request.clientHash());
+        this.flowId = classifyTraffic().createFlowId(shardRequest.clientHash());
     }
 
     State getState() {
         return state;
     }
 
-    /** Returns the node whose answer the call waits for. */
+    /** Returns the node whose answer the request waits for. */
     @Nullable
     Node findNode() {
         return node;
+    }
+
+    /** Valid unless the request is the router's own. */
+    RequestOrigin getOrigin() {
+        return requireNonNull(shardRequest.origin());
+    }
+
+    /** Valid if the request {@link #isOrdered}. */
+    SlotFence getSlotFence() {
+        return requireNonNull(getOrigin().slotFence());
+    }
+
+    /** Returns whether this is a write with a send that no node has refused. */
+    boolean mayBeApplied() {
+        return isOutcomeUnknown || (isWrite && node != null);
+    }
+
+    /** The timeout grows, so that a slow command is not executed many times in parallel. */
+    long computeResendTimeoutNanos() {
+        long baseNanos = isWrite ? AdmissionLimits.REQUEST_TIMEOUT_NANOS : AdmissionLimits.READ_RESEND_NANOS;
+        return baseNanos << Math.clamp(overdueSendCount - 1, 0, MAX_RESEND_TIMEOUT_SHIFT);
+    }
+
+    /** Returns whether the primary should return the next send if it stalls there. */
+    boolean needsStallCheck() {
+        return shardRequest.origin() != null && getOrigin().isPlainWrite() && stalledSendCount < MAX_STALLED_SEND_COUNT;
     }
 
     /** Leaves {@link State#ROUTING}. */
@@ -152,28 +197,30 @@ final class RoutedRequest {
         sendNanos = nowNanos;
         sendCount++;
         receiver.addPendingCount(isWrite, isInSparseFlow, 1);
+        receiver.bulkWriteBytes += getBulkWriteBytes();
     }
 
-    /** Returns to {@link State#ROUTING}. A queue that still lists the call skips that entry. */
+    /** Returns to {@link State#ROUTING}. A queue that still lists the request skips that entry. */
     void stopWaiting() {
         if (state == State.COMPLETED) {
             throw createTransitionError(State.ROUTING);
         }
         if (node != null) {
             node.addPendingCount(isWrite, isInSparseFlow, -1);
+            node.bulkWriteBytes -= getBulkWriteBytes();
             node = null;
         }
         state = State.ROUTING;
     }
 
-    /** Stops waiting for {@code receiver}, which has not refused the call. */
+    /** Stops waiting for {@code receiver}, which has not refused the request. */
     void abandonSend(Node receiver) {
         stopWaiting();
         isOutcomeUnknown |= isWrite;
         failedRoles |= receiver.role.getBit();
     }
 
-    /** Reports a stall to the call's connection if the call has been unanswered for that long, sent or not. */
+    /** Reports a stall to the request's connection if the request has been unanswered for that long, sent or not. */
     void recordWait(long nowNanos) {
         if (nowNanos - startNanos >= StallDetector.MIN_STALL_NANOS) {
             recordStall();
@@ -183,7 +230,7 @@ final class RoutedRequest {
 
     /** Tells the primary not to log a stalled plain write whose client has left. */
     private void reportAbandonment() {
-        RequestOrigin origin = request.origin();
+        RequestOrigin origin = shardRequest.origin();
         Node receiver = findNode();
         if (!isAbandonmentReported
                 && receiver != null
@@ -191,13 +238,13 @@ final class RoutedRequest {
                 && origin.isPlainWrite()
                 && origin.stallObserver().checkWrite(origin.inputOffset()) == StallObserver.Decision.REFUSE) {
             isAbandonmentReported = true;
-            receiver.peer.sendMessage(new Ping(0, null, lastCallId));
+            receiver.peer.sendMessage(new Ping(0, lastCallId));
         }
     }
 
     void recordStall() {
-        if (request.origin() != null) {
-            request.origin().stallObserver().recordStall();
+        if (shardRequest.origin() != null) {
+            shardRequest.origin().stallObserver().recordStall();
         }
     }
 
@@ -218,28 +265,38 @@ final class RoutedRequest {
                 + " cannot change from state=" + state + " to " + newState);
     }
 
-    /** Returns whether the call should wait for a congested connection instead of adding to its send buffer. */
+    /** Returns whether the request should wait for a congested connection instead of adding to its send buffer. */
     boolean isLarge() {
         return requestBytes >= AdmissionLimits.BULK_BYTES;
     }
 
-    /** A call that is sent in the second half of its timeout would probably time out. */
     boolean isSmallRead() {
         TrafficClass trafficClass = classifyTraffic();
         return !isWrite && (trafficClass == TrafficClass.INTERACTIVE || trafficClass == TrafficClass.PIPELINED);
     }
 
+    /** A request that is sent in the second half of its timeout would probably time out. */
     boolean isPastHalfOfTimeout(long nowNanos) {
         return nowNanos - startNanos > deadlineNanos - nowNanos;
     }
 
+    /** Returns whether this write must wait until {@code primary} has answered others. */
+    boolean exceedsWriteLimit(Node primary) {
+        return primary.isAtWriteLimit(isInSparseFlow)
+                || (getBulkWriteBytes() > 0 && primary.bulkWriteBytes >= Node.MAX_BULK_WRITE_BYTES);
+    }
+
+    private int getBulkWriteBytes() {
+        return isOrdered && isWrite && isLarge() ? Math.min(requestBytes, MAX_COUNTED_WRITE_BYTES) : 0;
+    }
+
     private TrafficClass classifyTraffic() {
-        if (request.command().type() == CommandType.SHARDSCAN) {
+        if (shardRequest.command().type() == CommandType.SHARDSCAN) {
             return TrafficClass.SCAN;
         } else if (isLarge() || expectedReplyBytes >= AdmissionLimits.BULK_BYTES) {
             return TrafficClass.BULK;
         }
-        return request.isPipelined() ? TrafficClass.PIPELINED : TrafficClass.INTERACTIVE;
+        return shardRequest.isPipelined() ? TrafficClass.PIPELINED : TrafficClass.INTERACTIVE;
     }
 
     private static int countBytes(byte[][] arguments) {

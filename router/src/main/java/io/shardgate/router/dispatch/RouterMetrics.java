@@ -22,7 +22,7 @@ final class RouterMetrics {
     private final Map<RefusalReason, LongConsumer> refusalsByReason = new EnumMap<>(RefusalReason.class);
     private final Map<Status, LongConsumer> errorsByStatus = new EnumMap<>(Status.class);
 
-    RouterMetrics(Metrics metrics, CallTable calls) {
+    RouterMetrics(Metrics metrics, RequestTable requests) {
         String latencyName = "shardgate_router_request_duration_seconds";
         String latencyHelp = "Time from the routing of a request to its result, retries included.";
         readLatency = metrics.createTimer(latencyName, latencyHelp, "kind", "read");
@@ -43,19 +43,20 @@ final class RouterMetrics {
                     reason,
                     metrics.createCounter("shardgate_router_refusals_total", help, "reason", formatLabel(reason)));
         }
-        for (Status status : List.of(Status.TRYAGAIN, Status.TIMEOUT, Status.BADTOKEN, Status.NOSPACE)) {
+        for (Status status :
+                List.of(Status.TRYAGAIN, Status.TIMEOUT, Status.BADTOKEN, Status.NOSPACE, Status.CLUSTERDOWN)) {
             String help = "Requests that ended in an error of the router.";
             errorsByStatus.put(
                     status, metrics.createCounter("shardgate_router_errors_total", help, "error", formatLabel(status)));
         }
-        metrics.registerGauge("shardgate_router_pending_requests", "Requests in flight or held.", calls::getSize);
+        metrics.registerGauge("shardgate_router_pending_requests", "Requests in flight or held.", requests::getSize);
     }
 
-    void recordSend(RoutedRequest call) {
-        if (call.sendCount > 1) {
+    void recordSend(RoutedRequest request) {
+        if (request.sendCount > 1) {
             retries.accept(1);
         }
-        if (call.sendCount == 2 && !call.isWrite) {
+        if (request.sendCount == 2 && !request.isWrite) {
             secondHopReads.accept(1);
         }
     }

@@ -9,24 +9,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * The configuration of a router. The limits apply to each {@link Router}, that is, to each event loop.
  *
+ * @param orderedTimeoutMillis the time after which a command outside {@code CALL} gets {@code TIMEOUT}, or 0 if it waits
  * @param clientPassword the password for {@code AUTH} and {@code HELLO}, or null if clients need none
  * @param arePlainIncrementsAllowed whether an increment may lack a request ID. Stock clients resend commands after a lost
  *     connection, so such an increment can be applied twice
- * @param maxCallCount limit of unanswered requests. Reads may use half of it, and one group a quarter of each limit, so that a
+ * @param maxRequestCount limit of unanswered requests. Reads may use half of it, and one group a quarter of each limit, so that a
  *     stalled group does not block the others
  * @param maxReadsPerNode limit of unanswered reads on one follower; a primary gets a quarter of it
  */
 public record RouterSettings(
         List<String> coordinatorAddresses,
         long requestTimeoutMillis,
+        long orderedTimeoutMillis,
         @Nullable String clientPassword,
         boolean isFaultInjectionEnabled,
         boolean arePlainIncrementsAllowed,
-        int maxCallCount,
+        int maxRequestCount,
         int maxReadsPerNode) {
     public static final long DEFAULT_REQUEST_TIMEOUT_MILLIS =
             TimeUnit.NANOSECONDS.toMillis(AdmissionLimits.REQUEST_TIMEOUT_NANOS);
-    public static final int DEFAULT_MAX_CALL_COUNT = 4 * AdmissionLimits.MAX_QUEUE_LENGTH;
+    public static final int DEFAULT_MAX_REQUEST_COUNT = 4 * AdmissionLimits.MAX_QUEUE_LENGTH;
     public static final int DEFAULT_MAX_READS_PER_NODE = AdmissionLimits.MAX_QUEUE_LENGTH / 4;
 
     public RouterSettings {
@@ -37,9 +39,9 @@ public record RouterSettings(
         if (requestTimeoutMillis < 1) {
             throw new IllegalArgumentException("requestTimeoutMillis=" + requestTimeoutMillis + " must be positive");
         }
-        if (maxCallCount < 8 || maxCallCount > CallTable.MAX_CAPACITY / 2) {
+        if (maxRequestCount < 8 || maxRequestCount > RequestTable.MAX_CAPACITY / 2) {
             throw new IllegalArgumentException(
-                    "maxCallCount=" + maxCallCount + " must be between 8 and " + CallTable.MAX_CAPACITY / 2);
+                    "maxRequestCount=" + maxRequestCount + " must be between 8 and " + RequestTable.MAX_CAPACITY / 2);
         }
         if (maxReadsPerNode < 4) {
             throw new IllegalArgumentException("maxReadsPerNode=" + maxReadsPerNode + " must be at least 4");
@@ -56,10 +58,11 @@ public record RouterSettings(
         this(
                 coordinatorAddresses,
                 requestTimeoutMillis,
+                0,
                 clientPassword,
                 isFaultInjectionEnabled,
                 arePlainIncrementsAllowed,
-                DEFAULT_MAX_CALL_COUNT,
+                DEFAULT_MAX_REQUEST_COUNT,
                 DEFAULT_MAX_READS_PER_NODE);
     }
 
@@ -71,11 +74,43 @@ public record RouterSettings(
         return new RouterSettings(
                 coordinatorAddresses,
                 requestTimeoutMillis,
+                orderedTimeoutMillis,
                 clientPassword,
                 isFaultInjectionEnabled,
                 true,
-                maxCallCount,
+                maxRequestCount,
                 maxReadsPerNode);
+    }
+
+    /**
+     * A timeout bounds the wait of a shared connection behind a group that is down. It is off by default, because a write can then run
+     * although an earlier one on its slot has not. Set it if no client depends on that; see journal/ordered-commands-wait.md.
+     */
+    public RouterSettings withOrderedTimeout(long timeoutMillis) {
+        return new RouterSettings(
+                coordinatorAddresses,
+                requestTimeoutMillis,
+                timeoutMillis,
+                clientPassword,
+                isFaultInjectionEnabled,
+                arePlainIncrementsAllowed,
+                maxRequestCount,
+                maxReadsPerNode);
+    }
+
+    public boolean hasOrderedTimeout() {
+        return orderedTimeoutMillis > 0;
+    }
+
+    /** Without a timeout, returns 73 years, so that differences between deadlines do not overflow. */
+    public long getOrderedTimeoutNanos() {
+        return Math.min(
+                Long.MAX_VALUE / 4,
+                hasOrderedTimeout() ? TimeUnit.MILLISECONDS.toNanos(orderedTimeoutMillis) : Long.MAX_VALUE);
+    }
+
+    public long getRequestTimeoutNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(requestTimeoutMillis);
     }
 
     /** Omits the password. */

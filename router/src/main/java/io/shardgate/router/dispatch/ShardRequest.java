@@ -1,7 +1,8 @@
 package io.shardgate.router.dispatch;
 
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+
 import io.shardgate.protocol.command.DataCommand;
-import io.shardgate.router.PipelineWindow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param floorSequence a further sequence that a token read must see, or {@code NO_SEQUENCE}
  * @param requestId the client's request ID. A read ignores it; a write without one gets an ID from the router
  * @param deadlineNanos the time by which the router answers
- * @param isPipelined whether the request is part of an ordered pipeline, and so waits for an overloaded node instead of
- *     being refused. The {@link PipelineWindow} bounds the number of those
+ * @param isPipelined whether the request is part of a pipeline, which decides its traffic class
  * @param origin null for a request of the router itself
  * @param clientHash equal for all connections of one client, on every router
  * @param clientDeadlineNanos the time after which the client no longer waits, at most {@code deadlineNanos}. The request is
@@ -29,4 +29,25 @@ public record ShardRequest(
         boolean isPipelined,
         @Nullable RequestOrigin origin,
         int clientHash,
-        long clientDeadlineNanos) {}
+        long clientDeadlineNanos) {
+    /** Returns a fresh read or a write of the router itself. */
+    public static ShardRequest createInternal(
+            int shardId, DataCommand command, long tokenSequence, byte @Nullable [] requestId, long deadlineNanos) {
+        return new ShardRequest(
+                shardId,
+                command,
+                tokenSequence,
+                NO_SEQUENCE,
+                !command.isWrite(),
+                requestId,
+                deadlineNanos,
+                false,
+                null,
+                0,
+                deadlineNanos);
+    }
+
+    public boolean isOrdered() {
+        return origin != null && origin.slotFence() != null;
+    }
+}

@@ -25,4 +25,12 @@ public interface StallObserver {
 
     /** Decides about the plain write that ends at {@code inputOffset}. */
     Decision checkWrite(long inputOffset);
+
+    boolean isClientClosed();
+
+    /**
+     * Returns whether nothing may be sent for the connection any more, given a request that has waited since {@code startNanos}.
+     * Once true, it stays true.
+     */
+    boolean isAbandoned(long startNanos);
 }

@@ -27,7 +27,7 @@ public final class Group {
     public long nextAsyncSampleNanos;
 
     /** The unanswered calls that were first routed to this group. */
-    public int callCount;
+    public int requestCount;
 
     /** The reads among them. */
     public int readCount;

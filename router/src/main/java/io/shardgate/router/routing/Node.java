@@ -15,6 +15,9 @@ public final class Node {
         DISCONNECTED
     }
 
+    /** Further large writes would expire in the queue of a primary, and be transferred again. */
+    public static final int MAX_BULK_WRITE_BYTES = 4 << 20;
+
     private static final RouteRequest ROUTE_REQUEST = new RouteRequest();
 
     /** The connection delivers the first request. It is repeated only because a member without a role does not answer. */
@@ -32,6 +35,10 @@ public final class Node {
     public Distance distance = Distance.SAME_REGION;
     public int readCount;
     public int writeCount;
+
+    /** The size of the large ordered writes in flight. */
+    public long bulkWriteBytes;
+
     public int utilizationPercent;
     public long lastMessageNanos;
 

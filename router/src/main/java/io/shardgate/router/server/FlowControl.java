@@ -56,9 +56,6 @@ final class FlowControl {
     /** The number of those in which the kernel has transmitted nothing to it either. */
     private int inactiveCheckCount;
 
-    /** The budget's refusals until the client had been inactive for a second. Later ones may be due to its replies. */
-    private long inactiveRefusalCount;
-
     /** {@code serviceRequest} runs after each check, and must lead to {@link #watchProgress}. */
     FlowControl(
             RespServer server,
@@ -193,11 +190,7 @@ final class FlowControl {
         boolean isInactive = silentCheckCount > 0
                 && !IoBackend.hasRecentlyTransmitted(channel, NANOSECONDS.toMillis(2 * CHECK_INTERVAL_NANOS));
         inactiveCheckCount = isInactive ? inactiveCheckCount + 1 : 0;
-        if (inactiveCheckCount <= DEADLOCK_CHECK_COUNT) {
-            inactiveRefusalCount = budget.getRefusalCount();
-        } else if (budget.getRefusalCount() > inactiveRefusalCount) {
-            connection.discardWaitingReplies();
-        }
+
         if (silentCheckCount >= DEADLOCK_CHECK_COUNT && !admitsInput()) {
             refusePipeline();
         }

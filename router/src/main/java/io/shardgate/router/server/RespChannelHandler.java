@@ -3,9 +3,11 @@ package io.shardgate.router.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.ChannelOutputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
@@ -246,6 +248,16 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     @Override
+    public long estimateArrivedBytes() {
+        try {
+            return getReceivedBytes() + channel.config().getOption(ChannelOption.SO_RCVBUF);
+        } catch (ChannelException _) {
+            // The socket is closed, so no input follows.
+            return Long.MAX_VALUE;
+        }
+    }
+
+    @Override
     public long getParsedBytes() {
         return input.getParsedBytes();
     }
@@ -261,23 +273,30 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     /**
-     * Closes the connection once it is idle. After {@code timeoutNanos}, it answers only the commands already received.
-     * After half as long again, it refuses those that have not started. Callable from any thread.
+     * Closes the connection once it is idle. After {@code intervalNanos}, it answers only the commands already received, and shortly before
+     * {@code timeoutNanos} only those already parsed. The others get no error. Callable from any thread.
      */
-    void requestDrain(long timeoutNanos) {
+    void requestDrain(long intervalNanos, long timeoutNanos) {
         environment.execute(() -> {
             if (phase.isBefore(Phase.INPUT_ENDED)) {
                 advancePhase(Phase.DRAINING);
-                closeTimer.scheduleTask(timeoutNanos, () -> advancePhase(Phase.INPUT_ENDED));
+                closeTimer.scheduleTask(intervalNanos, () -> advancePhase(Phase.INPUT_ENDED));
             }
-            // The process exits after twice the timeout.
-            connection.limitDeadlines(environment.getNanoTime() + 2 * timeoutNanos - timeoutNanos / 8);
-            environment.scheduleTask(timeoutNanos + timeoutNanos / 2, () -> {
-                if (!isOutputClosed) {
-                    connection.refuseUnstartedCommands();
-                    deferService();
-                }
-            });
+            environment.scheduleTask(intervalNanos, () -> abortWithoutProgress(intervalNanos));
+            environment.scheduleTask(timeoutNanos - intervalNanos / 2, connection::endInput);
+        });
+    }
+
+    /** Keeps a group that is down, or a client that does not read, from delaying the exit. */
+    private void abortWithoutProgress(long intervalNanos) {
+        long startProgress = output.getProgress();
+        environment.scheduleTask(intervalNanos, () -> {
+            if (output.getProgress() > startProgress) {
+                abortWithoutProgress(intervalNanos);
+            } else if (!isOutputClosed && phase != Phase.RELEASED) {
+                connection.abortConnection();
+                releaseResources();
+            }
         });
     }
 
@@ -388,7 +407,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
                 && !connection.isMultiplexed()
                 && !connection.hasOpenTransaction()
                 && !connection.isCheckingForClose()
-                && !connection.isHoldingSlots()
+                && !connection.hasFailedWrites()
                 && !isOutputClosed;
     }
 
@@ -441,6 +460,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private void flushOutput() {
         if (phase != Phase.OPEN || !replyDelay.deferFlush()) {
             output.flushOutput();
+            connection.handleFlush();
         }
         if (phase == Phase.FLUSHING && !output.hasBacklog()) {
             shutDownOutput();

@@ -79,7 +79,8 @@ public final class RespServer implements AutoCloseable {
      */
     public boolean drainConnections(Duration timeout) throws InterruptedException {
         serverChannel.close().await(timeout.toMillis());
-        return registry.drainClients(timeout.toNanos());
+        return registry.drainClients(
+                loops.getFirst().router().getSettings().getRequestTimeoutNanos(), timeout.toNanos());
     }
 
     /** Closes the port and every connection without waiting. */

@@ -61,8 +61,9 @@ class RefusalTest {
     void countsRefusalsWithoutAShardMap() {
         FakeEnvironment environment = new FakeEnvironment(1);
         new RecordingClient(new Router(environment, fixture.router.getSettings())).sendCommands("GET b");
-        environment.advanceMillis(1_500);
-        assertThat(environment.getCounter("shardgate_router_errors_total", "error", "tryagain"))
+        environment.advanceMillis(15_100);
+
+assertThat(environment.getCounter("shardgate_router_errors_total", "error", "clusterdown"))
                 .isEqualTo(1);
     }
 
@@ -95,109 +96,15 @@ class RefusalTest {
                 .containsExactly("GET b", "SET a 1");
     }
 
-    @Test
-    void runsRetriesOnlyInTheirOrderWhileInputIsUnparsed() {
-        String save = "SESSION NEW REQID save-1 SET {b}:save 1";
-        String unlock = "SESSION NEW REQID unlock-1 DEL {b}:lock";
-        client.sendCommands(save, unlock);
-        client.queueCommands("PING");
-        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
 
-        sendAheadOfUnparsedInput(unlock);
-        assertThat(fixture.takeRequests()).isEmpty();
-        for (String command : List.of(save, unlock, "GET {b}:save")) {
-            sendAheadOfUnparsedInput(command);
-            fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1);
-        }
-    }
 
-    @Test
-    void doesNotTakeARepeatedValueForARetry() {
-        client.sendCommands("SET b online", "SET b offline");
-        client.queueCommands("PING");
-        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
 
-        sendAheadOfUnparsedInput("SET b online");
 
-        assertThat(fixture.takeRequests()).isEmpty();
-    }
 
-    /** The client has read only the first error. */
-    @Test
-    void refusesANewWriteBetweenTwoRetries() {
-        client.sendCommands("SESSION NEW REQID id1 SET b 1", "SESSION NEW REQID id2 SET b 2");
-        client.queueCommands("PING");
-        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
-        sendAheadOfUnparsedInput("SESSION NEW REQID id1 SET b 1");
-        fixture.sendReply(fixture.takeOnlyRequest(), "+OK\r\n", 1);
 
-        sendAheadOfUnparsedInput("SESSION NEW REQID id3 SET b 3");
 
-        assertThat(fixture.takeRequests()).isEmpty();
-    }
 
-    /** The two saves have the same {@code Arrays.deepHashCode}. */
-    @Test
-    void doesNotTakeASimilarWriteForARetry() {
-        sendAheadOfUnparsedInput("PING");
-        sendAheadOfUnparsedInput("HSET b item1 20");
-        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
-        sendAheadOfUnparsedInput("HSET b item2 10");
-        assertThat(fixture.takeRequests()).isEmpty();
-    }
 
-    @Test
-    void answersACommandForASilentGroupBeforeTheRouterStops() {
-        client.connection.limitDeadlines(fixture.router.computeDeadlineNanos());
-        fixture.environment.advanceMillis(1_000);
-        client.sendCommands("GET b");
-        fixture.environment.advanceMillis(500);
-        assertThat(client.takeOutput()).startsWith("-TRYAGAIN");
-    }
-
-    @Test
-    void refusesARetryThatWasReceivedBeforeTheErrorOfALaterWrite() {
-        client.sendCommands("SESSION NEW REQID id1 SET b 1");
-        client.queueCommands("SET b 2");
-        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
-        client.sendCommands("SESSION NEW REQID id1 SET b 1");
-        assertThat(fixture.takeRequests()).isEmpty();
-    }
-
-    @Test
-    void refusesARepeatedWriteThatWasReceivedBeforeTheError() {
-        client.sendCommands("SESSION NEW REQID order-1 SET b 1");
-        client.queueCommands("SESSION NEW REQID order-1 SET b 1");
-        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
-        client.parseQueuedCommands();
-        assertThat(fixture.takeRequests()).isEmpty();
-    }
-
-    /** This input equals one long pipeline, whose later commands on the slot must not run. */
-    @Test
-    @ExpectedFailure("the sends of the later write")
-    void runsALaterWriteWithoutARetryOnAConnectionThatAlwaysHasUnparsedInput() {
-        sendAheadOfUnparsedInput("SET b 1");
-        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
-        fixture.environment.advanceMillis(10_000);
-        sendAheadOfUnparsedInput("SET b 2");
-        assertThat(fixture.takeRequests()).as("the sends of the later write").hasSize(1);
-    }
-
-    private void sendAheadOfUnparsedInput(String command) {
-        client.hasIncompleteRequest = true;
-        client.sendCommands(command);
-    }
-
-    @Test
-    void runsARetryOnAConnectionThatAlwaysHasUnparsedInput() {
-        client.sendCommands("SESSION NEW REQID order-1 SET b 1");
-        client.queueCommands("PING");
-        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.THROTTLED);
-        fixture.environment.advanceMillis(10_000);
-        client.sendCommands("SESSION NEW REQID order-1 SET b 1");
-        assertThat(fixture.takeRequests()).as("the sends of the retry").hasSize(1);
-    }
 
     @Test
     void asksOtherGroupsForAShardWhoseGroupAndCoordinatorsAreGone() {
@@ -207,5 +114,20 @@ class RefusalTest {
         assertThat(fixture.environment.takeMessages(DataRequest.class))
                 .as("the requests to other groups")
                 .anyMatch(request -> request.address().startsWith("b"));
+    }
+
+    @Test
+    void doesNotUnlockBehindASaveThatWasRefusedWithoutAShardMap() {
+        FakeEnvironment environment = new FakeEnvironment(1);
+        Router startingRouter = new Router(environment, fixture.router.getSettings());
+        RecordingClient writer = new RecordingClient(startingRouter);
+        writer.queueCommands("SET {b}:save 1", "DEL {b}:lock");
+        writer.parseQueuedCommands();
+        environment.advanceMillis(15_100);
+        startingRouter.handleMessage(environment.getPeer("c0", "c0"), RouterFixture.INITIAL_MAP);
+        writer.parseQueuedCommands();
+
+        assertThat(writer.takeOutput()).matches("(-CLUSTERDOWN .*\r\n){2}");
+        assertThat(environment.takeMessages(DataRequest.class)).isEmpty();
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.core.message.TimingMessage.Ping;
 import static io.shardgate.router.RouterFixture.formatCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +28,7 @@ class StalledConnectionTest {
         closeAfterMillis(500);
         fixture.sendReply(stalledRequest, OK, 1);
         assertNoWriteIsSent();
-        assertThat(client.takeOutput()).contains("-TRYAGAIN not executed, because the client closed the connection");
+        assertThat(client.takeOutput()).contains("-ERR not executed, because the client closed the connection");
     }
 
     /** The reply arrives between two timeout checks. */
@@ -170,13 +171,22 @@ class StalledConnectionTest {
     }
 
     @Test
-    void stopsResendingLargeWriteThatKeepsWaitingOnThePrimary() {
+    void endsTheStallChecksOfAWriteThatKeepsWaitingOnThePrimary() {
         client.sendCommands("SET b " + "x".repeat(300_000));
-        for (long waitMillis : new long[] {800, 60}) {
+        for (long waitMillis : new long[] {800, 60, 60}) {
             fixture.environment.advanceMillis(waitMillis);
-            fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.STALLED);
+            var request = fixture.takeOnlyRequest();
+            assertThat(request.message().isPlainWrite()).isTrue();
+            fixture.sendRefusal(request, RefusalReason.STALLED);
         }
-        assertThat(client.takeOutput()).startsWith("-TRYAGAIN the shard's replicas are overloaded");
+        fixture.environment.advanceMillis(60);
+        var unchecked = fixture.takeOnlyRequest().message();
+        assertThat(unchecked.isPlainWrite()).isFalse();
+
+        closeAfterMillis(0);
+        fixture.environment.advanceMillis(30);
+
+        assertThat(fixture.environment.takeMessages(Ping.class)).anyMatch(ping -> ping.message().abandonedCallId() == unchecked.callId());
     }
 
     @ParameterizedTest

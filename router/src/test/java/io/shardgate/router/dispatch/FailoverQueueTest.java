@@ -40,7 +40,7 @@ class FailoverQueueTest {
 
         fixture.deliverMessage("a1", new RouteReply(CLUSTER_ID, NEW_ROUTE));
         List<SentMessage<DataRequest>> resends = new ArrayList<>(fixture.takeRequests());
-        assertThat(resends).hasSize(FailoverQueue.MIN_CALLS_PER_INTERVAL);
+        assertThat(resends).hasSize(FailoverQueue.MIN_REQUESTS_PER_INTERVAL);
         fixture.submitCommand("SET b new");
         assertThat(fixture.takeOnlyRequest().address()).isEqualTo("a1");
 

@@ -69,7 +69,7 @@ class OverloadTest {
 
     @Test
     void answersReadsWhileTheGroupsWritesAreAtTheirLimit() {
-        for (int i = 0; i < RouterSettings.DEFAULT_MAX_CALL_COUNT / 4; i++) {
+        for (int i = 0; i < RouterSettings.DEFAULT_MAX_REQUEST_COUNT / 4; i++) {
             fixture.submitCommand("INCR b");
         }
         fixture.takeRequests();
@@ -86,7 +86,7 @@ class OverloadTest {
         fixture.deliverMessage(
                 "a1", new RouteReply(RouterFixture.CLUSTER_ID, RouterFixture.createRoute(0, 2, "a1", "a2", "a0")));
         var resends = new ArrayList<>(fixture.takeRequests());
-        assertThat(resends).hasSize(DeferredCalls.RESENDS_PER_INTERVAL);
+        assertThat(resends).hasSize(DeferredRequests.RESENDS_PER_INTERVAL);
 
         fixture.submitCommand("INCR a");
         assertThat(fixture.takeOnlyRequest().address()).isEqualTo("b0");
@@ -99,7 +99,7 @@ class OverloadTest {
     @Test
     void admitsAnotherClientWhileAJobIsAtTheLimits() {
         runWrites(20, 4, 3_000);
-        for (int i = 0; i < RouterSettings.DEFAULT_MAX_CALL_COUNT; i++) {
+        for (int i = 0; i < RouterSettings.DEFAULT_MAX_REQUEST_COUNT; i++) {
             fixture.submitCommand(i % 2 == 0 ? "GET b" : "INCR b", 1, null);
         }
         fixture.takeRequests();

@@ -8,7 +8,6 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
-import io.shardgate.core.message.TimingMessage.ReadFloor;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.SpaceLevel;
 import io.shardgate.protocol.admission.AdmissionLimits;
@@ -24,9 +23,7 @@ import io.shardgate.storage.shard.HeadPrefetcher;
 import io.shardgate.storage.state.MemberData;
 import io.shardgate.storage.state.ShardPhase;
 import io.shardgate.storage.state.ShardState;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for each router request whether this node executes it, makes it wait or refuses it. */
@@ -66,9 +63,6 @@ public final class RequestHandler {
     private final RequestAges ages;
     private final TransitGuard transitGuard = new TransitGuard();
     private final UnloggedPlainWrites plainWrites = new UnloggedPlainWrites();
-
-    /** The sequences that sessions have seen in errors, whose tokens they may have ignored. */
-    private final Map<Integer, Long> announcedFloorsByShardId = new HashMap<>();
 
     private @Nullable Serving serving;
     private boolean areRowFetchesWarm;
@@ -156,10 +150,7 @@ public final class RequestHandler {
     }
 
     public void handlePing(Peer sender, Ping ping) {
-        ReadFloor floor = ping.floor();
-        if (floor != null && floor.clusterId() == data.member().getClusterId()) {
-            announcedFloorsByShardId.merge(floor.shardId(), floor.sequence(), Math::max);
-        }
+
         if (ping.abandonedCallId() != 0) {
             plainWrites.recordAbandonment(sender, ping.abandonedCallId());
         }
@@ -310,7 +301,7 @@ public final class RequestHandler {
             responder.sendRefusal(call, RefusalReason.STALE_ROUTE);
         } else if (request.isPlainWrite() && ages.hasStalled(call, nowNanos)) {
             responder.sendRefusal(call, RefusalReason.STALLED);
-        } else if (request.isPlainWrite() && plainWrites.mustRefuseWrite(call, nowNanos)) {
+        } else if (plainWrites.mustRefuseWrite(call, nowNanos)) {
             responder.sendRefusal(call, RefusalReason.STALLED);
         } else if (call.needsResend) {
             // Unlike STALLED, this lets the router's own clock decide whether the write has stalled.
@@ -403,7 +394,6 @@ public final class RequestHandler {
                 && shard != null
                 && shard.getPhase().hasStore()
                 && hasReachedToken(shard, request)
-                && hasReachedAnnouncedFloor(shard)
                 && shard.getReplica().getCommittedSequence() >= request.floorSequence()) {
             executeRead(call, shard);
         } else if (!hasReachablePrimary()) {
@@ -456,11 +446,6 @@ public final class RequestHandler {
     private boolean hasReachablePrimary() {
         Role role = roles.getRole();
         return role != null && !(role instanceof Follower follower && follower.isPrimaryDisconnected());
-    }
-
-    private boolean hasReachedAnnouncedFloor(ShardState shard) {
-        return shard.getReplica().getCommittedSequence()
-                >= announcedFloorsByShardId.getOrDefault(shard.getShardId(), 0L);
     }
 
     /** A copied store may be ahead of the log, but only the log tells whether a forced recovery has skipped the token. */

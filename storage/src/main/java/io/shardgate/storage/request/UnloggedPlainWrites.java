@@ -80,7 +80,7 @@ final class UnloggedPlainWrites {
             return true;
         }
         long ageNanos = nowNanos - call.readNanos + TimeUnit.MILLISECONDS.toNanos(call.request.waitedMillis());
-        if (!call.hasBegun || ageNanos < StallDetector.MIN_STALL_NANOS) {
+        if (!call.request.isPlainWrite() || !call.hasBegun || ageNanos < StallDetector.MIN_STALL_NANOS) {
             return false;
         }
         SlotWrites slot = writesBySlot.get(getSlot(call));

@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ExcessWritesTest {
+class PendingWriteQueueTest {
     private final List<RoutedRequest> releasedCalls = new ArrayList<>();
-    private final ExcessWrites queues = new ExcessWrites((call, _) -> releasedCalls.add(call));
+    private final PendingWriteQueue queues = new PendingWriteQueue((call, _) -> releasedCalls.add(call));
     private final Node failedPrimary = new Node(null, null, Role.PRIMARY, 0);
 
     @Test

@@ -1,11 +1,13 @@
 package io.shardgate.router.dispatch;
 
+import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
+
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.router.dispatch.CallResult.Status;
 import org.jspecify.annotations.Nullable;
 
-/** The errors with which a router ends a call. */
-final class CallErrors {
+/** The errors with which a router ends a request. */
+final class RequestErrors {
 
     static final CallResult ROUTER_OVERLOADED =
             CallResult.createError(Status.TRYAGAIN, "the router has too many requests in flight");
@@ -13,12 +15,12 @@ final class CallErrors {
             CallResult.createError(Status.TRYAGAIN, "the shard's replicas are overloaded");
     static final CallResult DISK_BUSY = CallResult.createError(Status.TRYAGAIN, "the shard's disks are overloaded");
     static final CallResult ABANDONED =
-            CallResult.createError(Status.TRYAGAIN, "the call was not executed within its timeout");
+            CallResult.createError(Status.TRYAGAIN, "the request was not executed within its timeout");
     static final CallResult ABANDONED_AFTER_SEND =
-            CallResult.createError(Status.TIMEOUT, "the outcome of the write is unknown after the call's timeout");
-    static final CallResult CLOSED_IN_STALL = CallResult.createError(
+            CallResult.createError(Status.TIMEOUT, "the outcome of the write is unknown after the request's timeout");
+    private static final CallResult CLOSED_IN_STALL = CallResult.createError(
             Status.TRYAGAIN, "not executed, because the client closed the connection during a stall");
-    static final CallResult CLOSED_IN_STALL_AFTER_SEND = CallResult.createError(
+    private static final CallResult CLOSED_IN_STALL_AFTER_SEND = CallResult.createError(
             Status.TIMEOUT, "the outcome of the write is unknown, and the client closed the connection during a stall");
     private static final CallResult THROTTLED =
             CallResult.createError(Status.TRYAGAIN, "a move is throttling the shard's writes");
@@ -30,22 +32,47 @@ final class CallErrors {
     static final CallResult REFUSED_ID_TIME = CallResult.createError(
             Status.TIMEOUT, "the shard refused the request ID's time after a send with an unknown outcome");
 
-    private CallErrors() {}
+    static final CallResult INDETERMINATE = new CallResult(Status.INDETERMINATE, REFUSED_ID_TIME.reply(), NO_SEQUENCE);
 
-    /** Returns the error of a call that has reached its deadline. */
-    static CallResult createDeadlineError(RoutedRequest call, long requestTimeoutMillis) {
-        boolean isOutcomeUnknown = call.isOutcomeUnknown || (call.isWrite && call.findNode() != null);
-        String description = (isOutcomeUnknown ? "the outcome of the write is unknown" : "the request was not executed")
-                + " on shardId=" + call.shardId + " after requestTimeoutMillis="
-                + requestTimeoutMillis + ": " + call.delayReason;
-        return CallResult.createError(isOutcomeUnknown ? Status.TIMEOUT : Status.TRYAGAIN, description);
+    private RequestErrors() {}
+
+    /** An ordered request never gets {@code TRYAGAIN}, after which go-redis would resend its whole pipeline. */
+    static CallResult createDeadlineError(RoutedRequest request, RouterSettings settings) {
+        String timeout = request.isOrdered
+                ? "orderedTimeoutMillis=" + settings.orderedTimeoutMillis()
+                : "requestTimeoutMillis=" + settings.requestTimeoutMillis();
+        return createError(request, request.isOrdered ? Status.TIMEOUT : Status.TRYAGAIN, " after " + timeout);
+    }
+
+    static CallResult createOutageError(RoutedRequest request) {
+        return createError(request, Status.CLUSTERDOWN, ", which is down");
+    }
+
+    static CallResult createRefusedResendError(RoutedRequest request) {
+        return createError(request, Status.TIMEOUT, ", which refuses its resend");
+    }
+
+    static CallResult createCloseError(RoutedRequest request) {
+        if (request.mayBeApplied()) {
+            return CLOSED_IN_STALL_AFTER_SEND;
+        }
+        return request.isOrdered ? CallResult.DROPPED : CLOSED_IN_STALL;
+    }
+
+    /** Returns {@code TIMEOUT} instead of {@code status} for a write that may be applied. */
+    private static CallResult createError(RoutedRequest request, Status status, String detail) {
+        String outcome =
+                request.mayBeApplied() ? "the outcome of the write is unknown" : "the request was not executed";
+        return CallResult.createError(
+                request.mayBeApplied() ? Status.TIMEOUT : status,
+                outcome + " on shardId=" + request.shardId + detail + ": " + request.delayReason);
     }
 
     /** Returns the error of a refusal that the router does not retry, or null. */
-    static @Nullable CallResult findFinalError(RefusalReason reason) {
+    static @Nullable CallResult findFinalError(RefusalReason reason, boolean isOrdered) {
         return switch (reason) {
             case BAD_TOKEN -> BAD_TOKEN;
-            case THROTTLED -> THROTTLED;
+            case THROTTLED -> isOrdered ? null : THROTTLED;
             case NO_SPACE -> NO_SPACE;
             default -> null;
         };

@@ -12,32 +12,32 @@ import java.util.function.ObjLongConsumer;
  * The writes that exceed their primary's limit. They get each free slot, because otherwise new writes would take all of them,
  * and a waiting one could wait for its whole timeout.
  */
-final class ExcessWrites {
+final class PendingWriteQueue {
     /** The cost of a write besides its bytes. */
     private static final int WRITE_OVERHEAD_BYTES = 1 << 10;
 
     private final ObjLongConsumer<RoutedRequest> router;
     private final Map<Node, FairQueue<RoutedRequest>> queuesByPrimary = new LinkedHashMap<>();
 
-    /** {@code router} gets a call and the time, and sends, holds or completes the call. */
-    ExcessWrites(ObjLongConsumer<RoutedRequest> router) {
+    /** {@code router} gets a request and the time, and sends, holds or completes the request. */
+    PendingWriteQueue(ObjLongConsumer<RoutedRequest> router) {
         this.router = router;
     }
 
-    void addWrite(RoutedRequest call, Node primary) {
-        call.transitionTo(State.AWAITING_WINDOW);
+    void addWrite(RoutedRequest request, Node primary) {
+        request.transitionTo(State.AWAITING_WINDOW);
         queuesByPrimary
                 .computeIfAbsent(primary, _ -> new FairQueue<>())
-                .addRequest(call, call.flowId, call.deadlineNanos);
+                .addRequest(request, request.flowId, request.startNanos);
     }
 
     void releaseWrites(Node primary, long nowNanos) {
         FairQueue<RoutedRequest> queue = queuesByPrimary.isEmpty() ? null : queuesByPrimary.get(primary);
-        while (queue != null && !queue.isEmpty() && !primary.isAtWriteLimit(queue.getNext().isInSparseFlow)) {
-            RoutedRequest call = queue.removeNext(WRITE_OVERHEAD_BYTES + queue.getNext().requestBytes);
-            if (call.getState() == State.AWAITING_WINDOW) {
-                call.stopWaiting();
-                router.accept(call, nowNanos);
+        while (queue != null && !queue.isEmpty() && !queue.getNext().exceedsWriteLimit(primary)) {
+            RoutedRequest request = queue.removeNext(WRITE_OVERHEAD_BYTES + queue.getNext().requestBytes);
+            if (request.getState() == State.AWAITING_WINDOW) {
+                request.stopWaiting();
+                router.accept(request, nowNanos);
             }
         }
     }
@@ -49,7 +49,7 @@ final class ExcessWrites {
         }
         queuesByPrimary
                 .values()
-                .forEach(queue -> queue.removeExpired(call -> call.getState() != State.AWAITING_WINDOW));
+                .forEach(queue -> queue.removeExpired(request -> request.getState() != State.AWAITING_WINDOW));
         queuesByPrimary.values().removeIf(FairQueue::isEmpty);
     }
 

@@ -14,12 +14,12 @@ import java.util.Map;
 import java.util.function.ObjLongConsumer;
 
 /**
- * Owns every unanswered call that is not in flight, and decides when each is routed again: after a backoff, in the order of
+ * Owns every unanswered request that is not in flight, and decides when each is routed again: after a backoff, in the order of
  * a {@link FailoverQueue}, or when its window has room.
  */
-final class DeferredCalls {
+final class DeferredRequests {
     /**
-     * A failover makes thousands of calls due at once, and sending them in one event would delay the requests of other groups.
+     * A failover makes thousands of requests due at once, and sending them in one event would delay the requests of other groups.
      */
     static final int RESENDS_PER_INTERVAL = 64;
 
@@ -28,7 +28,7 @@ final class DeferredCalls {
     private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(1);
     private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(32);
 
-    final ExcessWrites excessWrites;
+    final PendingWriteQueue pendingWrites;
     final BulkReadWindow bulkReads;
 
     private final Environment environment;
@@ -38,53 +38,53 @@ final class DeferredCalls {
     private final CoalescedTask timedRetryTask;
     private final CoalescedTask deferredRetryTask;
 
-    /** The held calls, oldest first, and possibly calls that have completed since. */
-    private List<RoutedRequest> heldCalls = new ArrayList<>();
+    /** The held requests, oldest first, and possibly requests that have completed since. */
+    private List<RoutedRequest> heldRequests = new ArrayList<>();
 
     private long resendIntervalStartNanos;
     private int resendCount;
 
-    /** {@code router} gets a call and the time, and sends, holds or completes the call; {@code admitter} does so after a window. */
-    DeferredCalls(
+    /** {@code router} gets a request and the time, and sends, holds or completes the request; {@code admitter} does so after a window. */
+    DeferredRequests(
             Environment environment,
             RoutingTable routes,
             ObjLongConsumer<RoutedRequest> router,
             ObjLongConsumer<RoutedRequest> admitter) {
         this.environment = environment;
         this.router = router;
-        excessWrites = new ExcessWrites(admitter);
+        pendingWrites = new PendingWriteQueue(admitter);
         bulkReads = new BulkReadWindow(environment, admitter);
         this.routes = routes;
         resendIntervalStartNanos = environment.getNanoTime();
-        timedRetryTask = new CoalescedTask(environment, () -> retryHeldCalls(false));
-        deferredRetryTask = new CoalescedTask(environment, () -> retryHeldCalls(true));
+        timedRetryTask = new CoalescedTask(environment, () -> retryHeldRequests(false));
+        deferredRetryTask = new CoalescedTask(environment, () -> retryHeldRequests(true));
     }
 
-    /** Retries the held calls at the end of this event batch, whatever their backoff. */
+    /** Retries the held requests at the end of this event batch, whatever their backoff. */
     void scheduleImmediateRetry() {
-        if (!heldCalls.isEmpty()) {
+        if (!heldRequests.isEmpty()) {
             deferredRetryTask.deferRun();
         }
     }
 
-    void retryCall(RoutedRequest call, long nowNanos) {
+    void retryRequest(RoutedRequest request, long nowNanos) {
         if (nowNanos - resendIntervalStartNanos >= RESEND_INTERVAL_NANOS) {
             resendIntervalStartNanos = nowNanos;
             resendCount = 0;
         }
         if (resendCount >= RESENDS_PER_INTERVAL) {
-            holdCallUntil(call, nowNanos);
+            holdRequestUntil(request, nowNanos);
         } else {
-            int formerSendCount = call.sendCount;
-            router.accept(call, nowNanos);
-            resendCount += call.sendCount - formerSendCount;
+            int formerSendCount = request.sendCount;
+            router.accept(request, nowNanos);
+            resendCount += request.sendCount - formerSendCount;
         }
     }
 
-    void holdCall(RoutedRequest call, long nowNanos) {
-        call.failedRoles = 0;
-        call.backoffNanos = Math.clamp(call.backoffNanos * 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-        holdCallUntil(call, nowNanos + call.backoffNanos);
+    void holdRequest(RoutedRequest request, long nowNanos) {
+        request.failedRoles = 0;
+        request.backoffNanos = Math.clamp(request.backoffNanos * 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+        holdRequestUntil(request, nowNanos + request.backoffNanos);
     }
 
     /** Creating a process's first queue loads classes for 10 ms, which must not happen during a failover. */
@@ -92,41 +92,41 @@ final class DeferredCalls {
         getFailoverQueue(group);
     }
 
-    void awaitFailover(RoutedRequest call, Group group, long nowNanos) {
-        getFailoverQueue(group).addCall(call, nowNanos);
+    void awaitFailover(RoutedRequest request, Group group, long nowNanos) {
+        getFailoverQueue(group).addRequest(request, nowNanos);
     }
 
     private FailoverQueue getFailoverQueue(Group group) {
         return failoverQueuesByGroup.computeIfAbsent(group, _ -> new FailoverQueue(environment, routes, router));
     }
 
-    private void holdCallUntil(RoutedRequest call, long retryNanos) {
-        call.transitionTo(State.IN_BACKOFF);
-        call.retryNanos = retryNanos;
-        heldCalls.add(call);
+    private void holdRequestUntil(RoutedRequest request, long retryNanos) {
+        request.transitionTo(State.IN_BACKOFF);
+        request.retryNanos = retryNanos;
+        heldRequests.add(request);
         setBackoffTimer();
     }
 
-    private void retryHeldCalls(boolean isBackoffIgnored) {
+    private void retryHeldRequests(boolean isBackoffIgnored) {
         long nowNanos = environment.getNanoTime();
-        List<RoutedRequest> candidates = heldCalls;
-        heldCalls = new ArrayList<>();
-        for (RoutedRequest call : candidates) {
-            if (call.getState() != State.IN_BACKOFF) {
+        List<RoutedRequest> candidates = heldRequests;
+        heldRequests = new ArrayList<>();
+        for (RoutedRequest request : candidates) {
+            if (request.getState() != State.IN_BACKOFF) {
                 continue;
             }
-            if (isBackoffIgnored || nowNanos - call.retryNanos >= 0) {
-                call.stopWaiting();
-                retryCall(call, nowNanos);
+            if (isBackoffIgnored || nowNanos - request.retryNanos >= 0) {
+                request.stopWaiting();
+                retryRequest(request, nowNanos);
             } else {
-                heldCalls.add(call);
+                heldRequests.add(request);
             }
         }
         setBackoffTimer();
     }
 
     private void setBackoffTimer() {
-        if (!heldCalls.isEmpty()) {
+        if (!heldRequests.isEmpty()) {
             timedRetryTask.scheduleRun(MIN_BACKOFF_NANOS);
         }
     }

@@ -1,0 +1,71 @@
+package io.shardgate.coordinator.health;
+
+import java.util.ArrayList;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.Group;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.core.message.MapMessage.OutageNotice;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.coordinator.state.ReportedHealth;
+import java.util.Set;
+import io.shardgate.coordinator.state.Shard;
+/** Tells the routers which shards need an operator or have not served for a long time, so that ordered commands stop waiting for them. */
+public final class OutageReporter {
+    private final CoordinatorContext context;
+    private final ClusterState state;
+    private final Set<Peer> routers = new LinkedHashSet<>();
+    private final Map<Integer, Long> outageStartMillisByShardId = new HashMap<>();
+    private boolean hasReportedOutage;
+
+    public OutageReporter(CoordinatorContext context, ClusterState state) {
+        this.context = context;
+        this.state = state;
+        context.scheduleTask(OutageNotice.INTERVAL_MILLIS, this::reportPeriodically);
+    }
+
+    public void addRouter(Peer router, int maxFormatLevel) {
+        if (maxFormatLevel >= OutageNotice.FORMAT_LEVEL) {
+            routers.add(router);
+        }
+    }
+
+    public void handleDisconnect(Peer peer) {
+        routers.remove(peer);
+    }
+
+    private void reportPeriodically() {
+        List<Integer> shardIds = new ArrayList<>();
+        long nowMillis = context.getMillis();
+        for (Shard shard : state.getShards()) {
+            Group owner = state.getGroups().get(shard.getRoute().groupId());
+            if (owner != null && needsOperator(shard, owner)) {
+                shardIds.add(shard.id);
+            } else if (owner != null && isServed(shard, owner)) {
+                outageStartMillisByShardId.remove(shard.id);
+            } else if (nowMillis - outageStartMillisByShardId.computeIfAbsent(shard.id, _ -> nowMillis) >= OutageNotice.MIN_OUTAGE_MILLIS) {
+                shardIds.add(shard.id);
+            }
+        }
+        if (hasReportedOutage || !shardIds.isEmpty()) {
+            OutageNotice notice = new OutageNotice(state.getClusterId(), shardIds);
+            routers.stream().filter(Peer::isWritable).forEach(router -> router.sendMessage(notice));
+        }
+        hasReportedOutage = !shardIds.isEmpty();
+    }
+
+    private static boolean needsOperator(Shard shard, Group owner) {
+        Node primary = owner.findServingPrimary();
+        return primary != null && primary.getStoreHealth().mismatchedShardIds().contains(shard.id);
+    }
+
+    /** A primary holds the writes of a shard that has fewer than two intact stores. */
+    private static boolean isServed(Shard shard, Group owner) {
+        return shard.isActivated() && ReportedHealth.isCommitting(owner)
+                && owner.listNodes(node -> node.isRunning() && !node.getStoreHealth().isDamaged(shard.id)).size() >= 2;
+    }
+}

@@ -1,0 +1,113 @@
+package io.shardgate.router.connection;
+
+import io.shardgate.protocol.RespValues;
+import io.shardgate.protocol.RespWriter;
+import io.shardgate.router.Router;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the replies of a connection in the order of their commands, each in its command's protocol version. */
+final class ReplyQueue {
+    private static final int MAX_INLINE_CONVERSION_BYTES = 256 << 10;
+
+    private final Router router;
+    private final ClientChannel channel;
+    private final ConnectionMemory memory;
+    private final Runnable conversionListener;
+    private final Consumer<PendingCommand> writeListener;
+    private final ArrayDeque<PendingCommand> commands = new ArrayDeque<>();
+    private boolean isClosed;
+
+    ReplyQueue(
+            Router router,
+            ClientChannel channel,
+            ConnectionMemory memory,
+            Runnable conversionListener,
+            Consumer<PendingCommand> writeListener) {
+        this.router = router;
+        this.channel = channel;
+        this.memory = memory;
+        this.conversionListener = conversionListener;
+        this.writeListener = writeListener;
+    }
+
+    void addCommand(PendingCommand command) {
+        memory.addBytes(command.bufferedBytes);
+        commands.add(command);
+    }
+
+    int getSize() {
+        return commands.size();
+    }
+
+    @Nullable
+    PendingCommand findOldestUnanswered() {
+        for (PendingCommand command : commands) {
+            if (command.reply == null) {
+                return command;
+            }
+        }
+        return null;
+    }
+
+    /** Drops all further replies. */
+    void closeQueue() {
+        isClosed = true;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Stores the RESP3 value {@code resp3Reply}, which follows the bytes of {@code replyPrefix}. */
+    void storeReply(PendingCommand command, byte @Nullable [] replyPrefix, byte[] resp3Reply) {
+        // A closed connection reserves no memory for a reply, so it must not keep or convert one.
+        byte[] reply = isClosed ? RespValues.OK : resp3Reply;
+        command.replyPrefix = replyPrefix;
+        boolean needsConversion = !command.isResp3 && !isFieldMap(command, reply);
+        command.isConverting = needsConversion && reply.length > MAX_INLINE_CONVERSION_BYTES && reply[0] != '$';
+        command.reply = !needsConversion || command.isConverting ? reply : RespValues.convertToResp2(reply);
+        if (command.isConverting) {
+            router.runOnWorker(() -> RespValues.convertToResp2(reply), converted -> {
+                command.reply = converted;
+                command.isConverting = false;
+                conversionListener.run();
+            });
+        }
+        memory.addBytes(reply.length - command.bufferedBytes);
+        command.bufferedBytes = reply.length;
+    }
+
+    void writeDueReplies() {
+        for (PendingCommand command = commands.peek();
+                command != null && command.reply != null && !command.isConverting;
+                command = commands.peek()) {
+            commands.remove();
+            memory.addBytes(-command.bufferedBytes);
+            if (!isClosed) {
+                writeReply(command, command.reply);
+                writeListener.accept(command);
+            }
+        }
+    }
+
+    private void writeReply(PendingCommand command, byte[] reply) {
+        if (command.replyPrefix != null) {
+            channel.writeBytes(command.replyPrefix);
+        }
+        if (!command.isResp3 && isFieldMap(command, reply)) {
+            channel.writeBytes(new RespWriter()
+                    .writeArrayHeader(2 * RespValues.readInteger(reply, 0))
+                    .takeBytes());
+            channel.writeRange(reply, RespValues.skipHeaderAndString(reply, 0), reply.length);
+        } else {
+            channel.writeBytes(reply);
+        }
+    }
+
+    /** The only map that a data command returns is that of {@code HGETALL}. It has only strings, so RESP2 changes only its header. */
+    private static boolean isFieldMap(PendingCommand command, byte[] reply) {
+        return reply[0] == '%' && command.slots.length > 0;
+    }
+}

@@ -1,0 +1,74 @@
+package io.shardgate.router.connection;
+
+import io.shardgate.router.dispatch.CallResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a connection's writes from running behind one that a fault has skipped. That covers all input on its slot that had begun to
+ * arrive when its error was sent. Later input may be the client's reaction to the error, so it runs.
+ *
+ * <p>A write that is skipped for this reason covers no further input. Otherwise a connection that is never idle would never recover.
+ */
+final class SkippedWrites {
+    /** A failed command. Both limits are infinite until its error has been sent. */
+    static final class Cause {
+        private final CallResult error;
+        private long commandIndexLimit = Long.MAX_VALUE;
+        private long inputOffsetLimit = Long.MAX_VALUE;
+
+        private Cause(CallResult error) {
+            this.error = error;
+        }
+
+        private boolean coversInput(long commandIndex, long inputStartOffset) {
+            return commandIndex < commandIndexLimit || inputStartOffset < inputOffsetLimit;
+        }
+    }
+
+    /** Stands for the slots of a command that failed before they were known. */
+    static final int ALL_SLOTS = -1;
+
+    private final Map<Integer, Cause> causesBySlot = new HashMap<>();
+    private final List<Cause> writtenCauses = new ArrayList<>(0);
+
+    /** Makes the writes on {@code slot} that follow {@code command} end with {@code error}. */
+    void addCause(PendingCommand command, int slot, CallResult error) {
+        command.skipCause = new Cause(error);
+        causesBySlot.put(slot, command.skipCause);
+    }
+
+    boolean isEmpty() {
+        return causesBySlot.isEmpty();
+    }
+
+    @Nullable
+    CallResult findError(int slot, long commandIndex, long inputStartOffset) {
+        Cause cause = isEmpty() ? null : causesBySlot.get(slot);
+        return cause != null && cause.coversInput(commandIndex, inputStartOffset) ? cause.error : null;
+    }
+
+    void handleWrittenReply(PendingCommand command) {
+        if (command.skipCause != null) {
+            writtenCauses.add(command.skipCause);
+        }
+    }
+
+    /** Reports that the written replies have reached the socket. The limits describe the input that had arrived by then. */
+    void handleSentReplies(long commandIndexLimit, LongSupplier inputOffsetLimit) {
+        for (Cause cause : writtenCauses) {
+            cause.commandIndexLimit = commandIndexLimit;
+            cause.inputOffsetLimit = inputOffsetLimit.getAsLong();
+        }
+        writtenCauses.clear();
+    }
+
+    /** Forgets the causes that cover no input from this position on. */
+    void removeCausesBefore(long commandIndex, long inputStartOffset) {
+        causesBySlot.values().removeIf(cause -> !cause.coversInput(commandIndex, inputStartOffset));
+    }
+}

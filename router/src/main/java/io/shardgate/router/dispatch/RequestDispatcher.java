@@ -1,0 +1,420 @@
+package io.shardgate.router.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.core.message.MapMessage.OutageNotice;
+import io.shardgate.core.runtime.Environment;
+import io.shardgate.core.runtime.StallDetector;
+import io.shardgate.protocol.admission.AdmissionLimits;
+import io.shardgate.protocol.admission.ReplySizeEstimator;
+import io.shardgate.protocol.admission.TrafficClass;
+import io.shardgate.router.dispatch.CallResult.Status;
+import io.shardgate.router.dispatch.RoutedRequest.State;
+import io.shardgate.router.dispatch.StallObserver.Decision;
+import io.shardgate.router.routing.ConcurrencyLimit;
+import io.shardgate.router.routing.Group;
+import io.shardgate.router.routing.Node;
+import io.shardgate.router.routing.Role;
+import io.shardgate.router.routing.RoutingTable;
+import io.shardgate.router.routing.Shard;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits requests, routes each to a storage node or to {@link DeferredRequests}, and completes them.
+ *
+ * <p>A write ends in {@code TRYAGAIN} only if every send of it was refused. A send that is abandoned without a refusal
+ * sets {@link RoutedRequest#isOutcomeUnknown}, and from then on the write ends in a node's reply or in {@code TIMEOUT}.
+ *
+ * <p>An ordered request never ends in {@code TRYAGAIN}. It is sent again, with the same request ID, until a node gives a definite answer
+ * or {@link #endIfDue} ends it.
+ */
+public final class RequestDispatcher {
+    static final long TIMEOUT_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+    /** The part of a timeout that is left for executing a request and returning its reply. */
+    private static final long ANSWER_TIME_NANOS = AdmissionLimits.REQUEST_TIMEOUT_NANOS / 10;
+
+    private static final int GROUP_LIMIT_DIVISOR = 4;
+    /** With fewer unanswered requests on a group, waiting for a busy member adds no load that matters. */
+    private static final int MIN_SHEDDING_REQUEST_COUNT = 128;
+
+    private final Environment environment;
+    private final RouterSettings settings;
+    private final RoutingTable routes;
+
+    // ResponseHandler and RequestMonitor share these.
+    final RequestTable requests;
+    final ReadPlacement placement;
+    final RouterMetrics metrics;
+    final DeferredRequests deferredRequests;
+    final RequestIdGenerator requestIds;
+    final GroupProber prober;
+    private final ShardOutages outages;
+    private final RequestMonitor monitor;
+    final ReplySizeEstimator replySizes = new ReplySizeEstimator();
+
+    /** The ordered requests for which {@link #requests} has had no room, oldest first. */
+    private final ArrayDeque<RoutedRequest> excessRequests = new ArrayDeque<>();
+
+    private int requestsSinceSparseRequest = AdmissionLimits.MAX_QUEUE_LENGTH;
+
+    public RequestDispatcher(
+            Environment environment, RouterSettings settings, RoutingTable routes, ReachabilityReporter reachability) {
+        this.environment = environment;
+        this.settings = settings;
+        this.routes = routes;
+        requests = new RequestTable(environment.getRandom());
+        placement = new ReadPlacement(settings, environment);
+        metrics = new RouterMetrics(environment.getMetrics(), requests);
+        requestIds = new RequestIdGenerator(environment);
+        deferredRequests = new DeferredRequests(environment, routes, this::routeRequest, this::admitRequest);
+        prober = new GroupProber(routes, reachability);
+        outages = new ShardOutages(environment, settings, this);
+        monitor = new RequestMonitor(environment, routes, this);
+    }
+
+    public RequestMonitor getMonitor() {
+        return monitor;
+    }
+
+    public void handleOutageNotice(OutageNotice notice) {
+        if (notice.clusterId() == routes.getClusterId()) {
+            outages.handleReport(notice.shardIds().stream()
+                    .filter(shardId -> shardId < routes.getShardCount())
+                    .toList());
+        }
+    }
+
+    public void submitRequest(ShardRequest shardRequest, Consumer<CallResult> callback) {
+        boolean isWrite = shardRequest.command().isWrite();
+
+        long nowNanos = environment.getNanoTime();
+        byte[] requestId = isWrite ? shardRequest.requestId() : null;
+        if (isWrite && requestId == null) {
+            requestId = requestIds.generateRequestId(routes.getShard(shardRequest.shardId()), nowNanos);
+        }
+        RoutedRequest request = new RoutedRequest(shardRequest, requestId, replySizes, nowNanos, callback);
+        if (!tryAddRequest(request, nowNanos)) {
+            if (request.isOrdered) {
+                excessRequests.add(request);
+            } else {
+                deliverResult(request, RequestErrors.ROUTER_OVERLOADED, nowNanos);
+            }
+        }
+        monitor.scheduleTimeoutCheck();
+    }
+
+    boolean hasRequests() {
+        return requests.getSize() > 0 || !excessRequests.isEmpty();
+    }
+
+    void retryExcessRequests(long nowNanos) {
+        for (int remainingCount = excessRequests.size(); remainingCount > 0; remainingCount--) {
+            RoutedRequest request = excessRequests.remove();
+            request.recordWait(nowNanos);
+            CallResult error = findDueError(request, nowNanos);
+            if (error != null) {
+                deliverResult(request, error, nowNanos);
+            } else if (!tryAddRequest(request, nowNanos)) {
+                excessRequests.add(request);
+            }
+        }
+    }
+
+    /** Routes {@code request}, unless the router or the request's group is at its limit. */
+    private boolean tryAddRequest(RoutedRequest request, long nowNanos) {
+        boolean isWrite = request.isWrite;
+        Group group = routes.findGroup(routes.getShard(request.shardId).groupId);
+        request.isInSparseFlow = requests.isSparseFlow(request.flowId);
+        int limit = settings.maxRequestCount() / (isWrite ? 1 : 2);
+        // Without the reserve, new CALL requests would take each free entry before a waiting ordered one.
+        limit += request.isInSparseFlow || request.isOrdered ? ConcurrencyLimit.computeReserve(limit) : 0;
+        // Waiting writes do not count against the reads of a group, which other members answer.
+        int groupRequestCount = group == null
+                ? 0
+                : isWrite ? group.requestCount - (request.isInSparseFlow ? group.readCount : 0) : group.readCount;
+        if (requests.getSize() >= limit || groupRequestCount >= limit / GROUP_LIMIT_DIVISOR) {
+            return false;
+        }
+        requests.addRequest(request);
+        if (request.isInSparseFlow && TrafficClass.INTERACTIVE.includesFlow(request.flowId)) {
+            requestsSinceSparseRequest = 0;
+        } else if (hasSparseTraffic()) {
+            requestsSinceSparseRequest++;
+        }
+        if (group != null) {
+
+            request.admittingGroup = group;
+            if (group.submittedCount++ == 0) {
+                deferredRequests.prepareFailoverQueue(group);
+            }
+            group.requestCount++;
+            group.readCount += isWrite ? 0 : 1;
+        }
+        if (request.expectedReplyBytes >= AdmissionLimits.BULK_BYTES) {
+            deferredRequests.bulkReads.addRead(request, nowNanos);
+        } else {
+            routeRequest(request, nowNanos);
+        }
+        return true;
+    }
+
+    /** Counts the error of a request that was not submitted. */
+    public void countError(Status status) {
+        metrics.countError(status);
+    }
+
+    public boolean hasSparseTraffic() {
+        return requestsSinceSparseRequest < AdmissionLimits.MAX_QUEUE_LENGTH;
+    }
+
+    public ReplySizeEstimator getReplySizes() {
+        return replySizes;
+    }
+
+    void routeRequest(RoutedRequest request, long nowNanos) {
+        if (endIfDue(request, nowNanos)) {
+            return;
+        }
+        if (nowNanos - request.shardRequest.clientDeadlineNanos() >= 0) {
+            completeRequest(
+                    request,
+                    request.isOutcomeUnknown ? RequestErrors.ABANDONED_AFTER_SEND : RequestErrors.ABANDONED,
+                    nowNanos);
+            return;
+        }
+        if (withholdAfterStall(request, nowNanos) || withholdBehindUnresolvedWrite(request, nowNanos)) {
+            return;
+        }
+        Shard shard = routes.getShard(request.shardId);
+        Group group = routes.findGroup(shard.groupId);
+        if (group == null) {
+            request.delayReason = "the shard's group has no known primary";
+            deferredRequests.holdRequest(request, nowNanos);
+            return;
+        }
+        if (request.generation != shard.generation
+                || request.term != group.route.term()
+                || request.roleVersion != group.route.roleVersion()) {
+            request.generation = shard.generation;
+            request.term = group.route.term();
+            request.roleVersion = group.route.roleVersion();
+            request.failedRoles = 0;
+            request.backoffNanos = 0;
+        }
+        if (request.isBlockedByFailover(shard, group, nowNanos)) {
+            request.delayReason = "the primary is unreachable";
+            deferredRequests.awaitFailover(request, group, nowNanos);
+            return;
+        }
+        Node node =
+                request.isWrite ? group.getNode(Role.PRIMARY) : placement.selectNode(request, shard, group, nowNanos);
+        if (node != null && !node.peer.isWritable() && request.isLarge()) {
+            request.delayReason = "the connection to the storage node is congested";
+            deferredRequests.holdRequest(request, nowNanos);
+        } else if (node != null && request.isWrite && node.isAtWriteLimit(request.isInSparseFlow)) {
+            request.delayReason = "the primary is overloaded";
+            deferredRequests.pendingWrites.addWrite(request, node);
+        } else if (node != null && node.health != Node.Health.DISCONNECTED) {
+            sendRequest(request, node, nowNanos);
+        } else if (!request.isWrite
+                && group.readCount >= Math.min(MIN_SHEDDING_REQUEST_COUNT, settings.maxReadsPerNode())
+                && placement.isOverloaded(group, nowNanos)) {
+            request.delayReason = "the replicas are overloaded";
+            shedRequest(request, RequestErrors.GROUP_OVERLOADED, nowNanos);
+        } else {
+            if (request.sendCount == 0) {
+                request.delayReason = request.isWrite ? "the primary is unreachable" : "no replica is available";
+            }
+            prober.probeGroup(request, nowNanos);
+            deferredRequests.holdRequest(request, nowNanos);
+        }
+    }
+
+    /**
+     * Ends a plain write that has waited through a stall of this router or of a node, if its client has left: that client
+     * may have written a newer value since. Returns whether the request was ended or is held for that decision.
+     */
+    private boolean withholdAfterStall(RoutedRequest request, long nowNanos) {
+        RequestOrigin origin = request.shardRequest.origin();
+        if (origin == null || !origin.isPlainWrite()) {
+            return false;
+        }
+        request.recordWait(nowNanos);
+        Decision decision = origin.stallObserver().checkWrite(origin.inputOffset());
+        if (decision == Decision.REFUSE) {
+            completeRequest(request, RequestErrors.createCloseError(request), nowNanos);
+        } else if (decision == Decision.WAIT) {
+            deferredRequests.holdRequest(request, nowNanos);
+        }
+        return decision != Decision.RUN;
+    }
+
+    /** Returns whether the request was ended or is held. Only a request with a deadline waits, because the write may stay unresolved. */
+    private boolean withholdBehindUnresolvedWrite(RoutedRequest request, long nowNanos) {
+        boolean isBlocked = request.isOrdered && request.getSlotFence().isBlocked();
+        if (isBlocked && settings.hasOrderedTimeout()) {
+            request.delayReason = "the outcome of an earlier write on its slot is unknown";
+            deferredRequests.holdRequest(request, nowNanos);
+        } else if (isBlocked) {
+            completeRequest(request, CallResult.BEHIND_UNRESOLVED_WRITE, nowNanos);
+        }
+        return isBlocked;
+    }
+
+    /** Ends a request that meets an overload with {@code error}. An ordered one waits instead, which slows its client down. */
+    void shedRequest(RoutedRequest request, CallResult error, long nowNanos) {
+        if (request.isOrdered) {
+            deferredRequests.holdRequest(request, nowNanos);
+        } else {
+            completeRequest(request, error, nowNanos);
+        }
+    }
+
+    /**
+     * Returns whether a node has refused {@code request} after a wait behind a few slow commands, which is no overload. That wait
+     * bounds the number of sends. A late or large write would risk an unknown outcome.
+     */
+    boolean shouldResendAfterWait(RoutedRequest request, Group group, long nowNanos) {
+        return nowNanos - request.sendNanos >= AdmissionLimits.MAX_BURST_NANOS
+                && group.requestCount < MIN_SHEDDING_REQUEST_COUNT
+                && !(request.isWrite && (request.isLarge() || request.isPastHalfOfTimeout(nowNanos)));
+    }
+
+    /** Routes a request for which a window has room. */
+    private void admitRequest(RoutedRequest request, long nowNanos) {
+        if (!shedIfLate(request, nowNanos)) {
+            routeRequest(request, nowNanos);
+        }
+    }
+
+    /** Refuses a request that has waited for a window for too long, unless it has to learn its outcome or is ordered. */
+    boolean shedIfLate(RoutedRequest request, long nowNanos) {
+        boolean isShed = request.isPastHalfOfTimeout(nowNanos) && !request.isOutcomeUnknown && !request.isOrdered;
+        if (isShed) {
+            completeRequest(
+                    request,
+                    request.isWrite ? RequestErrors.GROUP_OVERLOADED : RequestErrors.ROUTER_OVERLOADED,
+                    nowNanos);
+        }
+        return isShed;
+    }
+
+    /** Returns for how long a node may start {@code request}, so that its answer arrives while this router still waits for it. */
+    private int computeTimeoutMillis(RoutedRequest request, long nowNanos) {
+        long waitNanos = Math.min(
+                request.deadlineNanos - nowNanos,
+                request.isWrite
+                        ? Math.max(settings.getRequestTimeoutNanos(), AdmissionLimits.REQUEST_TIMEOUT_NANOS)
+                        : AdmissionLimits.READ_RESEND_NANOS);
+        long answerNanos = Math.min(waitNanos / 2, ANSWER_TIME_NANOS);
+        return Math.clamp(
+                TimeUnit.NANOSECONDS.toMillis(
+                        Math.min(waitNanos - answerNanos, request.shardRequest.clientDeadlineNanos() - nowNanos)),
+                1,
+                Integer.MAX_VALUE);
+    }
+
+    private void sendRequest(RoutedRequest request, Node node, long nowNanos) {
+        request.recordSend(node, nowNanos);
+        metrics.recordSend(request);
+        ShardRequest shardRequest = request.shardRequest;
+        node.peer.sendMessage(new DataRequest(
+                requests.assignCallId(request),
+                routes.getClusterId(),
+                shardRequest.shardId(),
+                request.generation,
+                request.term,
+                shardRequest.tokenSequence(),
+                shardRequest.isFresh(),
+                request.requestId,
+                shardRequest.command().arguments(),
+                shardRequest.floorSequence(),
+                request.isWrite ? requestIds.getTimeMillis(nowNanos) : 0,
+                request.needsStallCheck(),
+                request.flowId,
+                computeTimeoutMillis(request, nowNanos),
+                request.isWrite ? 0 : Math.clamp(settings.requestTimeoutMillis(), 1, Integer.MAX_VALUE),
+                computeWatchAgeMillis(shardRequest, nowNanos),
+                computeWaitedMillis(request, nowNanos),
+                request.isWrite ? requestIds.getClockStepMillis() : 0,
+                request.isWrite && requestIds.isClockConfirmed()));
+    }
+
+    private static long computeWaitedMillis(RoutedRequest request, long nowNanos) {
+        RequestOrigin origin = request.shardRequest.origin();
+        if (origin == null || !origin.isPlainWrite()) {
+            return 0;
+        }
+        boolean hasStalled = origin.stallObserver().hasWaitedThroughStall(origin.inputOffset());
+        return TimeUnit.NANOSECONDS.toMillis(
+                hasStalled ? StallDetector.MIN_STALL_NANOS : nowNanos - request.startNanos);
+    }
+
+    private static long computeWatchAgeMillis(ShardRequest shardRequest, long nowNanos) {
+        RequestOrigin origin = shardRequest.origin();
+        return origin == null || origin.watchStartNanos().isEmpty()
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(
+                                nowNanos - origin.watchStartNanos().getAsLong())
+                        + 1;
+    }
+
+    /** Ends a request that must not wait any longer, in any state, and returns whether it did. */
+    boolean endIfDue(RoutedRequest request, long nowNanos) {
+        CallResult error = findDueError(request, nowNanos);
+        if (error == null) {
+            return false;
+        }
+        Node node = request.findNode();
+        if (node != null) {
+            node.recordLatency(request.isWrite, nowNanos - request.sendNanos, false, nowNanos);
+        }
+        completeRequest(request, error, nowNanos);
+        return true;
+    }
+
+    private @Nullable CallResult findDueError(RoutedRequest request, long nowNanos) {
+        RequestOrigin origin = request.shardRequest.origin();
+        if (isDeadlineNear(request.deadlineNanos, nowNanos)) {
+            return RequestErrors.createDeadlineError(request, settings);
+        } else if (origin != null && origin.stallObserver().isAbandoned(request.startNanos)) {
+            return RequestErrors.createCloseError(request);
+        }
+        return request.isOrdered && outages.shouldEndRequest(request, nowNanos)
+                ? RequestErrors.createOutageError(request)
+                : null;
+    }
+
+    void completeRequest(RoutedRequest request, CallResult result, long nowNanos) {
+        if (request.isOrdered && result.status() == Status.TIMEOUT && request.mayBeApplied()) {
+            new WriteResolver(environment, settings, this, request).startResolution();
+        }
+        request.stopWaiting();
+        request.transitionTo(State.COMPLETED);
+        deferredRequests.bulkReads.handleCompletion(request);
+        requests.removeRequest(request);
+        if (request.admittingGroup != null) {
+            request.admittingGroup.requestCount--;
+            request.admittingGroup.readCount -= request.isWrite ? 0 : 1;
+        }
+        deliverResult(request, result, nowNanos);
+    }
+
+    private void deliverResult(RoutedRequest request, CallResult result, long nowNanos) {
+        if (request.shardRequest.origin() != null) {
+            metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
+        }
+        request.callback.accept(result);
+    }
+
+    /** Returns whether the next timeout check would come after the deadline. */
+    public boolean isDeadlineNear(long deadlineNanos, long nowNanos) {
+        long marginNanos =
+                Math.min(TIMEOUT_CHECK_INTERVAL_NANOS, MILLISECONDS.toNanos(settings.requestTimeoutMillis()) / 4);
+        return deadlineNanos - nowNanos <= marginNanos;
+    }
+}

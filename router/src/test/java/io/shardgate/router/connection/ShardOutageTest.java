@@ -1,0 +1,149 @@
+package io.shardgate.router.connection;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import io.shardgate.core.message.MapMessage.OutageNotice;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.DataMessage.RouteReply;
+import io.shardgate.router.RouterFixture;
+import io.shardgate.protocol.SessionToken;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.shardgate.router.RouterFixture.formatCommand;
+/** The two ends of an ordered command's wait: a reported outage of its shard, and {@code --ordered-timeout}. */
+class ShardOutageTest {
+    private static final String SAVE = "SET {b}:save 1";
+    private static final String UNLOCK = "DEL {b}:lock";
+    private static final String FAILED_GUARD = "*2\r\n:0\r\n:0\r\n";
+
+    private RouterFixture fixture = new RouterFixture();
+    private RecordingClient client = new RecordingClient(fixture.router);
+
+    @Test
+    void refusesOnlyTheReportedShardUntilItAnswersAProbe() {
+        reportOutageForMillis(2_000);
+        fixture.takeRequests();
+
+        assertThat(client.sendCommands(SAVE, "GET c", "SET a 1")).matches("(-CLUSTERDOWN .*\r\n){2}");
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET a 1");
+
+        endOutage();
+        client.sendCommands(SAVE);
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo(SAVE);
+    }
+
+    @Test
+    void servesAReportedShardThatAnswersItsProbe() {
+        reportOutageForMillis(1);
+        fixture.sendReply(fixture.takeOnlyRequest(), "+none\r\n", 1);
+        client.sendCommands(SAVE);
+        fixture.sendReply(fixture.takeOnlyRequest(), "+OK\r\n", 2);
+
+        assertThat(client.takeOutput()).isEqualTo("+OK\r\n");
+    }
+
+    @Test
+    void sendsATokenReadToASurvivingMember() {
+        reportOutageForMillis(2_000);
+        markResponsive("a1");
+        fixture.takeRequests();
+
+        client.sendCommands("SESSION " + SessionToken.createEmpty(RouterFixture.CLUSTER_ID).raiseEntry(0, 3) + " GET b");
+
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("GET b");
+    }
+
+    @Test
+    void doesNotUnlockBehindATransactionWhoseWatchHasFailed() {
+        reportOutageForMillis(2_000);
+        client.sendCommands("WATCH {b}:lock");
+        endOutage();
+
+        assertThat(client.sendCommands("MULTI", SAVE, "EXEC", UNLOCK)).containsPattern("-EXECABORT .*\r\n-CLUSTERDOWN");
+        assertThat(fixture.takeRequests()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', TXN 3 REQUIREVERSION", "'SESSION NEW REQID save-1 ', SET"})
+    void blocksTheSlotOfASentWriteUntilItIsResolved(String prefix, String expectedResolution) {
+        client.sendCommands(prefix + SAVE, UNLOCK);
+        byte[] requestId = fixture.takeOnlyRequest().message().requestId();
+        reportOutageForMillis(2_000);
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n");
+
+        var resolution = fixture.takeRequests().stream().filter(request -> request.message().requestId() != null).toList().getLast();
+        endOutage();
+        assertThat(formatCommand(resolution)).startsWith(expectedResolution);
+        assertThat(resolution.message().requestId()).isEqualTo(requestId);
+        assertThat(client.sendCommands("SET {b}:save 2", "GET {b}:save", "SCAN 0")).matches("(-CLUSTERDOWN .*\r\n){3}");
+        assertThat(client.connection.hasFailedWrites()).isTrue();
+
+        fixture.sendReply(resolution, FAILED_GUARD, 2);
+        client.sendCommands("SET {b}:save 3");
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET {b}:save 3");
+    }
+
+    @Test
+    void stopsResolvingAWriteAfterItsClientHasClosed() {
+        client.sendCommands("SESSION NEW REQID save-1 " + SAVE);
+        reportOutageForMillis(2_000);
+        client.connection.handleClose();
+        fixture.environment.advanceMillis(1_500);
+        fixture.takeRequests();
+        markResponsive("a0");
+        fixture.environment.advanceMillis(3_000);
+
+        assertThat(fixture.takeRequests()).noneMatch(request -> request.message().requestId() != null);
+    }
+
+    @Test
+    void orderedTimeoutEndsARefusedWriteAndRunsTheNext() {
+        enableOrderedTimeout();
+        client.sendCommands(SAVE);
+        fixture.environment.advanceMillis(270);
+        client.sendCommands(UNLOCK);
+        for (var request = fixture.takeOnlyRequest(); formatCommand(request).equals(SAVE); request = fixture.takeOnlyRequest()) {
+            fixture.sendRefusal(request, RefusalReason.THROTTLED);
+            fixture.environment.advanceMillis(8);
+        }
+
+        assertThat(client.takeOutput()).matches("-TIMEOUT the request was not executed .*orderedTimeoutMillis=300.*\r\n");
+    }
+
+    @Test
+    void orderedTimeoutKeepsTheNextWriteBehindASentOne() {
+        enableOrderedTimeout();
+        client.sendCommands(SAVE);
+        fixture.takeOnlyRequest();
+        fixture.environment.advanceMillis(300);
+        assertThat(client.sendCommands("SET {b}:save 2")).matches("-TIMEOUT the outcome of the write is unknown .*\r\n");
+        fixture.environment.advanceMillis(100);
+
+        fixture.sendReply(fixture.takeOnlyRequest(), FAILED_GUARD, 1);
+        fixture.environment.advanceMillis(40);
+
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET {b}:save 2");
+    }
+
+    private void enableOrderedTimeout() {
+        fixture = new RouterFixture(fixture.router.getSettings().withOrderedTimeout(300));
+        client = new RecordingClient(fixture.router);
+    }
+
+    private void reportOutageForMillis(long durationMillis) {
+        for (long remainingMillis = durationMillis; remainingMillis > 0; remainingMillis -= OutageNotice.INTERVAL_MILLIS) {
+            fixture.deliverMessage("c0", new OutageNotice(RouterFixture.CLUSTER_ID, List.of(0)));
+            fixture.environment.advanceMillis(Math.min(remainingMillis, OutageNotice.INTERVAL_MILLIS));
+        }
+    }
+
+    private void endOutage() {
+        markResponsive("a1");
+        fixture.sendReply(fixture.takeRequests().getLast(), "+none\r\n", 1);
+    }
+
+    private void markResponsive(String address) {
+        fixture.deliverMessage(address, new RouteReply(RouterFixture.CLUSTER_ID, RouterFixture.INITIAL_MAP.groups().getFirst()));
+    }
+}
