@@ -37,7 +37,7 @@ class OvertakenWriteTest {
     }
 
     @Test
-    @ExpectedFailure("TRYAGAIN")
+    
     void runsASlowWriteWhileItsFieldKeepsChanging() {
         assertThat(writeDuringUpdates("region")).isEqualTo("0");
     }

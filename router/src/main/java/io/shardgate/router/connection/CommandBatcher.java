@@ -74,7 +74,7 @@ final class CommandBatcher {
     /** Sends {@code first} and its batchable successors as one {@code EXEC}, in which each succeeds or fails by itself. */
     void sendBatch(PendingCommand first, int shardId) {
         List<PendingCommand> batch = collectBatch(first);
-        
+
         DataCommand exec = createExec(batch);
         // A batch of reads is fresh, so no batch needs a floor.
         long sequence = first.session == null ? NO_SEQUENCE : first.tokenSequence;

@@ -39,7 +39,7 @@ final class CommandDecoder {
     private final ConnectionMemory memory;
     private final CommandPipeline pipeline;
     private final Runnable progressListener;
-private final Runnable quitListener;
+    private final Runnable quitListener;
     private final DataCommands dataCommands;
     private final TransactionCommands transaction;
     private @Nullable MultiplexedCalls multiplexedCalls;
@@ -51,14 +51,15 @@ private final Runnable quitListener;
             ClientState state,
             ConnectionMemory memory,
             CommandPipeline pipeline,
-            Runnable progressListener, Runnable quitListener) {
+            Runnable progressListener,
+            Runnable quitListener) {
         this.router = router;
         this.channel = channel;
         this.state = state;
         this.memory = memory;
         this.pipeline = pipeline;
         this.progressListener = progressListener;
-this.quitListener = quitListener;
+        this.quitListener = quitListener;
         dataCommands = new DataCommands(router, pipeline, memory, state);
         transaction = new TransactionCommands(router, pipeline, dataCommands);
     }

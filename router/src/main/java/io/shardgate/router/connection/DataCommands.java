@@ -92,7 +92,7 @@ final class DataCommands {
      * first error.
      */
     void sendParts(PendingCommand pending, List<ShardCommand> parts, Consumer<CallResult[]> callback) {
-        
+
         new ResultCollector(pending, parts, callback).sendNextParts();
     }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code MULTI}, {@code EXEC}, {@code DISCARD}, {@code WATCH} and {@code UNWATCH} for one connection. */
 final class TransactionCommands {
-    private static final String ABORT_ERROR = "EXECABORT Transaction discarded because of previous errors.";
+    static final String ABORT_ERROR = "EXECABORT Transaction discarded because of previous errors.";
 
     private static final byte[] QUEUED =
             new RespWriter().writeSimpleString("QUEUED").toByteArray();

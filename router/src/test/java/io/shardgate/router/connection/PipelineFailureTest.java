@@ -1,25 +1,26 @@
 package io.shardgate.router.connection;
 
-import io.netty.buffer.ByteBuf;
-import java.util.Collections;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import io.shardgate.core.message.DataMessage.RefusalReason;
-import io.shardgate.protocol.RespRequestException;
-import io.shardgate.protocol.RespRequestParser;
-import io.shardgate.core.message.DataMessage.RouteReply;
-import io.shardgate.router.RouterFixture;
-import org.junit.jupiter.api.Test;
-import io.netty.buffer.Unpooled;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.shardgate.router.RouterFixture.formatCommand;
 import static io.shardgate.core.message.DataMessage.RefusalReason.NO_SPACE;
 import static io.shardgate.core.message.DataMessage.RefusalReason.THROTTLED;
+import static io.shardgate.router.RouterFixture.formatCommand;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.core.message.DataMessage.RouteReply;
+import io.shardgate.protocol.RespRequestException;
+import io.shardgate.protocol.RespRequestParser;
+import io.shardgate.router.RouterFixture;
+import java.util.Collections;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No write runs behind one that was skipped, unless it arrives after that one's error was sent. */
 class PipelineFailureTest {
@@ -31,14 +32,17 @@ class PipelineFailureTest {
     private final RecordingClient client = new RecordingClient(fixture.router);
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"NO_SPACE", "BAD_TOKEN"})
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"NO_SPACE", "BAD_TOKEN"})
     void repeatsARefusedSaveUnderOneRequestIdBeforeItsDelayedUnlock(RefusalReason reason) {
         client.sendCommands(SAVE);
         var save = fixture.takeOnlyRequest();
         byte[] requestId = save.message().requestId();
         for (int round = 0; round < 200; round++) {
             fixture.sendRefusal(save, reason);
-            assertThat(round == 100 ? client.sendCommands(UNLOCK) : client.takeOutput()).isEmpty();
+            assertThat(round == 100 ? client.sendCommands(UNLOCK) : client.takeOutput())
+                    .isEmpty();
             fixture.environment.advanceMillis(100);
             save = fixture.takeOnlyRequest();
             assertThat(save.message().requestId()).isEqualTo(requestId);
@@ -69,10 +73,15 @@ class PipelineFailureTest {
         fixture.environment.advanceMillis(2_000);
         assertThat(fixture.takeRequests()).isEmpty();
 
-        fixture.deliverMessage("a0", new RouteReply(RouterFixture.CLUSTER_ID, RouterFixture.INITIAL_MAP.groups().getFirst()));
+        fixture.deliverMessage(
+                "a0",
+                new RouteReply(
+                        RouterFixture.CLUSTER_ID,
+                        RouterFixture.INITIAL_MAP.groups().getFirst()));
         fixture.environment.advanceMillis(30);
 
-        assertThat(fixture.takeOnlyRequest().message().requestId()).isEqualTo(lost.message().requestId());
+        assertThat(fixture.takeOnlyRequest().message().requestId())
+                .isEqualTo(lost.message().requestId());
     }
 
     /** A group that is short of space refuses the save, and would accept the deletion. */
@@ -198,7 +207,8 @@ class PipelineFailureTest {
                     }
                     case 2, 3 -> writer.parseQueuedCommands();
                     case 4 -> seedFixture.environment.advanceMillis(random.nextInt(600));
-                    case 5 -> seedFixture.takeRequests().forEach(request -> seedFixture.sendRefusal(request, THROTTLED));
+                    case 5 ->
+                        seedFixture.takeRequests().forEach(request -> seedFixture.sendRefusal(request, THROTTLED));
                     default -> {
                         for (var request : seedFixture.takeRequests()) {
                             if (!formatCommand(request).equals(SAVE)) {

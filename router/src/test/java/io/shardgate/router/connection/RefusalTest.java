@@ -3,14 +3,11 @@ package io.shardgate.router.connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
-import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
-import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.testing.FakeEnvironment;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,7 +60,7 @@ class RefusalTest {
         new RecordingClient(new Router(environment, fixture.router.getSettings())).sendCommands("GET b");
         environment.advanceMillis(15_100);
 
-assertThat(environment.getCounter("shardgate_router_errors_total", "error", "clusterdown"))
+        assertThat(environment.getCounter("shardgate_router_errors_total", "error", "clusterdown"))
                 .isEqualTo(1);
     }
 
@@ -95,16 +92,6 @@ assertThat(environment.getCounter("shardgate_router_errors_total", "error", "clu
                 .map(RouterFixture::formatCommand)
                 .containsExactly("GET b", "SET a 1");
     }
-
-
-
-
-
-
-
-
-
-
 
     @Test
     void asksOtherGroupsForAShardWhoseGroupAndCoordinatorsAreGone() {

@@ -1,16 +1,18 @@
 package io.shardgate.router.connection;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import io.shardgate.core.message.MapMessage.OutageNotice;
-import org.junit.jupiter.params.ParameterizedTest;
+import static io.shardgate.router.RouterFixture.formatCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RouteReply;
-import io.shardgate.router.RouterFixture;
+import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.protocol.SessionToken;
+import io.shardgate.router.RouterFixture;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.shardgate.router.RouterFixture.formatCommand;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** The two ends of an ordered command's wait: a reported outage of its shard, and {@code --ordered-timeout}. */
 class ShardOutageTest {
     private static final String SAVE = "SET {b}:save 1";
@@ -49,7 +51,8 @@ class ShardOutageTest {
         markResponsive("a1");
         fixture.takeRequests();
 
-        client.sendCommands("SESSION " + SessionToken.createEmpty(RouterFixture.CLUSTER_ID).raiseEntry(0, 3) + " GET b");
+        client.sendCommands(
+                "SESSION " + SessionToken.createEmpty(RouterFixture.CLUSTER_ID).raiseEntry(0, 3) + " GET b");
 
         assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("GET b");
     }
@@ -72,11 +75,15 @@ class ShardOutageTest {
         reportOutageForMillis(2_000);
         assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n");
 
-        var resolution = fixture.takeRequests().stream().filter(request -> request.message().requestId() != null).toList().getLast();
+        var resolution = fixture.takeRequests().stream()
+                .filter(request -> request.message().requestId() != null)
+                .toList()
+                .getLast();
         endOutage();
         assertThat(formatCommand(resolution)).startsWith(expectedResolution);
         assertThat(resolution.message().requestId()).isEqualTo(requestId);
-        assertThat(client.sendCommands("SET {b}:save 2", "GET {b}:save", "SCAN 0")).matches("(-CLUSTERDOWN .*\r\n){3}");
+        assertThat(client.sendCommands("SET {b}:save 2", "GET {b}:save", "SCAN 0"))
+                .matches("(-CLUSTERDOWN .*\r\n){3}");
         assertThat(client.connection.hasFailedWrites()).isTrue();
 
         fixture.sendReply(resolution, FAILED_GUARD, 2);
@@ -94,7 +101,8 @@ class ShardOutageTest {
         markResponsive("a0");
         fixture.environment.advanceMillis(3_000);
 
-        assertThat(fixture.takeRequests()).noneMatch(request -> request.message().requestId() != null);
+        assertThat(fixture.takeRequests())
+                .noneMatch(request -> request.message().requestId() != null);
     }
 
     @Test
@@ -103,12 +111,15 @@ class ShardOutageTest {
         client.sendCommands(SAVE);
         fixture.environment.advanceMillis(270);
         client.sendCommands(UNLOCK);
-        for (var request = fixture.takeOnlyRequest(); formatCommand(request).equals(SAVE); request = fixture.takeOnlyRequest()) {
+        for (var request = fixture.takeOnlyRequest();
+                formatCommand(request).equals(SAVE);
+                request = fixture.takeOnlyRequest()) {
             fixture.sendRefusal(request, RefusalReason.THROTTLED);
             fixture.environment.advanceMillis(8);
         }
 
-        assertThat(client.takeOutput()).matches("-TIMEOUT the request was not executed .*orderedTimeoutMillis=300.*\r\n");
+        assertThat(client.takeOutput())
+                .matches("-TIMEOUT the request was not executed .*orderedTimeoutMillis=300.*\r\n");
     }
 
     @Test
@@ -117,7 +128,8 @@ class ShardOutageTest {
         client.sendCommands(SAVE);
         fixture.takeOnlyRequest();
         fixture.environment.advanceMillis(300);
-        assertThat(client.sendCommands("SET {b}:save 2")).matches("-TIMEOUT the outcome of the write is unknown .*\r\n");
+        assertThat(client.sendCommands("SET {b}:save 2"))
+                .matches("-TIMEOUT the outcome of the write is unknown .*\r\n");
         fixture.environment.advanceMillis(100);
 
         fixture.sendReply(fixture.takeOnlyRequest(), FAILED_GUARD, 1);
@@ -132,7 +144,9 @@ class ShardOutageTest {
     }
 
     private void reportOutageForMillis(long durationMillis) {
-        for (long remainingMillis = durationMillis; remainingMillis > 0; remainingMillis -= OutageNotice.INTERVAL_MILLIS) {
+        for (long remainingMillis = durationMillis;
+                remainingMillis > 0;
+                remainingMillis -= OutageNotice.INTERVAL_MILLIS) {
             fixture.deliverMessage("c0", new OutageNotice(RouterFixture.CLUSTER_ID, List.of(0)));
             fixture.environment.advanceMillis(Math.min(remainingMillis, OutageNotice.INTERVAL_MILLIS));
         }
@@ -144,6 +158,10 @@ class ShardOutageTest {
     }
 
     private void markResponsive(String address) {
-        fixture.deliverMessage(address, new RouteReply(RouterFixture.CLUSTER_ID, RouterFixture.INITIAL_MAP.groups().getFirst()));
+        fixture.deliverMessage(
+                address,
+                new RouteReply(
+                        RouterFixture.CLUSTER_ID,
+                        RouterFixture.INITIAL_MAP.groups().getFirst()));
     }
 }

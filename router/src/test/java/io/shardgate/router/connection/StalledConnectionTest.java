@@ -1,11 +1,11 @@
 package io.shardgate.router.connection;
 
-import io.shardgate.core.message.TimingMessage.Ping;
 import static io.shardgate.router.RouterFixture.formatCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RouteReply;
+import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.router.RouterFixture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -186,7 +186,8 @@ class StalledConnectionTest {
         closeAfterMillis(0);
         fixture.environment.advanceMillis(30);
 
-        assertThat(fixture.environment.takeMessages(Ping.class)).anyMatch(ping -> ping.message().abandonedCallId() == unchecked.callId());
+        assertThat(fixture.environment.takeMessages(Ping.class))
+                .anyMatch(ping -> ping.message().abandonedCallId() == unchecked.callId());
     }
 
     @ParameterizedTest

@@ -13,7 +13,7 @@ import java.util.List;
 
 /** A machine that runs a Router. */
 public final class RouterHost extends Host {
-    private final RouterSettings settings;
+    private RouterSettings settings;
 
     RouterHost(Network network, int index, List<String> coordinatorAddresses) {
         super(network, "router-" + index);
@@ -25,7 +25,16 @@ public final class RouterHost extends Host {
         return new Router(newProcess, settings);
     }
 
-    /** Returns the router of the running process. */
+    /** Applies from the next start. */
+ public void setOrderedTimeout(long timeoutMillis) {
+ settings = settings.withOrderedTimeout(timeoutMillis);
+ }
+
+ public boolean hasOrderedTimeout() {
+ return settings.hasOrderedTimeout();
+ }
+
+ /** Returns the router of the running process. */
     public Router getRouter() {
         return (Router) requireNonNull(getProcess()).getStateMachine();
     }

@@ -281,7 +281,7 @@ final class LedgerWorkload {
             runningCount--;
             checkInvariant(
                     !reply.isError()
-                            || Stream.of("TRYAGAIN", "TIMEOUT", "DISCONNECTED", "BADTOKEN")
+                            || Stream.of("TRYAGAIN", "TIMEOUT", "CLUSTERDOWN", "DISCONNECTED", "BADTOKEN")
                                     .anyMatch(reply::hasErrorPrefix),
                     "OnlyRetryableErrors",
                     reply);

@@ -25,7 +25,8 @@ public final class Workload {
     private final PlainClient plainClient;
     private final List<Session> idleSessions = new ArrayList<>();
     private final List<SessionWrite> sentWrites = new ArrayList<>();
-    private final double writeProbability;
+    private final List<OrderedWriter> orderedWriters = new ArrayList<>();
+private final double writeProbability;
     private Player recentPlayer;
     private int runningCount;
     private int remainingBurstOperations;
@@ -63,6 +64,7 @@ public final class Workload {
     /** Stops new operations and retries. */
     public void stopLoad() {
         isStopped = true;
+orderedWriters.forEach(OrderedWriter::stopWrites);
     }
 
     /** Waits for the running operations. Then every router must accept a write and a fresh read of every shard. */
@@ -74,7 +76,8 @@ public final class Workload {
         for (Player player : players.getAllPlayers()) {
             routers.forEach(router -> writeAndRead(router, player, problems));
         }
-        cluster.waitUntilResolved(() -> problems.stream().findFirst());
+        orderedWriters.forEach(writer -> writer.checkFinalState(problems));
+ cluster.waitUntilResolved(() -> problems.stream().findFirst());
     }
 
     private void writeAndRead(RouterHost router, Player player, List<String> problems) {
@@ -125,7 +128,12 @@ public final class Workload {
                 plainClient.sendOrderedWrites(
                         chooseRouter(), player, random.nextBoolean(), () -> endOperation("orderedWrites"));
             case 10 -> plainClient.sendOrderedReads(chooseRouter(), player, () -> endOperation("orderedReads"));
-            default -> startSessionOperation(takeSession(), player);
+            case 11 -> {
+ orderedWriters.add(new OrderedWriter(context, chooseRouter(), player.hashTag + ":ordered" + orderedWriters.size()));
+ orderedWriters.getLast().startWrites();
+ endOperation("orderedWriter");
+ }
+ default -> startSessionOperation(takeSession(), player);
         }
     }
 
