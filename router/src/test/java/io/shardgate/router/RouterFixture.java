@@ -11,6 +11,7 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RoutingHints;
 import io.shardgate.core.message.MapMessage.MapUpdate;
+import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.Member;
@@ -173,5 +174,15 @@ public final class RouterFixture {
     public void sendRefusal(
             SentMessage<DataRequest> request, RefusalReason reason, ShardRoute shard, GroupRoute group) {
         deliverMessage(request.address(), new DataRefusal(request.message().callId(), reason, shard, group, HINTS));
+    }
+
+    /** Advances the time while the coordinator reports that shard 0 is down. */
+    public void reportOutageForMillis(long durationMillis) {
+        for (long remainingMillis = durationMillis;
+                remainingMillis > 0;
+                remainingMillis -= OutageNotice.INTERVAL_MILLIS) {
+            deliverMessage("c0", new OutageNotice(CLUSTER_ID, List.of(0)));
+            environment.advanceMillis(Math.min(remainingMillis, OutageNotice.INTERVAL_MILLIS));
+        }
     }
 }

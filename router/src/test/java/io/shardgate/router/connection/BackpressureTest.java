@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.router.dispatch.RouterSettings;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,20 +38,38 @@ class BackpressureTest {
     }
 
     @Test
-    void adaptsTheNumberOfLargeWritesInFlightToTheirLatency() {
+    void limitsTheLargeWritesInFlightToOnePrimary() {
         String value = "x".repeat(300_000);
-        client.queueCommands(IntStream.range(0, 50)
-                .mapToObj(index -> "SET " + index + " " + value)
-                .toArray(String[]::new));
-        List<Integer> requestCounts = new ArrayList<>();
-        for (int latencyMillis : List.of(1, 1, 1, 1, 400, 1)) {
-            client.parseQueuedCommands();
-            var requests = fixture.takeRequests();
-            requestCounts.add(requests.size());
-            fixture.environment.advanceMillis(latencyMillis);
-            requests.forEach(request -> fixture.sendReply(request, "+OK\r\n", 1));
+        for (int index = 0; index < 400; index++) {
+            new RecordingClient(fixture.router).sendCommands("SET b " + value);
         }
-        assertThat(requestCounts).containsExactly(1, 2, 4, 7, 7, 1);
+        var requests = fixture.takeRequests();
+        assertThat(requests).hasSize(16);
+
+        client.sendCommands("SET a " + value, "SET b 1");
+        assertThat(fixture.takeRequests())
+                .as("another group's write, and a small one")
+                .hasSize(2);
+        fixture.sendReply(requests.getFirst(), "+OK\r\n", 1);
+        assertThat(fixture.takeRequests()).hasSize(1);
+    }
+
+    @Test
+    void queuesTheCommandsAboveTheRequestLimit() {
+        var limited = new RouterFixture(
+                new RouterSettings(RouterFixture.COORDINATORS, 1_500, 0, null, false, false, 32, 100));
+        List<RecordingClient> clients = Stream.generate(() -> new RecordingClient(limited.router))
+                .limit(50)
+                .toList();
+        clients.forEach(writer -> writer.sendCommands("SET b 1"));
+        for (int round = 0; round < 5; round++) {
+            var requests = limited.takeRequests();
+            assertThat(requests).hasSize(10);
+            requests.forEach(request -> limited.sendReply(request, "+OK\r\n", 1));
+            limited.environment.advanceMillis(500);
+        }
+
+        assertThat(clients).map(RecordingClient::takeOutput).containsOnly("+OK\r\n");
     }
 
     /** The primary completes 200 writes in a second, and each connection may start one. */
@@ -76,17 +94,13 @@ class BackpressureTest {
     }
 
     @Test
-    void answersAllWaitingLargeWritesOfASilentGroupWithinOneTimeout() {
+    void answersAllWaitingLargeWritesOfAGroupThatIsDown() {
         List<RecordingClient> clients = Stream.generate(() -> new RecordingClient(fixture.router))
                 .limit(400)
                 .toList();
-        String value = "x".repeat(100_000);
-        clients.forEach(pipeliningClient -> pipeliningClient.sendCommands("SET b " + value, "PING"));
-        fixture.takeRequests();
+        clients.forEach(writer -> writer.sendCommands("SET b " + "x".repeat(100_000), "PING"));
 
-        client.sendCommands("SET a " + value, "PING");
-        fixture.takeOnlyRequest();
-        fixture.environment.advanceMillis(1_500);
+        fixture.reportOutageForMillis(1_500);
 
         assertThat(clients).map(RecordingClient::takeOutput).allMatch(output -> output.endsWith("+PONG\r\n"));
     }

@@ -6,8 +6,6 @@ import static io.shardgate.router.RouterFixture.COORDINATORS;
 import static io.shardgate.router.RouterFixture.formatCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shardgate.core.message.TimingMessage.Ping;
-import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
@@ -114,9 +112,12 @@ class ClientConnectionTest {
         Router router = new Router(environment, RouterSettings.createDefault(COORDINATORS));
         RecordingClient firstClient = new RecordingClient(router);
         firstClient.sendCommands("GET b", "PING");
-        environment.advanceMillis(1_500);
-        assertThat(firstClient.takeOutput()).matches("-TRYAGAIN .*\r\n\\+PONG\r\n");
-        assertThat(new RecordingClient(router).sendCommands("GET b", "PING")).matches("-TRYAGAIN .*\r\n\\+PONG\r\n");
+        environment.advanceMillis(14_900);
+        assertThat(firstClient.takeOutput()).isEmpty();
+        environment.advanceMillis(200);
+
+        assertThat(firstClient.takeOutput()).matches("-CLUSTERDOWN .*\r\n\\+PONG\r\n");
+        assertThat(new RecordingClient(router).sendCommands("GET b", "PING")).matches("-CLUSTERDOWN .*\r\n\\+PONG\r\n");
     }
 
     @Test
@@ -158,13 +159,7 @@ class ClientConnectionTest {
     void appendsTheRaisedTokenToANodesError() {
         client.sendCommands("SESSION " + EMPTY_TOKEN.raiseEntry(0, 4) + " GET b", "SESSION NEW GET c");
         fixture.takeRequests().forEach(request -> fixture.sendReply(request, "-WRONGTYPE text\r\n", 9));
-        var announcements = fixture.environment.takeMessages(Ping.class);
-        assertThat(announcements).hasSize(3);
-        for (var announcement : announcements) {
-            assertThat(client.takeOutput()).isEmpty();
-            fixture.deliverMessage(
-                    announcement.address(), new PingReply(announcement.message().pingId()));
-        }
+
         assertThat(client.takeOutput())
                 .isEqualTo("-WRONGTYPE text token=" + EMPTY_TOKEN.raiseEntry(0, 9) + "\r\n-WRONGTYPE text\r\n");
     }
@@ -200,10 +195,11 @@ class ClientConnectionTest {
     @Test
     void doesNotRunExecWhoseWatchFailed() {
         client.sendCommands("WATCH b", "MULTI", "INCR b", "EXEC");
-        fixture.environment.advanceMillis(1_500);
+        fixture.reportOutageForMillis(1_500);
+
         assertThat(fixture.takeRequests()).allMatch(request -> request.message().requestId() == null);
         assertThat(client.takeOutput())
-                .startsWith("-TRYAGAIN")
+                .startsWith("-CLUSTERDOWN")
                 .endsWith("-" + TransactionCommands.ABORT_ERROR + "\r\n");
     }
 

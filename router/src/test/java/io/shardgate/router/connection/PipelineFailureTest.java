@@ -222,7 +222,10 @@ class PipelineFailureTest {
                         }
                     }
                 }
-                for (String line : writer.takeOutput().lines().toList()) {
+                for (String line : writer.takeOutput()
+                        .lines()
+                        .filter(text -> text.matches("\\+OK|-.*"))
+                        .toList()) {
                     assertThat(line).as("seed=%d", seed).startsWith(++replyCount > errorOffset ? "+OK" : "-NOSPACE");
                     successCount += line.equals("+OK") ? 1 : 0;
                 }

@@ -136,9 +136,11 @@ class PipelineOrderTest {
         fixture.takeOnlyRequest();
         fixture.environment.advanceMillis(1_000);
         client.sendCommands("INCR b", "INCR b", "TXN 2 INCR b 2 INCR {b}c");
-        fixture.environment.advanceMillis(500);
-        assertThat(fixture.takeRequests()).isEmpty();
-        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n(-TRYAGAIN .*\r\n){3}");
+        fixture.reportOutageForMillis(500);
+        assertThat(fixture.takeRequests())
+                .map(RouterFixture::formatCommand)
+                .allMatch(command -> command.matches("TYPE probe|TXN 3 REQUIREVERSION .*"));
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n(-CLUSTERDOWN .*\r\n){3}");
     }
 
     @ParameterizedTest
@@ -198,8 +200,8 @@ class PipelineOrderTest {
     void reportsTimeoutForEveryWriteOfABatch() {
         client.sendCommands("INCR b", "INCR b", "INCR b", "GET b");
         fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 1);
-        fixture.environment.advanceMillis(1_500);
-        assertThat(client.takeOutput()).matches(":1\r\n-TIMEOUT .*\r\n-TIMEOUT .*\r\n-TRYAGAIN .*\r\n");
+        fixture.reportOutageForMillis(1_500);
+        assertThat(client.takeOutput()).matches(":1\r\n-TIMEOUT .*\r\n-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n");
     }
 
     @Test
@@ -208,11 +210,12 @@ class PipelineOrderTest {
         fixture.takeOnlyRequest();
         fixture.environment.advanceMillis(1_000);
         client.sendCommands("SET b 2", "GET b");
-        fixture.environment.advanceMillis(500);
-        assertThat(fixture.takeRequests()).isEmpty();
-        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-TRYAGAIN .*\r\n-TRYAGAIN .*\r\n");
-        client.sendCommands("SET b 3");
-        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET b 3");
+        fixture.reportOutageForMillis(500);
+        assertThat(fixture.takeRequests())
+                .map(RouterFixture::formatCommand)
+                .allMatch(command -> command.matches("TYPE probe|TXN 3 REQUIREVERSION .*"));
+        assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n-CLUSTERDOWN .*\r\n");
+        assertThat(client.sendCommands("SET b 3")).startsWith("-CLUSTERDOWN");
     }
 
     @Test

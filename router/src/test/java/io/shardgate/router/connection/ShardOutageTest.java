@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RouteReply;
-import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.RouterFixture;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,7 +22,7 @@ class ShardOutageTest {
 
     @Test
     void refusesOnlyTheReportedShardUntilItAnswersAProbe() {
-        reportOutageForMillis(2_000);
+        fixture.reportOutageForMillis(2_000);
         fixture.takeRequests();
 
         assertThat(client.sendCommands(SAVE, "GET c", "SET a 1")).matches("(-CLUSTERDOWN .*\r\n){2}");
@@ -37,7 +35,7 @@ class ShardOutageTest {
 
     @Test
     void servesAReportedShardThatAnswersItsProbe() {
-        reportOutageForMillis(1);
+        fixture.reportOutageForMillis(1);
         fixture.sendReply(fixture.takeOnlyRequest(), "+none\r\n", 1);
         client.sendCommands(SAVE);
         fixture.sendReply(fixture.takeOnlyRequest(), "+OK\r\n", 2);
@@ -47,7 +45,7 @@ class ShardOutageTest {
 
     @Test
     void sendsATokenReadToASurvivingMember() {
-        reportOutageForMillis(2_000);
+        fixture.reportOutageForMillis(2_000);
         markResponsive("a1");
         fixture.takeRequests();
 
@@ -59,7 +57,7 @@ class ShardOutageTest {
 
     @Test
     void doesNotUnlockBehindATransactionWhoseWatchHasFailed() {
-        reportOutageForMillis(2_000);
+        fixture.reportOutageForMillis(2_000);
         client.sendCommands("WATCH {b}:lock");
         endOutage();
 
@@ -72,7 +70,7 @@ class ShardOutageTest {
     void blocksTheSlotOfASentWriteUntilItIsResolved(String prefix, String expectedResolution) {
         client.sendCommands(prefix + SAVE, UNLOCK);
         byte[] requestId = fixture.takeOnlyRequest().message().requestId();
-        reportOutageForMillis(2_000);
+        fixture.reportOutageForMillis(2_000);
         assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n");
 
         var resolution = fixture.takeRequests().stream()
@@ -94,7 +92,7 @@ class ShardOutageTest {
     @Test
     void stopsResolvingAWriteAfterItsClientHasClosed() {
         client.sendCommands("SESSION NEW REQID save-1 " + SAVE);
-        reportOutageForMillis(2_000);
+        fixture.reportOutageForMillis(2_000);
         client.connection.handleClose();
         fixture.environment.advanceMillis(1_500);
         fixture.takeRequests();
@@ -141,15 +139,6 @@ class ShardOutageTest {
     private void enableOrderedTimeout() {
         fixture = new RouterFixture(fixture.router.getSettings().withOrderedTimeout(300));
         client = new RecordingClient(fixture.router);
-    }
-
-    private void reportOutageForMillis(long durationMillis) {
-        for (long remainingMillis = durationMillis;
-                remainingMillis > 0;
-                remainingMillis -= OutageNotice.INTERVAL_MILLIS) {
-            fixture.deliverMessage("c0", new OutageNotice(RouterFixture.CLUSTER_ID, List.of(0)));
-            fixture.environment.advanceMillis(Math.min(remainingMillis, OutageNotice.INTERVAL_MILLIS));
-        }
     }
 
     private void endOutage() {

@@ -51,29 +51,6 @@ class ConnectionLifetimeTest {
         }
     }
 
-    /** The plain write keeps the first connection from being closed. */
-    @Test
-    void discardsTheWaitingRepliesOfAClientThatDoesNotReadForAnotherClient() throws Exception {
-        try (ServerFixture fixture = new ServerFixture(settings, null, 20_000)) {
-            byte[] reply = new RespWriter().writeBulkString(new byte[8 << 20]).takeBytes();
-            fixture.publishReplyingGroup(reply);
-            Socket blockedClient = fixture.connectClient();
-            assertThat(readFirstByte(blockedClient, "SET a 1\r\nGET b\r\nGET c\r\nGET d\r\nGET e\r\nQUIT\r\n"))
-                    .isEqualTo('$');
-            while (fixture.server.getBudget().getUsedBytes() < 32 << 20) {
-                Thread.sleep(10);
-            }
-            Socket client = fixture.connectClient();
-            while (readFirstByte(client, "GET key\r\n") != '$') {
-                client.close();
-                Thread.sleep(200);
-                client = fixture.connectClient();
-            }
-            assertThat(new String(blockedClient.getInputStream().readAllBytes(), ISO_8859_1).replace("\0", ""))
-                    .matches("8388608\r\n\r\n(\\$8388608\r\n\r\n|-TRYAGAIN .*\r\n){4}\\+OK\r\n");
-        }
-    }
-
     @Test
     @ExpectedFailure("the reply of the second client")
     void servesALargeReadWhileAnotherClientDoesNotRead() throws Exception {

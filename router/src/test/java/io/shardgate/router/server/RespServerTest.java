@@ -72,7 +72,7 @@ class RespServerTest {
         client.shutdownOutput();
         assertThat(readUntilClosed(client).lines())
                 .containsExactly(
-                        "-TRYAGAIN the router has not received the shard map yet",
+                        "-ERR not executed, because the client closed the connection during a stall",
                         "+PONG",
                         "-ERR wrong number of arguments for 'hset' command");
     }
@@ -209,7 +209,7 @@ class RespServerTest {
             clients.add(connectClient());
             assertReply(clients.getLast(), "AUTH secret-1", "+OK");
             assertReply(clients.getLast(), "CLIENT SETNAME game", "+OK");
-            assertReply(clients.getLast(), "WATCH key", "-TRYAGAIN the router has not received the shard map yet");
+            assertReply(clients.getLast(), "WATCH", "-ERR wrong number of arguments for 'watch' command");
         }
         while (!server.hasInactiveLoops()) {
             Thread.sleep(10);

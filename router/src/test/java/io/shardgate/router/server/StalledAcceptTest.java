@@ -47,7 +47,7 @@ class StalledAcceptTest {
             for (Socket client : clients) {
                 assertThat(client.getInputStream().readAllBytes())
                         .asString(ISO_8859_1)
-                        .startsWith("-TRYAGAIN not executed, because the client closed the connection");
+                        .startsWith("-ERR not executed, because the client closed the connection");
             }
         }
     }
