@@ -19,6 +19,7 @@ import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
 import io.shardgate.coordinator.balance.MoveScheduler;
 import io.shardgate.coordinator.health.IsolationDetector;
+import io.shardgate.coordinator.health.OutageReporter;
 import io.shardgate.coordinator.health.ReachabilityMonitor;
 import io.shardgate.coordinator.health.SlowPrimaryMonitor;
 import io.shardgate.coordinator.membership.DirectoryAdvice;
@@ -83,6 +84,7 @@ final class ElectedCoordinator {
     private final LinkFaultService linkFaults;
     private final ReachabilityMonitor reachability;
     private final IsolationDetector isolation;
+    private final OutageReporter outages;
     private final SlowPrimaryMonitor slowPrimaries;
     private final AdminService adminService;
 
@@ -128,6 +130,7 @@ final class ElectedCoordinator {
         slowPrimaries = new SlowPrimaryMonitor(context, state, supervisors, publisher);
         reachability = new ReachabilityMonitor(context, state, supervisors, slowPrimaries);
         isolation = new IsolationDetector(context, state);
+        outages = new OutageReporter(context, state);
         linkFaults = new LinkFaultService(context);
         adminService = new AdminService(
                 context,
@@ -178,6 +181,7 @@ final class ElectedCoordinator {
                                         supervisors.getSupervisor(group).learnFromRouter(route)));
                 request.lastCommits().forEach(recoveries::recordCommit);
                 reachability.addRouter(sender, request.routerId());
+                outages.addRouter(sender, request.maxFormatLevel());
             }
             case HandoffNotice notice -> tracker.relayHandoff(notice);
             case TrafficReport report -> balancer.handleTrafficReport(sender, report);
@@ -195,6 +199,7 @@ final class ElectedCoordinator {
     void handleDisconnect(Peer peer) {
         publisher.handleDisconnect(peer);
         reachability.handleDisconnect(peer);
+        outages.handleDisconnect(peer);
         formatLevels.handleDisconnect(peer);
         adminService.handleDisconnect(peer);
         Group group = registry.handleDisconnect(peer);

@@ -90,9 +90,9 @@ public final class Simulation {
         placement.assignLocations(cluster);
         context.writeTrace(cluster.getSettings()::toString);
         if (random.nextBoolean(0.4)) {
- cluster.getRouters().getLast().setOrderedTimeout(random.nextLogUniform(100, 1_500));
- }
- Checkers checkers = Checkers.attachTo(cluster);
+            cluster.getRouters().getLast().setOrderedTimeout(random.nextLogUniform(100, 1_500));
+        }
+        Checkers checkers = Checkers.attachTo(cluster);
         cluster.getNetwork().addObserver(new MessageCoverage(context.coverage()));
         Optional<RandomBackup> backup =
                 hasBackup(seed) ? Optional.of(new RandomBackup(cluster, checkers)) : Optional.empty();

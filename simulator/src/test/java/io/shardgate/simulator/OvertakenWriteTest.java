@@ -7,7 +7,6 @@ import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +36,6 @@ class OvertakenWriteTest {
     }
 
     @Test
-    
     void runsASlowWriteWhileItsFieldKeepsChanging() {
         assertThat(writeDuringUpdates("region")).isEqualTo("0");
     }

@@ -70,21 +70,29 @@ class PipelineFaultTest {
         }
     }
 
-    /** go-redis, from version 8, resends a whole pipeline if its first reply is TRYAGAIN. */
+    /** The pause exceeds twice the request timeout. */
     @Test
-    void neitherProvokesAResendNorRunsAnAbandonedWriteOnAPausedGroup() throws IOException {
+    void waitsForAPausedGroupAndDropsOnlyTheWriteOfAClosedConnection() throws Exception {
         int groupId = cluster.locateKey("b").get("group").asInt();
         List<String> memberIds = cluster.listMemberIdsByRole(groupId);
         try (RespConnection connection = connectRouter(0)) {
-            connection.sendLines("SET a 1000", "SET b 0");
+            connection.sendLines("SET a 1000", "SET b 0", "SET {b}:abandoned 0", "SET {b}:lock 1");
             memberIds.forEach(cluster::pauseNode);
-            List<String> replies = connection.sendLines("GET c", "SET a 900", "SET b 1");
-            memberIds.forEach(cluster::resumeNode);
-            await().atMost(WAIT_TIMEOUT)
-                    .until(() -> connection.sendLines("SET c 1").contains("+OK"));
+            try {
+                connection.writeCommands(splitLines("GET b", "SET a 900", "SET b 1"));
+                try (RespConnection abandoned = connectRouter(0)) {
+                    abandoned.writeCommands(splitLines("SET {b}:abandoned 1"));
+                    Thread.sleep(2_000);
+                }
+                connection.writeCommands(splitLines("TXN 2 GET b 2 DEL {b}:lock"));
+                Thread.sleep(1_500);
+            } finally {
+                memberIds.forEach(cluster::resumeNode);
+            }
 
-            assertThat(replies).map(reply -> reply.split(" ", 2)[0]).containsExactly("-TIMEOUT", "+OK", "-TIMEOUT");
-            assertThat(connection.sendLines("GET b")).containsExactly("$0");
+            assertThat(List.of(connection.readValue(), connection.readValue(), connection.readValue())).map(Object::toString).containsExactly("$0", "+OK", "+OK");
+            assertThat(connection.readValue().toString()).containsSubsequence(":1", "$1", ":1");
+            assertThat(connection.sendLines("SET c 1", "GET {b}:abandoned")).containsExactly("+OK", "$0");
         }
     }
 

@@ -94,7 +94,7 @@ class FullDiskTest {
             assertThatThrownBy(writeReply::get).hasMessageStartingWith("NOSPACE");
             assertThat(earlierReplies)
                     .allSatisfy(reply -> assertThat(reply.get()).isOne());
-            assertThatThrownBy(laterReply::get).hasMessageStartingWith("TRYAGAIN not executed");
+            assertThatThrownBy(laterReply::get).hasMessageStartingWith("NOSPACE not executed");
         }
         cluster.moveShard(0, 1);
 

@@ -1,19 +1,20 @@
 package io.shardgate.coordinator.health;
 
-import java.util.ArrayList;
-import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Node;
+import io.shardgate.coordinator.state.ReportedHealth;
+import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.message.MapMessage.OutageNotice;
+import io.shardgate.core.runtime.Peer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.shardgate.coordinator.state.Node;
-import io.shardgate.core.message.MapMessage.OutageNotice;
-import io.shardgate.core.runtime.Peer;
-import io.shardgate.coordinator.state.ReportedHealth;
 import java.util.Set;
-import io.shardgate.coordinator.state.Shard;
+
 /** Tells the routers which shards need an operator or have not served for a long time, so that ordered commands stop waiting for them. */
 public final class OutageReporter {
     private final CoordinatorContext context;
@@ -47,7 +48,8 @@ public final class OutageReporter {
                 shardIds.add(shard.id);
             } else if (owner != null && isServed(shard, owner)) {
                 outageStartMillisByShardId.remove(shard.id);
-            } else if (nowMillis - outageStartMillisByShardId.computeIfAbsent(shard.id, _ -> nowMillis) >= OutageNotice.MIN_OUTAGE_MILLIS) {
+            } else if (nowMillis - outageStartMillisByShardId.computeIfAbsent(shard.id, _ -> nowMillis)
+                    >= OutageNotice.MIN_OUTAGE_MILLIS) {
                 shardIds.add(shard.id);
             }
         }
@@ -56,6 +58,7 @@ public final class OutageReporter {
             routers.stream().filter(Peer::isWritable).forEach(router -> router.sendMessage(notice));
         }
         hasReportedOutage = !shardIds.isEmpty();
+        context.scheduleTask(OutageNotice.INTERVAL_MILLIS, this::reportPeriodically);
     }
 
     private static boolean needsOperator(Shard shard, Group owner) {
@@ -65,7 +68,11 @@ public final class OutageReporter {
 
     /** A primary holds the writes of a shard that has fewer than two intact stores. */
     private static boolean isServed(Shard shard, Group owner) {
-        return shard.isActivated() && ReportedHealth.isCommitting(owner)
-                && owner.listNodes(node -> node.isRunning() && !node.getStoreHealth().isDamaged(shard.id)).size() >= 2;
+        return shard.isActivated()
+                && ReportedHealth.isCommitting(owner)
+                && owner.listNodes(node -> node.isRunning()
+                                        && !node.getStoreHealth().isDamaged(shard.id))
+                                .size()
+                        >= 2;
     }
 }

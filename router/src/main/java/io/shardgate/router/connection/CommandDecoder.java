@@ -119,17 +119,19 @@ final class CommandDecoder {
         return error != null;
     }
 
-    /** Throws for an invalid data command. */
+    /** Throws for a command that is invalid with any map. */
     private boolean needsShardMap(byte[][] arguments, CommandParser parser) {
-        return state.isAuthenticated()
-                && switch (RouterCommand.findCommand(arguments[0])) {
-                    case SESSION, WATCH, TOKENMERGE -> true;
-                    case null -> {
-                        var _ = parser.parseCommand(arguments, 0);
-                        yield true;
-                    }
-                    default -> false;
-                };
+        RouterCommand command = RouterCommand.findCommand(arguments[0]);
+        if (!state.isAuthenticated()) {
+            return false;
+        } else if (command == null) {
+            var _ = parser.parseCommand(arguments, 0);
+            return true;
+        }
+        command.checkArity(arguments);
+        return command == RouterCommand.SESSION
+                || command == RouterCommand.WATCH
+                || command == RouterCommand.TOKENMERGE;
     }
 
     private void scheduleRetry(Deferral waiting) {

@@ -215,7 +215,7 @@ public final class RequestDispatcher {
         if (node != null && !node.peer.isWritable() && request.isLarge()) {
             request.delayReason = "the connection to the storage node is congested";
             deferredRequests.holdRequest(request, nowNanos);
-        } else if (node != null && request.isWrite && node.isAtWriteLimit(request.isInSparseFlow)) {
+        } else if (node != null && request.isWrite && request.exceedsWriteLimit(node)) {
             request.delayReason = "the primary is overloaded";
             deferredRequests.pendingWrites.addWrite(request, node);
         } else if (node != null && node.health != Node.Health.DISCONNECTED) {

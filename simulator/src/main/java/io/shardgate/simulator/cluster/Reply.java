@@ -30,7 +30,7 @@ public record Reply(
         return convertValue(parser.readValue());
     }
 
-    static Reply convertValue(@Nullable Object value) {
+    public static Reply convertValue(@Nullable Object value) {
         return switch (value) {
             case null -> new Reply(false, null, null);
             case RespReplyParser.ErrorReply error -> new Reply(true, error.message(), null);

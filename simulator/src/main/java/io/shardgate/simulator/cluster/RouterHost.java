@@ -26,15 +26,15 @@ public final class RouterHost extends Host {
     }
 
     /** Applies from the next start. */
- public void setOrderedTimeout(long timeoutMillis) {
- settings = settings.withOrderedTimeout(timeoutMillis);
- }
+    public void setOrderedTimeout(long timeoutMillis) {
+        settings = settings.withOrderedTimeout(timeoutMillis);
+    }
 
- public boolean hasOrderedTimeout() {
- return settings.hasOrderedTimeout();
- }
+    public boolean hasOrderedTimeout() {
+        return settings.hasOrderedTimeout();
+    }
 
- /** Returns the router of the running process. */
+    /** Returns the router of the running process. */
     public Router getRouter() {
         return (Router) requireNonNull(getProcess()).getStateMachine();
     }

@@ -57,7 +57,9 @@ final class Commands {
 
     /** Returns the outcome that an error states. Only a fault's errors are allowed. */
     static Outcome checkError(Reply reply) {
-        if (reply.hasErrorPrefix("TRYAGAIN") || reply.hasErrorPrefix("NOSPACE") || reply.hasErrorPrefix("CLUSTERDOWN")) {
+        if (reply.hasErrorPrefix("TRYAGAIN")
+                || reply.hasErrorPrefix("NOSPACE")
+                || reply.hasErrorPrefix("CLUSTERDOWN")) {
             return Outcome.NOT_APPLIED;
         } else if (reply.hasErrorPrefix("TIMEOUT") || reply.equals(Reply.DISCONNECTED)) {
             return Outcome.UNKNOWN;

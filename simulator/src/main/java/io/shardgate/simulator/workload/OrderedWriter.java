@@ -1,25 +1,27 @@
 package io.shardgate.simulator.workload;
 
-import java.util.ArrayList;
+import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
+import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.Unpooled;
+import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.router.connection.ClientChannel;
 import io.shardgate.router.connection.ClientConnection;
-import io.shardgate.simulator.runtime.InvariantViolation;
-import java.util.List;
-import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
-import org.jspecify.annotations.Nullable;
-import io.shardgate.simulator.workload.Player.Outcome;
 import io.shardgate.simulator.cluster.Reply;
-import io.shardgate.protocol.RespReplyParser;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
-import static io.shardgate.simulator.runtime.Durations.SECOND;
+import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
+import io.shardgate.simulator.workload.Player.Outcome;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.netty.buffer.Unpooled;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Checks P6 on one connection, whose client writes one key at random intervals and has no timeout. Write {@code i} adds {@code 2^i}, so
  * each reply, and the final value, is the set of the writes that have run. The client is on the router's host, so it knows which writes had
@@ -65,7 +67,9 @@ final class OrderedWriter implements ClientChannel {
     void checkFinalState(List<String> problems) {
         String problem = "the writes of " + key + " through " + router + " have not ended, or it cannot be read";
         problems.add(problem);
-        boolean hasEnded = connection == null || !requireNonNull(process).equals(router.getProcess()) || !connection.hasPendingCommands();
+        boolean hasEnded = connection == null
+                || !requireNonNull(process).equals(router.getProcess())
+                || !connection.hasPendingCommands();
         RouterConnection.sendSingleCommand(router, List.of("GET", key), reply -> {
             if (hasEnded && !reply.isError()) {
                 checkAppliedWrites(reply.isNull() ? 0 : Long.parseLong(reply.getText()));
@@ -84,11 +88,13 @@ final class OrderedWriter implements ClientChannel {
         parser.appendBytes(Unpooled.wrappedBuffer(bytes));
         while (parser.parseNextReply()) {
             Reply reply = Reply.convertValue(parser.readValue());
-            context.writeTrace(() -> "client <- " + router + " " + reply + " for write " + replies.size() + " of " + key);
+            context.writeTrace(
+                    () -> "client <- " + router + " " + reply + " for write " + replies.size() + " of " + key);
             if (reply.isError()) {
                 Commands.checkError(reply);
                 checkInvariant(!reply.hasErrorPrefix("TRYAGAIN"), "a write got " + reply);
-                context.coverage().countEvent("client.orderedWriter." + reply.getText().split(" ", 2)[0]);
+                context.coverage()
+                        .countEvent("client.orderedWriter." + reply.getText().split(" ", 2)[0]);
                 skippedIndexLimit = replies.size() < skippedIndexLimit ? skippedIndexLimit : sentCount;
             }
             replies.add(reply);
@@ -103,20 +109,26 @@ final class OrderedWriter implements ClientChannel {
 
     private void scheduleWrite(SimulatedProcess routerProcess, ClientConnection routerSide) {
         SeededRandom random = context.random();
-        context.scheduler().scheduleAction(random.nextLogUniform(MILLISECOND / 100, 2 * SECOND), () -> routerProcess.runEvent(() -> {
-            if (isStopped || sentCount == MAX_WRITE_COUNT) {
-                return;
-            } else if (random.nextBoolean(0.05)) {
-                routerSide.handleClose();
-                return;
-            }
-            String prefix = isSessionWrite(sentCount) ? "SESSION NEW REQID " + key + "-" + sentCount + " " : "";
-            String command = prefix + "INCRBY " + key + " " + (1L << sentCount++);
-            context.writeTrace(() -> "client -> " + router + " " + command);
-            routerSide.handleInputArrival();
-            routerSide.handleCommand(Stream.of(command.split(" ", -1)).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new));
-            scheduleWrite(routerProcess, routerSide);
-        }));
+        context.scheduler()
+                .scheduleAction(
+                        random.nextLogUniform(MILLISECOND / 100, 2 * SECOND),
+                        () -> routerProcess.runEvent(() -> {
+                            if (isStopped || sentCount == MAX_WRITE_COUNT) {
+                                return;
+                            } else if (random.nextBoolean(0.05)) {
+                                routerSide.handleClose();
+                                return;
+                            }
+                            String prefix =
+                                    isSessionWrite(sentCount) ? "SESSION NEW REQID " + key + "-" + sentCount + " " : "";
+                            String command = prefix + "INCRBY " + key + " " + (1L << sentCount++);
+                            context.writeTrace(() -> "client -> " + router + " " + command);
+                            routerSide.handleInputArrival();
+                            routerSide.handleCommand(Stream.of(command.split(" ", -1))
+                                    .map(word -> word.getBytes(UTF_8))
+                                    .toArray(byte[][]::new));
+                            scheduleWrite(routerProcess, routerSide);
+                        }));
     }
 
     /** Neighbors of one kind can share a batch. */
@@ -135,7 +147,8 @@ final class OrderedWriter implements ClientChannel {
                 checkInvariant(Commands.checkError(reply) == Outcome.UNKNOWN, subject + " ran after its refusal");
             } else if (!router.hasOrderedTimeout()) {
                 int limit = index < replies.size() ? firstIndependentIndexes.get(index) : sentCount;
-                checkInvariant((appliedBits % (1L << limit)) >> index == 0, subject + " was skipped, but not a later one");
+                checkInvariant(
+                        (appliedBits % (1L << limit)) >> index == 0, subject + " was skipped, but not a later one");
             }
         }
     }

@@ -89,10 +89,10 @@ public final class PlainClient {
      * Unless {@code waitsForReplies} is set, it then closes the connection at once.
      */
     void sendOrderedWrites(RouterHost router, Player player, boolean waitsForReplies, Runnable callback) {
-if (router.hasOrderedTimeout()) {
-callback.run();
-return;
-}
+        if (router.hasOrderedTimeout()) {
+            callback.run();
+            return;
+        }
         RouterConnection connection = new RouterConnection(router);
         String field = "s" + savedFieldCount++;
         String value = savedFieldCount % 3 == 0 ? LARGE_VALUE : "1";

@@ -26,7 +26,7 @@ public final class Workload {
     private final List<Session> idleSessions = new ArrayList<>();
     private final List<SessionWrite> sentWrites = new ArrayList<>();
     private final List<OrderedWriter> orderedWriters = new ArrayList<>();
-private final double writeProbability;
+    private final double writeProbability;
     private Player recentPlayer;
     private int runningCount;
     private int remainingBurstOperations;
@@ -64,7 +64,7 @@ private final double writeProbability;
     /** Stops new operations and retries. */
     public void stopLoad() {
         isStopped = true;
-orderedWriters.forEach(OrderedWriter::stopWrites);
+        orderedWriters.forEach(OrderedWriter::stopWrites);
     }
 
     /** Waits for the running operations. Then every router must accept a write and a fresh read of every shard. */
@@ -77,7 +77,7 @@ orderedWriters.forEach(OrderedWriter::stopWrites);
             routers.forEach(router -> writeAndRead(router, player, problems));
         }
         orderedWriters.forEach(writer -> writer.checkFinalState(problems));
- cluster.waitUntilResolved(() -> problems.stream().findFirst());
+        cluster.waitUntilResolved(() -> problems.stream().findFirst());
     }
 
     private void writeAndRead(RouterHost router, Player player, List<String> problems) {
@@ -129,11 +129,12 @@ orderedWriters.forEach(OrderedWriter::stopWrites);
                         chooseRouter(), player, random.nextBoolean(), () -> endOperation("orderedWrites"));
             case 10 -> plainClient.sendOrderedReads(chooseRouter(), player, () -> endOperation("orderedReads"));
             case 11 -> {
- orderedWriters.add(new OrderedWriter(context, chooseRouter(), player.hashTag + ":ordered" + orderedWriters.size()));
- orderedWriters.getLast().startWrites();
- endOperation("orderedWriter");
- }
- default -> startSessionOperation(takeSession(), player);
+                orderedWriters.add(new OrderedWriter(
+                        context, chooseRouter(), player.hashTag + ":ordered" + orderedWriters.size()));
+                orderedWriters.getLast().startWrites();
+                endOperation("orderedWriter");
+            }
+            default -> startSessionOperation(takeSession(), player);
         }
     }
 
