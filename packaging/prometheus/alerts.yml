@@ -39,12 +39,12 @@ groups:
 
       - alert: ShardgateClientErrors
         expr: |
-          sum(rate(shardgate_router_errors_total{error=~"timeout|tryagain"}[2m]))
+          sum(rate(shardgate_router_errors_total{error=~"timeout|tryagain|clusterdown|dropped"}[2m]))
           / sum(rate(shardgate_router_request_duration_seconds_count[2m])) > 0.001
         for: 3m
         labels: {severity: critical}
         annotations:
-          summary: '{{ $value | humanizePercentage }} of requests end in TIMEOUT or TRYAGAIN.'
+          summary: '{{ $value | humanizePercentage }} of requests fail because of a fault or an overload.'
 
   - name: shardgate-performance
     rules:

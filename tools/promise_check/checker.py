@@ -196,6 +196,10 @@ def check_errors(settings: RunSettings, attempts: list[Attempt]) -> Iterator[Vio
 
     for attempt in attempts:
         status = attempt.get_status()
+        if status == "TRYAGAIN" and settings.has_ordered_wait and not attempt.is_multiplexed:
+            yield Violation("ordered command refused", [attempt])
+        if status == "CLUSTERDOWN" and not attempt.is_multiplexed:
+            status = "TRYAGAIN"
         if status == "NOSPACE" and attempt.kind in EXPECTED_STATUSES and may_lack_space(attempt):
             status = "TRYAGAIN"
         if status not in (*EXPECTED_STATUSES.get(attempt.kind, ("OK",)), "TRYAGAIN", "DISCONNECTED"):
@@ -235,6 +239,16 @@ def check_pipeline(attempts: list[Attempt]) -> Iterator[Violation]:
     for earlier, later in pairwise(observations):
         if get_position(later) < get_position(earlier) + (later.kind == "write"):
             yield Violation("pipeline out of order", [earlier, later])
+
+
+def check_prefix(attempts: list[Attempt], players: dict[str, PlayerChecker]) -> Iterator[Violation]:
+    """A write may run without an earlier one only if it has arrived after that one's error was sent."""
+    writes = sorted((item for item in attempts if item.is_unconditional), key=lambda item: item.pipeline_index)
+    for earlier, later in pairwise(writes):
+        ledger = players[earlier.player].ledger or {}
+        has_error = earlier.get_status() in ("NOSPACE", "CLUSTERDOWN", "TIMEOUT")
+        if later.write_id in ledger and earlier.write_id not in ledger and not has_error:
+            yield Violation("write ran behind a skipped one", [earlier, later])
 
 
 def check_tag_pipelines(attempts: list[Attempt]) -> Iterator[Violation]:
@@ -278,6 +292,7 @@ def check_history(settings: RunSettings, attempts: list[Attempt]) -> list[Violat
         violations += check_session(settings, session_attempts, players)
     for pipeline_attempts in group_attempts(attempts, lambda attempt: attempt.pipeline).values():
         violations += check_pipeline(pipeline_attempts)
+        violations += check_prefix(pipeline_attempts, players)
     if not any(attempt.write_id and attempt.outcome == "OK" for attempt in attempts):
         violations.append(Violation("no acknowledged write", []))
     return violations

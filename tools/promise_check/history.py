@@ -9,7 +9,7 @@ from typing import Literal
 SLOT_COUNT = 16384
 POOL_NAME = "second"
 POOL_PREFIX = f"@{POOL_NAME}:"
-RETRYABLE_STATUSES = ("TRYAGAIN", "TIMEOUT", "DISCONNECTED", "NOSPACE")
+RETRYABLE_STATUSES = ("TRYAGAIN", "TIMEOUT", "DISCONNECTED", "NOSPACE", "CLUSTERDOWN")
 
 Kind = Literal[
     "write",
@@ -75,6 +75,8 @@ class Attempt:
     expected_digest: str = ""
     is_large: bool = False
     is_multiplexed: bool = False
+    # True for a plain write without a guard, so that only a fault can keep it out of the ledger.
+    is_unconditional: bool = False
     # Ledger: write_id to application count. Key scan: player to occurrence count.
     entries: dict[str, int] = field(default_factory=dict)
     # A full_group is an interval in which two or three volumes of a group were full. It never owned these shards then.
@@ -102,6 +104,8 @@ class RunSettings:
     fault_free_seconds: float
     # The last shards of shard_count, which belong to the pool POOL_NAME.
     pool_shard_count: int = 0
+    # False if a router of a release before 0.3.0 takes part, which answers TRYAGAIN outside CALL.
+    has_ordered_wait: bool = False
 
     def get_shard(self, player: str) -> int:
         slot = crc_hqx(player.encode(), 0) % SLOT_COUNT

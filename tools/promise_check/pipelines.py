@@ -1,11 +1,37 @@
-"""Pipelines whose consecutive commands share a hash tag but no key."""
+"""Pipelines whose consecutive commands share a hash tag."""
 
-from .client import RecordingClient
+import asyncio
+
+from .client import RecordingClient, Write, build_transaction, parse_transaction
 from .content import format_key
-from .resp import Command, ErrorReply
+from .resp import CONNECTION_ERRORS, Command, ErrorReply, describe_disconnection, encode_command, read_reply
 
 # A primary executes a write of more than 32 KiB on a worker thread, where a smaller one could overtake it.
 VALUE_SIZES = (1, 1, 1, 40_000)
+# The longest interval exceeds a router's request timeout.
+SEND_INTERVALS_SECONDS = (0, 0, 0.01, 0.3, 1.6)
+# Exceeds the outage after which a router answers CLUSTERDOWN.
+ORDERED_REPLY_TIMEOUT_SECONDS = 30
+
+
+async def send_delayed_writes(client: RecordingClient, pipeline: str, writes: list[Write]) -> None:
+    """Sends the writes at intervals, like a save and its delayed unlock, and waits for their replies through faults."""
+    router = client.select_router()
+    attempts = [client.begin_write(write, router) for write in writes]
+    replies: list[object] = []
+    try:
+        async with router.acquire_connection() as connection, asyncio.timeout(ORDERED_REPLY_TIMEOUT_SECONDS):
+            for write, attempt in zip(writes, attempts, strict=True):
+                await asyncio.sleep(client.generator.choice(SEND_INTERVALS_SECONDS))
+                connection.writer.write(encode_command(build_transaction(write.build_steps(attempt))))
+            while len(replies) < len(writes):
+                replies.append(await read_reply(connection.reader))
+    except CONNECTION_ERRORS as error:
+        replies += [describe_disconnection(error)] * (len(writes) - len(replies))
+    for index, (attempt, reply) in enumerate(zip(attempts, replies, strict=True)):
+        attempt.pipeline, attempt.pipeline_index, attempt.is_unconditional = pipeline, index, True
+        parse_transaction(attempt, reply)
+        client.record_attempt(attempt)
 
 
 async def send_tag_reads(client: RecordingClient, pipeline: str, player: str) -> None:

@@ -34,7 +34,7 @@ class RecoveryChecker:
         for read in self.token_reads:
             status, write = read.get_status(), self.writes[read.session]
             loss = self.losses_by_lost_write_id.get(read.session)
-            if status not in ("OK", "BADTOKEN", "TRYAGAIN", "DISCONNECTED"):
+            if status not in ("OK", "BADTOKEN", "TRYAGAIN", "CLUSTERDOWN", "DISCONNECTED"):
                 yield Violation("unexpected reply", [read])
             elif status == "BADTOKEN" and not loss:
                 yield Violation("valid token refused", [write, read])

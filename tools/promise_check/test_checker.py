@@ -38,8 +38,9 @@ def create_valid_history() -> dict[str, Attempt]:
         "no_password": create_attempt("unauthenticated_write", 1, write_id="anonymous", outcome="NOAUTH required"),
         "no_tls": create_attempt("unauthenticated_write", 1, write_id="plain", outcome="DISCONNECTED EOFError"),
         "timeout": create_attempt("write", 6, write_id="w3", outcome="TIMEOUT unknown"),
+        "down_read": create_attempt("read", 7, outcome="CLUSTERDOWN not executed"),
         "read_after_timeout": create_attempt("read", 7, 2),
-        "refusal": create_attempt("write", 8, write_id="refused", outcome="TRYAGAIN refused"),
+        "refusal": create_attempt("write", 8, write_id="refused", outcome="TRYAGAIN refused", is_multiplexed=True),
         "rejection": create_attempt("write", 8, write_id="rejected", outcome="REJECTED"),
         "rejected_duplicate": create_attempt("write", 9, write_id="rejected", outcome="REJECTED"),
         "duplicate": create_attempt("write", 9, 1, write_id="w1"),
@@ -136,6 +137,24 @@ SEEDED_VIOLATIONS: list[tuple[str, str, dict[str, Any]]] = [
 
 
 class CheckerTest(unittest.TestCase):
+    def test_rejects_refusal_outside_call(self) -> None:
+        history = create_valid_history()
+        settings = replace(SETTINGS, has_ordered_wait=True)
+        self.assertEqual(check_history(settings, list(history.values())), [])
+        history["refusal"].is_multiplexed = False
+        violations = check_history(settings, list(history.values()))
+        self.assertEqual([violation.rule for violation in violations], ["ordered command refused"])
+
+    def test_accepts_write_behind_skipped_one_only_after_error(self) -> None:
+        for outcome, expected_rules in (("CLUSTERDOWN", []), ("DISCONNECTED", ["write ran behind a skipped one"])):
+            history = create_valid_history()
+            history["pipelined_write"].is_unconditional = True
+            history["skipped_write"] = create_attempt(
+                "write", 10, write_id="skipped", outcome=outcome, pipeline="p", pipeline_index=-1, is_unconditional=True
+            )
+            violations = check_history(SETTINGS, list(history.values()))
+            self.assertEqual([violation.rule for violation in violations], expected_rules)
+
     def test_accepts_valid_history(self) -> None:
         self.assertEqual([], check_history(SETTINGS, list(create_valid_history().values())))
 

@@ -29,7 +29,7 @@ from .content import (
 )
 from .history import POOL_NAME, POOL_PREFIX, RETRYABLE_STATUSES, Attempt, RunSettings
 from .inventory import InventoryWorker
-from .pipelines import send_tag_reads, send_tag_writes
+from .pipelines import send_delayed_writes, send_tag_reads, send_tag_writes
 from .resp import CONNECTION_ERRORS, Command, ErrorReply, Router, describe_disconnection
 
 PLAYER_COUNT = 600
@@ -39,6 +39,7 @@ LARGE_PLAYER_RANGE = slice(HOT_PLAYER_COUNT - 2, HOT_PLAYER_COUNT + 2)
 WORKER_COUNT = 48
 COLD_WORKER_COUNT = 4
 INVENTORY_WORKER_COUNT = 3
+ORDERED_WORKER_COUNT = 24
 FINAL_WRITE_TIMEOUT_SECONDS = 20
 FINAL_READ_TIMEOUT_SECONDS = 180
 
@@ -57,6 +58,7 @@ class LoadSettings:
     cold_player_count: int
     # While a server's clock is behind, its shard may accept an old request ID.
     has_wrong_clocks: bool = False
+    has_ordered_wait: bool = True
     # Returns False while the cluster runs release 0.1.0, which orders a pipeline only for each key.
     has_hash_tag_order: Callable[[], bool] = lambda: True
 
@@ -387,6 +389,13 @@ class Workload:
                 self.idle_sessions.append((session, used_players))
             await asyncio.sleep(self.generator.expovariate(self.settings.operations_per_second / WORKER_COUNT))
 
+    async def run_ordered_worker(self) -> None:
+        while self.client.settings.has_ordered_wait and self.client.get_time() < self.settings.duration_seconds:
+            player = self.select_player()
+            writes = [self.create_write(player) for _ in range(4)]
+            await send_delayed_writes(self.client, f"p{next(self.identifiers)}", writes)
+            await asyncio.sleep(0.1)
+
     async def run_scanner(self) -> None:
         while self.client.get_time() < self.settings.duration_seconds:
             await self.client.send_scan("key_scan", "", 25)
@@ -399,6 +408,7 @@ class Workload:
             self.run_scanner(),
             *(worker.run_load(self.settings.duration_seconds) for worker in self.inventory_workers),
             *(self.run_worker() for _ in range(WORKER_COUNT)),
+            *(self.run_ordered_worker() for _ in range(ORDERED_WORKER_COUNT)),
             *(self.run_large_worker() for _ in range(self.settings.large_worker_count)),
             *(self.run_cold_worker(self.cold_players[index::COLD_WORKER_COUNT]) for index in range(COLD_WORKER_COUNT)),
         )
@@ -440,6 +450,7 @@ async def record_load(
     if not shard_count:
         raise RuntimeError(f"the INFO reply of router {routers[0].address} has no shard_count: {info}")
     run_settings = RunSettings(int(shard_count[1]), settings.retention_seconds, settings.fault_free_seconds)
+    run_settings.has_ordered_wait = settings.has_ordered_wait
     if pool := re.search(rf"pools:.*\b{POOL_NAME}=(\d+)", str(info)):
         run_settings.pool_shard_count = int(pool[1])
         for router in routers:
