@@ -4,7 +4,14 @@ import asyncio
 
 from .client import RecordingClient, Write, build_transaction, parse_transaction
 from .content import format_key
-from .resp import CONNECTION_ERRORS, Command, ErrorReply, describe_disconnection, encode_command, read_reply
+from .resp import (
+    CONNECTION_ERRORS,
+    Command,
+    ErrorReply,
+    describe_disconnection,
+    encode_command,
+    read_reply,
+)
 
 # A primary executes a write of more than 32 KiB on a worker thread, where a smaller one could overtake it.
 VALUE_SIZES = (1, 1, 1, 40_000)

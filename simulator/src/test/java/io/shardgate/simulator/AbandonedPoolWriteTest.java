@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.PoolSpecification;
 import io.shardgate.core.message.DataMessage.DataRequest;
+import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.runtime.Fault;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,15 +30,31 @@ class AbandonedPoolWriteTest extends PoolScenario {
     }
 
     @Test
-    void waitsForOnlyOneFailedRefreshInAPipeline() {
+    void pipelineWaitsForTheRefreshAndThenRunsInOrder() {
         createCluster(2, new PoolSpecification("eu", 2, EVEN_REGION));
+        Fault delay = scenario.network.holdMessages(Scenario.hasType(DataRequest.class));
+        List<Reply> replies = scenario.startPipeline("SET {@unknown:1} 1", "INCR {@eu:1}", "INCR {@eu:1}");
+        scenario.runForMillis(10_000);
+        assertThat(replies).isEmpty();
+
+        delay.endFault();
+        scenario.runForMillis(1_000);
+
+        assertThat(replies).map(reply -> reply.getText().split(" ", 2)[0]).containsExactly("ERR", "1", "2");
+    }
+
+    @Test
+    void waitsForOnlyOneOrderedTimeoutInAPipeline() {
+        createCluster(2, new PoolSpecification("eu", 2, EVEN_REGION));
+        scenario.router.killProcess();
+        scenario.router.setOrderedTimeout(1_500);
+        scenario.router.startProcess();
+        scenario.runUntil(scenario.router.getRouter()::isReady);
         scenario.network.holdMessages(Scenario.hasType(DataRequest.class));
-        RouterConnection connection = new RouterConnection(scenario.router);
-        List<String> replies = new ArrayList<>();
-        for (int index = 0; index < 3; index++) {
-            connection.sendCommand(List.of("SET", "{@unknown:1}", "1"), reply -> replies.add(reply.getText()));
-        }
+        List<Reply> replies = scenario.startPipeline("SET {@unknown:1} 1", "SET {@unknown:1} 2", "SET {@unknown:1} 3");
+
         scenario.runForMillis(1_600);
-        assertThat(replies).hasSize(3).allMatch(reply -> reply.startsWith("TRYAGAIN"));
+
+        assertThat(replies).hasSize(3).allMatch(reply -> reply.hasErrorPrefix("TIMEOUT"));
     }
 }

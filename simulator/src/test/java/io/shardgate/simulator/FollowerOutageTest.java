@@ -11,7 +11,6 @@ import io.shardgate.simulator.disk.DiskSettings;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.TimingSettings;
-import io.shardgate.simulator.workload.SessionWrite;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,18 +30,18 @@ class FollowerOutageTest {
         followers.forEach(Host::killProcess);
         List<Envelope> refusals = scenario.recordMessages(envelope ->
                 envelope.message() instanceof DataRefusal refusal && refusal.reason() == RefusalReason.OVERLOADED);
-        SessionWrite write = scenario.createDeposit(scenario.player);
+        String[] deposit = {"INCRBY", "gold", "100"};
 
-        scenario.awaitFirst(scenario.startWrite(write));
+        scenario.runCall("deposit-1", deposit);
         assertThat(refusals).isEmpty();
         for (int retry = 0; retry < RETRY_COUNT; retry++) {
-            scenario.awaitFirst(scenario.startWrite(write));
+            scenario.runCall("deposit-1", deposit);
         }
 
         assertThat(refusals).isNotEmpty();
         followers.forEach(Host::startProcess);
-        scenario.completeWrite(write);
-        assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
+        scenario.retryUntilSuccess(callback -> callback.accept(scenario.runCall("deposit-1", deposit)));
+        assertThat(scenario.runCall("", "GET", "gold").getText()).isEqualTo("100");
         scenario.checkRecovery();
     }
 }

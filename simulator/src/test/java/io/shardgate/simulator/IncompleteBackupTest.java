@@ -55,7 +55,7 @@ class IncompleteBackupTest extends BackupFixture {
     void outdatedCopyOfAFormerOwnerNeedsTheOperatorsConsent() {
         restoreWithoutStores(true);
 
-        assertThat(runCommand("GET", KEY)).startsWith("TRYAGAIN");
+        assertThat(runCommand("GET", KEY)).startsWith("CLUSTERDOWN");
 
         cluster.runCommand(new AdminCommand.RecoverGroup(1), AdminResult.Done.class);
         cluster.waitUntilHealthy();

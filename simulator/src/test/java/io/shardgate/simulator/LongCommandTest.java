@@ -6,7 +6,6 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.Reply;
 import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.runtime.Fault;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -49,17 +48,21 @@ class LongCommandTest {
         assertThat(reply.toString()).isNotEqualTo(formerReply);
     }
 
-    /** Each attempt must see the write before it, and must be answered within the timeout. */
     @Test
-    @ExpectedFailure("the last retry")
     void slowReadOfAConstantlyChangingKeySucceeds() {
-        List<Reply> replies = new ArrayList<>();
-        for (int index = 0; index < 5; index++) {
+        scenario.runCommand("SET", "{t}gold", "0");
+        List<Fault> stalls = stallWorkers();
+        List<Reply> replies = scenario.startPipeline(String.join(" ", SLOW_READ));
+        for (int index = 1; index < 10; index++) {
+            scenario.runForMillis(1_000);
             scenario.runCommand("SET", "{t}gold", String.valueOf(index));
-            replies.add(runWithStalledWorkers(SLOW_READ));
         }
+        assertThat(replies).isEmpty();
 
-        assertThat(replies.getLast().isError()).as("the last retry").isFalse();
+        stalls.forEach(Fault::endFault);
+
+        assertThat(scenario.awaitFirst(replies).getElement(1).getElement(0).getText())
+                .matches("[0-9]");
     }
 
     /** The long write reads a counter of another hash tag of its slot, which may change before or after the tail is freed. */
@@ -68,12 +71,12 @@ class LongCommandTest {
     void longWriteAndOtherWritesOfSeveralTailsAllSucceed(int conflictingIndex, String expectedCount) {
         String counterKey = SlowWriteTest.findKeyInSlotOf("save");
         scenario.runCommand("INCR", counterKey);
-        List<String> write =
-                new ArrayList<>(List.of("SESSION", "NEW", "REQID", "save-1", "TXN", "1102", "HDEL", "save"));
+        List<String> write = new ArrayList<>(List.of("TXN", "1102", "HDEL", "save"));
         write.addAll(listLongNames(""));
         write.addAll(List.of("2", "INCR", counterKey));
         Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.WRITE);
-        assertThat(scenario.runCommand(write.toArray(String[]::new)).getText()).startsWith("TIMEOUT");
+        assertThat(scenario.runCall("save-1", write.toArray(String[]::new)).getText())
+                .startsWith("TIMEOUT");
 
         for (int index = 0; index < 300; index++) {
             if (index == conflictingIndex) {
@@ -139,12 +142,16 @@ class LongCommandTest {
     }
 
     private Reply runWithStalledWorkers(String... command) {
-        List<Fault> stalls = scenario.cluster.getGroupHosts(0).stream()
-                .map(host -> host.getProcess().stallLane(WorkerLane.READ))
-                .toList();
-        Reply reply = scenario.runCommand(command);
+        List<Fault> stalls = stallWorkers();
+        Reply reply = scenario.runCall("", command);
         stalls.forEach(Fault::endFault);
         scenario.runForMillis(1_000);
         return reply;
+    }
+
+    private List<Fault> stallWorkers() {
+        return scenario.cluster.getGroupHosts(0).stream()
+                .map(host -> host.getProcess().stallLane(WorkerLane.READ))
+                .toList();
     }
 }

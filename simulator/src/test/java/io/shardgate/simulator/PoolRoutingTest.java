@@ -155,15 +155,17 @@ class PoolRoutingTest extends PoolScenario {
                         && notice.pools().proposal() == null));
         completeCommand(new AddPool(new PoolSpecification("late", 1, ODD_REGION)));
 
-        assertThat(scenario.runCommand("GET", "{@late:1}").getText()).startsWith("TRYAGAIN");
-        assertThat(scanKeys()).singleElement().asString().startsWith("TRYAGAIN");
+        assertThat(scenario.runCommand("GET", "{@late:1}")).isEqualTo(Reply.DISCONNECTED);
+        assertThat(scenario.runCall("", "GET", "{@late:1}").getText()).startsWith("TRYAGAIN");
+        assertThat(scanKeys()).singleElement().isEqualTo(Reply.DISCONNECTED.getText());
     }
 
     @Test
     void isolatedRouterDoesNotRefuseAName() {
         scenario.network.isolateHosts(List.of(scenario.router));
 
-        assertThat(scenario.runCommand("GET", "{@late:1}").getText()).startsWith("TRYAGAIN");
+        assertThat(scenario.runCommand("GET", "{@late:1}")).isEqualTo(Reply.DISCONNECTED);
+        assertThat(scenario.runCall("", "GET", "{@late:1}").getText()).startsWith("TRYAGAIN");
     }
 
     /** Also moves the shard of its key away from its first owner, and stops the coordinators. */

@@ -154,7 +154,7 @@ class RaceTest {
         Scenario scenario = new Scenario(2, 2);
         SessionWrite write = scenario.createDeposit(scenario.player);
         Fault loss = scenario.network.dropMessages(hasType(DataReply.class));
-        assertThat(scenario.awaitFirst(scenario.startWrite(write)).getText()).startsWith("TIMEOUT");
+        assertThat(scenario.awaitFirst(scenario.startWrite(write))).isEqualTo(Reply.DISCONNECTED);
         loss.endFault();
         scenario.completeMove(0, 1);
 
@@ -368,7 +368,7 @@ class RaceTest {
         faultyHost.setWriteFailureProbability(1);
         SessionWrite write = scenario.createDeposit(scenario.player);
 
-        assertThat(scenario.awaitFirst(scenario.startWrite(write)).getText()).startsWith("TIMEOUT");
+        assertThat(scenario.awaitFirst(scenario.startWrite(write))).isEqualTo(Reply.DISCONNECTED);
         assertThat(faultyHost.isRunning()).isFalse();
 
         partition.endFault();

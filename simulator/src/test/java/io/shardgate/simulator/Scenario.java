@@ -242,6 +242,25 @@ final class Scenario {
         return awaitResult(callback -> RouterConnection.sendSingleCommand(router, List.of(command), callback));
     }
 
+    /** Like {@link #runCommand}, in a {@code CALL}, which the router answers within its request timeout. A read has an empty {@code requestId}. */
+    Reply runCall(String requestId, String... command) {
+        RouterConnection connection = new RouterConnection(router);
+        connection.sendCommand(List.of("MULTIPLEX", "POOLS"), _ -> {});
+        List<String> call = Stream.concat(Stream.of("CALL", "1", "-1", "0", requestId), Stream.of(command))
+                .toList();
+        return this.<Reply>awaitResult(callback -> connection.sendCommand(call, callback))
+                .getElement(2);
+    }
+
+    /** Sends a pipeline from a client without a timeout. The returned list receives the replies. */
+    List<Reply> startPipeline(String... commands) {
+        RouterConnection connection = new RouterConnection(router);
+        connection.setReplyTimeoutNanos(Long.MAX_VALUE / 4);
+        List<Reply> replies = new ArrayList<>();
+        Stream.of(commands).forEach(command -> connection.sendCommand(List.of(command.split(" ", -1)), replies::add));
+        return replies;
+    }
+
     StorageHost getPrimary(int groupId) {
         cluster.waitUntilResolved(() -> cluster.findPrimary(groupId) == null
                 ? Optional.of("groupId=" + groupId + " has no primary")

@@ -26,8 +26,7 @@ class SlowWriteTest {
         scenario.runCommand("SET", "save", "x".repeat(6 << 20));
         scenario.runForMillis(1_000);
         Fault stall = scenario.getPrimary(0).getProcess().stallLane(WorkerLane.READ);
-        assertThat(scenario.runCommand("SESSION", "NEW", "REQID", "save-1", "SET", "save", "new", "GET")
-                        .getText())
+        assertThat(scenario.runCall("save-1", "SET", "save", "new", "GET").getText())
                 .startsWith("TIMEOUT");
 
         stall.endFault();
@@ -81,7 +80,7 @@ class SlowWriteTest {
         List<Reply> replies = new ArrayList<>();
         while (replies.size() < 6 && replies.stream().allMatch(Reply::isError)) {
             scenario.submitDeposit();
-            replies.add(scenario.runCommand("SESSION", "NEW", "REQID", "save-1", "SET", "save", value));
+            replies.add(scenario.runCall("save-1", "SET", "save", value));
         }
 
         assertThat(replies.getFirst().isError()).isTrue();

@@ -308,7 +308,7 @@ class WrongClockTest {
         List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
         followers.forEach(Host::killProcess);
         scenario.runForMillis(4_000);
-        assertThat(sendIncrement(requestId)).startsWith("TIMEOUT ");
+        assertThat(scenario.runCall(requestId, "INCR", key).getText()).startsWith("TIMEOUT ");
         followers.forEach(Host::startProcess);
         scenario.runForMillis(5_000);
         scenario.cluster.waitUntilHealthy();

@@ -33,6 +33,7 @@ final class GroupProber {
         }
         group.probeRoles(nowNanos);
         if (!reachability.hasCoordinator()
+                && request.shardRequest.origin() != null
                 && nowNanos - request.startNanos >= OWNER_SEARCH_DELAY_NANOS
                 && !group.hasAnsweredSince(request.startNanos + 1)) {
             searchOwner(request, group, nowNanos);

@@ -43,8 +43,8 @@ final class RouterMetrics {
                     reason,
                     metrics.createCounter("shardgate_router_refusals_total", help, "reason", formatLabel(reason)));
         }
-        for (Status status :
-                List.of(Status.TRYAGAIN, Status.TIMEOUT, Status.BADTOKEN, Status.NOSPACE, Status.CLUSTERDOWN, Status.DROPPED)) {
+        for (Status status : List.of(
+                Status.TRYAGAIN, Status.TIMEOUT, Status.BADTOKEN, Status.NOSPACE, Status.CLUSTERDOWN, Status.DROPPED)) {
             String help = "Requests that ended in an error of the router.";
             errorsByStatus.put(
                     status, metrics.createCounter("shardgate_router_errors_total", help, "error", formatLabel(status)));

@@ -70,7 +70,7 @@ class ShardOutageTest {
     void blocksTheSlotOfASentWriteUntilItIsResolved(String prefix, String expectedResolution) {
         client.sendCommands(prefix + SAVE, UNLOCK);
         byte[] requestId = fixture.takeOnlyRequest().message().requestId();
-        fixture.reportOutageForMillis(2_000);
+        fixture.reportOutageForMillis(3_500);
         assertThat(client.takeOutput()).matches("-TIMEOUT .*\r\n-CLUSTERDOWN .*\r\n");
 
         var resolution = fixture.takeRequests().stream()

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's connection to a router, in RESP2 or RESP3 at random. Every command gets one reply, in order. */
 public final class RouterConnection {
-    private static final long REPLY_TIMEOUT_NANOS = 2 * SECOND;
 
     private final RouterHost host;
     private final SimulationContext context;
@@ -26,6 +25,7 @@ public final class RouterConnection {
     private final ArrayDeque<Consumer<Reply>> callbacks = new ArrayDeque<>();
     private final @Nullable SimulatedProcess process;
     private @Nullable ClientConnection routerSide;
+    private long replyTimeoutNanos = 2 * SECOND;
 
     /** Commands that are sent at the same time arrive as one packet. */
     private long lastSendNanos = -1;
@@ -41,6 +41,10 @@ public final class RouterConnection {
         if (context.random().nextBoolean(0.2)) {
             sendCommand(List.of("HELLO", "3"), _ -> {});
         }
+    }
+
+    public void setReplyTimeoutNanos(long timeoutNanos) {
+        replyTimeoutNanos = timeoutNanos;
     }
 
     /** Sends one command on a connection of its own. */
@@ -72,7 +76,7 @@ public final class RouterConnection {
             }
             connection.handleCommand(arguments);
         });
-        context.scheduler().scheduleAction(routerSide == null ? latencyNanos : REPLY_TIMEOUT_NANOS, () -> {
+        context.scheduler().scheduleAction(routerSide == null ? latencyNanos : replyTimeoutNanos, () -> {
             if (callbacks.contains(tracedCallback)) {
                 failCommands();
             }
