@@ -85,6 +85,7 @@ final class ElectedCoordinator {
     private final ReachabilityMonitor reachability;
     private final IsolationDetector isolation;
     private final OutageReporter outages;
+    private final PlacementManager placement;
     private final SlowPrimaryMonitor slowPrimaries;
     private final AdminService adminService;
 
@@ -109,7 +110,8 @@ final class ElectedCoordinator {
 
         balancer = new Balancer(context, state, tracker);
         TopologyCommands topology = new TopologyCommands(context, state, supervisors);
-        PlacementManager placement = new PlacementManager(context, state, supervisors, topology::replaceNode);
+        placement = new PlacementManager(context, state, supervisors, topology::replaceNode);
+        context.scheduleTask(PlacementManager.TICK_MILLIS, this::runTick);
         MoveScheduler scheduler = new MoveScheduler(context, state, tracker, balancer);
         poolReplicator = new PoolReplicator(context, state);
         PoolCommands poolCommands = new PoolCommands(context, state, poolReplicator, scheduler);
@@ -247,6 +249,12 @@ final class ElectedCoordinator {
 
     double getImbalance() {
         return balancer.getImbalance();
+    }
+
+    private void runTick() {
+        placement.handleTick();
+        outages.reportIfDue();
+        context.scheduleTask(PlacementManager.TICK_MILLIS, this::runTick);
     }
 
     private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {

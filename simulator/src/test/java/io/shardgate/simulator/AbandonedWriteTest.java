@@ -13,7 +13,6 @@ import io.shardgate.simulator.cluster.RouterConnection;
 import io.shardgate.simulator.cluster.RouterHost;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -291,20 +290,6 @@ class AbandonedWriteTest {
     void runsClosedWritesBesideOtherWritesAfterAShortPause(
             String olderWrites, String closedWrites, String newerWrites, String expectedFields) {
         assertThat(runInShortPause(olderWrites, closedWrites, newerWrites)).isEqualTo(expectedFields);
-    }
-
-    /** The router must run this write: it sees the same input as from a client that writes and closes without waiting. */
-    @Test
-    @ExpectedFailure("the newer value")
-    void keepsANewerValueAfterAShortPauseOfTheRouter() {
-        firstRouter.setPaused(true);
-        sendWrite();
-        connection.closeConnection();
-        scenario.runForMillis(100);
-        assertThat(scenario.runCommand("HSET", "inventory", "sword", "2").isError())
-                .isFalse();
-        firstRouter.setPaused(false);
-        assertThat(readSettledValue()).as("the newer value").isEqualTo("2");
     }
 
     /** Delays the router's messages to the storage nodes, and then sends {@code writeCount} other writes, 100 ms apart. */

@@ -21,12 +21,12 @@ public final class OutageReporter {
     private final ClusterState state;
     private final Set<Peer> routers = new LinkedHashSet<>();
     private final Map<Integer, Long> outageStartMillisByShardId = new HashMap<>();
+    private long nextReportMillis;
     private boolean hasReportedOutage;
 
     public OutageReporter(CoordinatorContext context, ClusterState state) {
         this.context = context;
         this.state = state;
-        context.scheduleTask(OutageNotice.INTERVAL_MILLIS, this::reportPeriodically);
     }
 
     public void addRouter(Peer router, int maxFormatLevel) {
@@ -39,9 +39,13 @@ public final class OutageReporter {
         routers.remove(peer);
     }
 
-    private void reportPeriodically() {
-        List<Integer> shardIds = new ArrayList<>();
+    public void reportIfDue() {
         long nowMillis = context.getMillis();
+        if (nowMillis < nextReportMillis) {
+            return;
+        }
+        nextReportMillis = nowMillis + OutageNotice.INTERVAL_MILLIS;
+        List<Integer> shardIds = new ArrayList<>();
         for (Shard shard : state.getShards()) {
             Group owner = state.getGroups().get(shard.getRoute().groupId());
             if (owner != null && needsOperator(shard, owner)) {
@@ -58,7 +62,6 @@ public final class OutageReporter {
             routers.stream().filter(Peer::isWritable).forEach(router -> router.sendMessage(notice));
         }
         hasReportedOutage = !shardIds.isEmpty();
-        context.scheduleTask(OutageNotice.INTERVAL_MILLIS, this::reportPeriodically);
     }
 
     private static boolean needsOperator(Shard shard, Group owner) {

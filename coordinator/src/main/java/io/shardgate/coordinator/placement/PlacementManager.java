@@ -19,7 +19,7 @@ public final class PlacementManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(PlacementManager.class);
 
     /** Delays are counted in ticks, so the time for which the coordinator was paused does not count. */
-    private static final long TICK_MILLIS = 250;
+    public static final long TICK_MILLIS = 250;
 
     private static final int MAX_RECENT_ACTION_COUNT = 8;
 
@@ -37,7 +37,6 @@ public final class PlacementManager {
         outages = new MemberOutages(state);
         replacer = new SpareReplacer(context, state, nodeReplacer, outages, this::recordAction);
         spreader = new PrimarySpreader(context, state, supervisors, this::recordAction);
-        context.scheduleTask(TICK_MILLIS, this::runTick);
     }
 
     public PlacementStatus getStatus() {
@@ -56,13 +55,12 @@ public final class PlacementManager {
         return problems;
     }
 
-    private void runTick() {
+    public void handleTick() {
         if (state.isInitialized()) {
             outages.updateOutages(TICK_MILLIS);
             replacer.replaceMembers();
             spreader.spreadPrimaries(TICK_MILLIS);
         }
-        context.scheduleTask(TICK_MILLIS, this::runTick);
     }
 
     private void recordAction(String description) {

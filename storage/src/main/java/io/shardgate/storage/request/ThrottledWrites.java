@@ -20,10 +20,7 @@ final class ThrottledWrites {
 
     /** Records a refusal of {@code write}, or returns false if it has to be admitted. */
     boolean tryRefuseWrite(DataRequest write, long nowNanos) {
-        if (write.isPlainWrite()) {
-            // Its client's retry is a new write.
-            return true;
-        }
+
         while (!firstRefusalNanos.isEmpty()
                 && nowNanos - firstRefusalNanos.firstEntry().getValue() > RETENTION_NANOS) {
             firstRefusalNanos.pollFirstEntry();
