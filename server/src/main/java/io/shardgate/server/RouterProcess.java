@@ -77,10 +77,11 @@ public final class RouterProcess extends ServerProcess {
     @Override
     void drainComponents() {
         stopReporter.run();
-        
+
         try {
             if (!requireNonNull(respServer).drainConnections(DRAIN_TIMEOUT)) {
-                LOGGER.warn("Closing the client connections that still have replies after {} ms", DRAIN_TIMEOUT.toMillis());
+                LOGGER.warn(
+                        "Closing the client connections that still have replies after {} ms", DRAIN_TIMEOUT.toMillis());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -15,7 +15,8 @@ import java.time.Duration;
 public record RouterProcessSettings(
         ProcessSettings process,
         int eventLoopCount,
-        Duration requestTimeout, Duration orderedTimeout,
+        Duration requestTimeout,
+        Duration orderedTimeout,
         boolean isFaultInjectionEnabled,
         boolean arePlainIncrementsAllowed) {
     public static final Duration DEFAULT_REQUEST_TIMEOUT =
@@ -33,9 +34,10 @@ public record RouterProcessSettings(
                     "requestTimeout=" + requestTimeout.toMillis() + " ms must be at least 1 ms");
         }
         if (!orderedTimeout.isZero() && orderedTimeout.toMillis() <= 0) {
-throw new IllegalArgumentException("orderedTimeout=" + orderedTimeout.toNanos() + " ns must be 0 or at least 1 ms");
-}
-process.requireClusterSecretUnlessLoopback();
+            throw new IllegalArgumentException(
+                    "orderedTimeout=" + orderedTimeout.toNanos() + " ns must be 0 or at least 1 ms");
+        }
+        process.requireClusterSecretUnlessLoopback();
         process.requireSecretUnlessLoopback(
                 process.security().clientPassword(), "client password", SecuritySettings.CLIENT_PASSWORD_VARIABLE);
     }
@@ -48,10 +50,11 @@ process.requireClusterSecretUnlessLoopback();
     RouterSettings createRouterSettings() {
         Secret password = process.security().clientPassword();
         return new RouterSettings(
-                process.coordinatorAddresses(),
-                requestTimeout.toMillis(),
-                password == null ? null : password.getText(),
-                isFaultInjectionEnabled,
-                arePlainIncrementsAllowed).withOrderedTimeout(orderedTimeout.toMillis());
+                        process.coordinatorAddresses(),
+                        requestTimeout.toMillis(),
+                        password == null ? null : password.getText(),
+                        isFaultInjectionEnabled,
+                        arePlainIncrementsAllowed)
+                .withOrderedTimeout(orderedTimeout.toMillis());
     }
 }

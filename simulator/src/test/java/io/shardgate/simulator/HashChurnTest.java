@@ -183,7 +183,7 @@ class HashChurnTest {
         pendingCount++;
         RouterConnection.sendSingleCommand(scenario.router, request.command(), reply -> {
             pendingCount--;
-            if (reply.hasErrorPrefix("TRYAGAIN") || reply.hasErrorPrefix("TIMEOUT")) {
+            if (reply.equals(Reply.DISCONNECTED) || reply.hasErrorPrefix("TIMEOUT")) {
                 failedRequests.add(request);
             } else {
                 request.replyCheck().accept(reply);

@@ -70,6 +70,6 @@ class ExpiryDuringDowntimeTest {
                                 return error.getMessage();
                             }
                         },
-                        outcome -> !outcome.matches("(TRYAGAIN|TIMEOUT).*"));
+                        outcome -> !outcome.matches("(CLUSTERDOWN|TIMEOUT).*"));
     }
 }

@@ -90,7 +90,9 @@ class PipelineFaultTest {
                 memberIds.forEach(cluster::resumeNode);
             }
 
-            assertThat(List.of(connection.readValue(), connection.readValue(), connection.readValue())).map(Object::toString).containsExactly("$0", "+OK", "+OK");
+            assertThat(List.of(connection.readValue(), connection.readValue(), connection.readValue()))
+                    .map(Object::toString)
+                    .containsExactly("$0", "+OK", "+OK");
             assertThat(connection.readValue().toString()).containsSubsequence(":1", "$1", ":1");
             assertThat(connection.sendLines("SET c 1", "GET {b}:abandoned")).containsExactly("+OK", "$0");
         }

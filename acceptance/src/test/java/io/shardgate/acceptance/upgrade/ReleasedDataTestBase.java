@@ -32,7 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class ReleasedDataTestBase {
     private static final JsonMapper JSON = JsonMapper.shared();
-    private static final Set<String> RETRYABLE_ERRORS = Set.of("TRYAGAIN", "TIMEOUT");
+    private static final Set<String> RETRYABLE_ERRORS = Set.of("CLUSTERDOWN", "TIMEOUT");
 
     private final ReleasedFormat format;
     private FileChannel portLock;

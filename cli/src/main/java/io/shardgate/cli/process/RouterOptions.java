@@ -15,8 +15,12 @@ public final class RouterOptions {
             description = "The time within which a router answers a CALL. Default: 1500ms.")
     Duration requestTimeout = RouterProcessSettings.DEFAULT_REQUEST_TIMEOUT;
 
-    @Option(names = "--ordered-timeout", paramLabel = "DURATION",
- description = "The time after which a command outside CALL gets TIMEOUT. Later writes of its pipeline then run" + " without it. Default: 0s, which waits for the result.")
+    @Option(
+            names = "--ordered-timeout",
+            paramLabel = "DURATION",
+            description =
+                    "The time after which a command outside CALL gets TIMEOUT. Later writes of its pipeline then run"
+                            + " without it. Default: 0s, which waits for the result.")
     Duration orderedTimeout = Duration.ZERO;
 
     @Option(names = "--event-loops", paramLabel = "N", description = "Threads of a router. Default: one per core.")
@@ -34,7 +38,9 @@ public final class RouterOptions {
         return new RouterProcessSettings(
                 process,
                 Objects.requireNonNullElse(eventLoopCount, resources.coreCount()),
-                requestTimeout, orderedTimeout, commonOptions.isFaultInjectionEnabled,
+                requestTimeout,
+                orderedTimeout,
+                commonOptions.isFaultInjectionEnabled,
                 arePlainIncrementsAllowed);
     }
 }
