@@ -68,7 +68,7 @@ class GroupOutageTest {
         RouterConnection connection = new RouterConnection(scenario.router);
         Function<String, Reply> setValue =
                 value -> scenario.awaitResult(callback -> connection.sendCommand(List.of("SET", "b", value), callback));
-        setValue.apply("first");
+        assertThat(setValue.apply("first").getText()).isEqualTo("OK");
         Predicate<Envelope> isOldWrite = envelope -> envelope.message() instanceof DataRequest request
                 && Stream.of(request.arguments()).anyMatch(argument -> Arrays.equals(argument, "old".getBytes(UTF_8)));
         List<Envelope> oldWrites = scenario.recordMessages(isOldWrite);

@@ -72,7 +72,7 @@ public final class RequestDispatcher {
         requestIds = new RequestIdGenerator(environment);
         deferredRequests = new DeferredRequests(environment, routes, this::routeRequest, this::admitRequest);
         prober = new GroupProber(routes, reachability);
-        outages = new ShardOutages(environment, settings, this);
+        outages = new ShardOutages(environment, settings, routes, this);
         monitor = new RequestMonitor(environment, routes, this);
     }
 

@@ -9,30 +9,40 @@ import io.shardgate.core.runtime.Environment;
 import io.shardgate.protocol.command.CommandTable;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.dispatch.CallResult.Status;
+import io.shardgate.router.routing.Group;
+import io.shardgate.router.routing.RoutingTable;
+import io.shardgate.router.routing.Shard;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides when ordered requests stop waiting for a shard. That takes both a report of the coordinator and this router's own evidence,
  * because a coordinator that is cut off from a group reports shards that serve.
  *
  * <p>The evidence is a request timeout without an answer: to the request itself, or to a fresh read with which the router probes each
- * reported shard. After a failed probe the shard is down until a probe succeeds, with or without a coordinator.
+ * reported shard. After a failed probe the shard is down until a probe succeeds or its route changes, with or without a
+ * coordinator.
  */
 final class ShardOutages {
     private static final long REPORT_LIFETIME_NANOS = MILLISECONDS.toNanos(3 * OutageNotice.INTERVAL_MILLIS);
     private static final DataCommand PROBE =
             CommandTable.parseCommand(new byte[][] {"TYPE".getBytes(US_ASCII), "probe".getBytes(US_ASCII)});
 
+    private record Epoch(long generation, long term) {}
+
     private final Environment environment;
+    private final RoutingTable routes;
     private final RequestDispatcher dispatcher;
     private final long timeoutNanos;
     private final BitSet reportedShardIds = new BitSet();
     private final BitSet probedShardIds = new BitSet();
-    private final BitSet downShardIds = new BitSet();
+    private final Map<Integer, Epoch> failedEpochsByShardId = new HashMap<>();
     private long reportNanos;
 
-    ShardOutages(Environment environment, RouterSettings settings, RequestDispatcher dispatcher) {
+    ShardOutages(Environment environment, RouterSettings settings, RoutingTable routes, RequestDispatcher dispatcher) {
+        this.routes = routes;
         this.environment = environment;
         this.dispatcher = dispatcher;
         timeoutNanos = settings.getRequestTimeoutNanos();
@@ -52,20 +62,29 @@ final class ShardOutages {
     }
 
     boolean shouldEndRequest(RoutedRequest request, long nowNanos) {
+        Epoch failedEpoch = failedEpochsByShardId.isEmpty() ? null : failedEpochsByShardId.get(request.shardId);
+        boolean isDown = failedEpoch != null && failedEpoch.equals(getEpoch(request.shardId));
         // A member can answer a token read without its primary, so each member is asked first.
-        if (downShardIds.get(request.shardId) && (request.isWrite || request.isFreshRead || request.backoffNanos > 0)) {
+        if (isDown && (request.isWrite || request.isFreshRead || request.backoffNanos > 0)) {
             return true;
         }
         boolean isReported = reportedShardIds.get(request.shardId) && nowNanos - reportNanos < REPORT_LIFETIME_NANOS;
-        return (isReported || downShardIds.get(request.shardId)) && nowNanos - request.startNanos >= timeoutNanos;
+        return (isReported || isDown) && nowNanos - request.startNanos >= timeoutNanos;
+    }
+
+    private Epoch getEpoch(int shardId) {
+        Shard shard = routes.getShard(shardId);
+        Group group = routes.findGroup(shard.groupId);
+        return new Epoch(shard.generation, group == null ? 0 : group.route.term());
     }
 
     private void probeShard(int shardId) {
+        Epoch epoch = getEpoch(shardId);
         long deadlineNanos = environment.getNanoTime() + timeoutNanos;
         dispatcher.submitRequest(
                 ShardRequest.createInternal(shardId, PROBE, NO_SEQUENCE, null, deadlineNanos), result -> {
                     boolean isDown = result.status() != Status.EXECUTED;
-                    downShardIds.set(shardId, isDown);
+                    failedEpochsByShardId.compute(shardId, (_, _) -> isDown ? epoch : null);
                     probedShardIds.set(shardId, isDown);
                     if (isDown) {
                         environment.scheduleTask(
