@@ -8,6 +8,11 @@
   </parent>
   <artifactId>shardgate-coordinator</artifactId>
   <description>Coordinator state machine and its ZooKeeper metadata store.</description>
+  <properties>
+    <!-- One test JVM for each sixteen cores, and at least one. -->
+    <forkCount>0.0625C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.shardgate</groupId>

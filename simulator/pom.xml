@@ -8,6 +8,11 @@
   </parent>
   <artifactId>shardgate-simulator</artifactId>
   <description>Runs the production state machines from a seed, with injected faults.</description>
+  <properties>
+    <!-- One test JVM for each eight cores, and at least one. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.shardgate</groupId>
