@@ -179,13 +179,18 @@ public final class Coordinator implements StateMachine {
             CoordinatorContext context = createContext();
             int formatLevel = checkFormatLevel(contents.get(MetadataStore.FORMAT_KEY));
             context.writer.setFormatLevel(formatLevel);
+            context.writer.addExistingKeys(contents.keySet());
             StoredMetadata stored = StoredMetadata.decodeEntries(contents);
             if (MetadataImport.isInterrupted(stored)) {
                 MetadataImport.deleteEntries(stored, context.writer, store::resignElection);
                 return;
             }
             StoredMetadata.listFormat1Entries(contents).forEach(context.writer::putEntry);
-            elected = new ElectedCoordinator(context, stored, formatLevel, () -> candidates, store, routers);
+            elected =
+                    new ElectedCoordinator(context, stored, formatLevel, () -> candidates, store, routers, entries -> {
+                        handleDeposed();
+                        context.writer.replaceCluster(entries, store::resignElection);
+                    });
         }
 
         @Override

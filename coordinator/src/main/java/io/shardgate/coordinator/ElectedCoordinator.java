@@ -15,6 +15,7 @@ import io.shardgate.coordinator.admin.RouterRegistry;
 import io.shardgate.coordinator.admin.StatusBuilder;
 import io.shardgate.coordinator.admin.StopCheck;
 import io.shardgate.coordinator.admin.TopologyCommands;
+import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
 import io.shardgate.coordinator.balance.MoveScheduler;
@@ -62,6 +63,7 @@ import io.shardgate.core.message.TimingMessage.TimingReport;
 import io.shardgate.core.runtime.Peer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -80,6 +82,7 @@ final class ElectedCoordinator {
     private final PoolReplicator poolReplicator;
     private final Balancer balancer;
     private final BackupManager backups;
+    private final ArchiveRestore restore;
     private final StatusBuilder statusBuilder;
     private final LinkFaultService linkFaults;
     private final ReachabilityMonitor reachability;
@@ -95,7 +98,8 @@ final class ElectedCoordinator {
             int formatLevel,
             Supplier<List<ElectionCandidate>> candidates,
             MetadataStore store,
-            RouterRegistry routers) {
+            RouterRegistry routers,
+            Consumer<List<StoredMetadata.Entry>> clusterReplacer) {
         this.context = context;
         publisher = new MapPublisher(context);
         state = new ClusterState(context, publisher, stored);
@@ -116,6 +120,7 @@ final class ElectedCoordinator {
         poolReplicator = new PoolReplicator(context, state);
         PoolCommands poolCommands = new PoolCommands(context, state, poolReplicator, scheduler);
         backups = new BackupManager(context, state, stored.backup());
+        restore = new ArchiveRestore(context, state, backups, clusterReplacer);
         statusBuilder = new StatusBuilder(
                 context,
                 routers,
@@ -127,7 +132,8 @@ final class ElectedCoordinator {
                 formatLevels,
                 placement,
                 poolCommands,
-                backups);
+                backups,
+                restore);
 
         slowPrimaries = new SlowPrimaryMonitor(context, state, supervisors, publisher);
         reachability = new ReachabilityMonitor(context, state, supervisors, slowPrimaries);
@@ -152,7 +158,8 @@ final class ElectedCoordinator {
                 formatLevels,
                 linkFaults,
                 poolCommands,
-                backups);
+                backups,
+                restore);
         tracker.setEndListener(() -> {
             scheduler.requestEvacuationStep();
             adminService.handleStateChange();
@@ -162,6 +169,8 @@ final class ElectedCoordinator {
     void handleMessage(Peer sender, Message message) {
         switch (message) {
             case Heartbeat heartbeat
+            when restore.isDiscarded(heartbeat.clusterId()) -> restore.sendDiscardNotice(sender);
+            case Heartbeat heartbeat
             when formatLevels.admitProcess(sender, heartbeat.maxFormatLevel()) -> handleHeartbeat(sender, heartbeat);
             case StallReport report -> registry.recordStall(report);
             case FenceReply reply -> findSupervisor(reply.nodeId()).ifPresent(group -> group.handleFenceReply(reply));
@@ -170,12 +179,16 @@ final class ElectedCoordinator {
             case SwitchoverReady ready ->
                 findSupervisor(ready.nodeId()).ifPresent(group -> group.handleSwitchoverReady(ready));
             case DeletionRequest request -> DirectoryAdvice.handleDeletionRequest(state, sender, request);
-            case BackupMessage reply -> backups.handleMessage(sender, reply);
+            case BackupMessage reply -> {
+                backups.handleMessage(sender, reply);
+                restore.handleMessage(reply);
+            }
             case Holdings holdings -> recoveries.handleHoldings(holdings);
             case FaultReply reply -> handleFaultReply(sender, reply);
             case LinkFaultReport report -> linkFaults.handleReport(sender, report);
             case MapSubscribe request
             when formatLevels.admitRouter(sender, request.maxFormatLevel()) -> {
+                restore.sendDiscardNotice(sender);
                 publisher.handleSubscribe(sender, request);
                 request.laterRoutes()
                         .forEach(route -> Optional.ofNullable(state.getGroups().get(route.groupId()))

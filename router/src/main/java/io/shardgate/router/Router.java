@@ -3,6 +3,7 @@ package io.shardgate.router;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.BackupMessage.DiscardNotice;
 import io.shardgate.core.message.ControlMessage.FormatNotice;
 import io.shardgate.core.message.DataMessage.DataRefusal;
 import io.shardgate.core.message.DataMessage.DataReply;
@@ -15,6 +16,7 @@ import io.shardgate.core.message.SurveyMessage.SlowMemberNotice;
 import io.shardgate.core.message.SurveyMessage.SurveyRequest;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
+import io.shardgate.core.runtime.ClusterDiscardedException;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StallDetector;
@@ -239,6 +241,9 @@ public final class Router implements StateMachine {
         } else if (message instanceof SurveyRequest request) {
             reachability.handleSurveyRequest(sender, request);
             return;
+        } else if (message instanceof DiscardNotice notice
+                && notice.clusterIds().contains(getClusterId())) {
+            throw new ClusterDiscardedException(getClusterId());
         } else if (message instanceof FormatNotice notice) {
             FormatLevels.checkSupported("the cluster", notice.formatLevel(), environment.getMaxFormatLevel());
             return;

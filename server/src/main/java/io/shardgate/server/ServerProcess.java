@@ -3,6 +3,7 @@ package io.shardgate.server;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.runtime.ClusterDiscardedException;
 import io.shardgate.core.topology.Location;
 import io.shardgate.storage.log.ControlEntry;
 import io.shardgate.transport.Deadline;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ public abstract class ServerProcess implements AutoCloseable {
             Thread.ofPlatform().daemon().name("address-writer").factory());
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final AtomicBoolean isDiscardingCluster = new AtomicBoolean();
     private MetricRegistry registry = new MetricRegistry();
     private @Nullable HttpServer httpServer;
     private boolean isClosed;
@@ -123,7 +126,28 @@ public abstract class ServerProcess implements AutoCloseable {
 
     /** Receives the fatal exception of a component, on any thread. */
     void handleFailure(Throwable cause) {
-        failure.complete(cause);
+        if (!(cause instanceof ClusterDiscardedException)) {
+            failure.complete(cause);
+        } else if (isDiscardingCluster.compareAndSet(false, true)) {
+            LOGGER.info("Starting again without state: {}", cause.getMessage());
+            Thread.ofPlatform()
+                    .name("discard")
+                    .uncaughtExceptionHandler((_, restartFailure) -> failure.complete(restartFailure))
+                    .start(this::discardCluster);
+        }
+    }
+
+    /** Deletes what the closed components have stored for their cluster. */
+    void deleteClusterFiles() {}
+
+    private synchronized void discardCluster() {
+        if (!isClosed) {
+            closeResources();
+            deleteClusterFiles();
+            identity.forgetClusterId();
+            isDiscardingCluster.set(false);
+            startProcess();
+        }
     }
 
     /** Polls {@code condition} on the environment's thread. Returns false after {@code timeout} or a failure. */

@@ -209,6 +209,18 @@ public final class StorageProcess extends ServerProcess {
     }
 
     @Override
+    void deleteClusterFiles() {
+        runningNode = null;
+        Path quarantineDirectory;
+        try (FileDisk disk = FileDisk.openDisk(diskSettings)) {
+            quarantineDirectory = disk.quarantineFiles("a restore has replaced this cluster, which had no writes");
+        }
+        try (FileDisk disk = FileDisk.openDisk(diskSettings)) {
+            disk.deleteQuarantine(quarantineDirectory.getFileName().toString());
+        }
+    }
+
+    @Override
     void drainComponents() {
         if (runningNode == null) {
             return;

@@ -79,6 +79,11 @@ public final class ProcessIdentity {
         return nodeId;
     }
 
+    /** Requires that no state machine of the process is running. */
+    public synchronized void forgetClusterId() {
+        clusterId = 0;
+    }
+
     /** Ignores 0, which the state machines of a process that do not know the cluster ID report. */
     synchronized void recordClusterId(long reportedClusterId) {
         if (reportedClusterId != 0) {

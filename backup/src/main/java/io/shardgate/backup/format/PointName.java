@@ -24,7 +24,7 @@ public record PointName(long number, long timeMillis, Kind kind) {
         INCOMPLETE
     }
 
-    static Optional<PointName> parseName(String name) {
+    public static Optional<PointName> parseName(String name) {
         return Optional.of(PATTERN.matcher(name))
                 .filter(Matcher::matches)
                 .map(match -> new PointName(

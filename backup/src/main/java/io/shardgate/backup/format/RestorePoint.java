@@ -45,11 +45,7 @@ public record RestorePoint(
 
         /** Returns the sequence that the next archived write after {@code previousSequence} continues. No segment has a skip. */
         public long skipLostRanges(long previousSequence) {
-            long nextSequence = previousSequence;
-            for (SequenceRange range : lostRanges) {
-                nextSequence = range.first() == nextSequence + 1 ? range.last() + 1 : nextSequence;
-            }
-            return nextSequence;
+            return SequenceRange.skipRanges(lostRanges, previousSequence);
         }
     }
 

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             ContinuousBackupCommands.StopCommand.class,
             ContinuousBackupCommands.BackupStatusCommand.class,
             ContinuousBackupCommands.VerifyArchiveCommand.class,
-            BackupInspectCommand.class
+            BackupInspectCommand.class,
+            RestoreArchiveCommand.class
         })
 public final class BackupCommand {}

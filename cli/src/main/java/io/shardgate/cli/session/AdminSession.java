@@ -52,6 +52,7 @@ public final class AdminSession implements AutoCloseable {
         boolean copiesData = command instanceof AdminCommand.DrainGroup
                 || command instanceof AdminCommand.ResolveShard
                 || command instanceof AdminCommand.ReplaceNode
+                || command instanceof AdminCommand.RestoreArchive
                 || command instanceof AdminCommand.RecoverGroup;
         Duration pendingTimeout = Objects.requireNonNullElse(timeout, copiesData ? NO_TIMEOUT : PENDING_TIMEOUT);
         Deadline deadline = new Deadline(pendingTimeout);

@@ -3,6 +3,7 @@ package io.shardgate.coordinator.admin;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.metadata.RequestLog;
 import io.shardgate.coordinator.pool.PoolCommands;
@@ -68,6 +69,7 @@ public final class AdminService {
     private final CoordinatorRegistry coordinators;
     private final PoolCommands pools;
     private final BackupManager backups;
+    private final ArchiveRestore restore;
     private final FormatLevelManager formatLevels;
     private final TopologyCommands topology;
     private final MaintenanceCommands maintenance;
@@ -96,7 +98,9 @@ public final class AdminService {
             FormatLevelManager formatLevels,
             LinkFaultService linkFaults,
             PoolCommands pools,
-            BackupManager backups) {
+            BackupManager backups,
+            ArchiveRestore restore) {
+        this.restore = restore;
         this.backups = backups;
         this.context = context;
         this.requestLog = requestLog;
@@ -227,6 +231,9 @@ public final class AdminService {
     }
 
     private AdminResult executeCommand(long requestId, AdminCommand command) throws AdminCommandException {
+        if (!isQuery(command)) {
+            restore.checkCommand(command);
+        }
         return switch (command) {
             case GetStatus _ -> new AdminResult.Status(statusBuilder.buildStatus());
             case InitCluster init -> {
@@ -237,6 +244,10 @@ public final class AdminService {
             case AdminCommand.StartBackup start -> backups.startBackup(requestId, start);
             case AdminCommand.StopBackup _ -> backups.stopBackup();
             case AdminCommand.GetBackup _ -> new AdminResult.Backup(backups.getStatus());
+            case AdminCommand.RestoreArchive archive -> {
+                formatLevels.chooseInitialLevel();
+                yield restore.restoreArchive(requestId, archive);
+            }
             case AddPool add -> pools.addPool(add.pool());
             case BindPool bind -> pools.bindPool(requestId, bind);
             case AddGroup add -> topology.addGroup(add);
@@ -271,6 +282,7 @@ public final class AdminService {
     /** Returns whether the command would draw a wrong conclusion from a node that has not reported yet. */
     private static boolean dependsOnDiscovery(AdminCommand command) {
         return switch (command) {
+            case AdminCommand.RestoreArchive _ -> true;
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
             case ResolveShard _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;

@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.admin;
 
+import io.shardgate.coordinator.backup.ArchiveRestore;
 import io.shardgate.coordinator.backup.BackupManager;
 import io.shardgate.coordinator.balance.Balancer;
 import io.shardgate.coordinator.move.MoveTracker;
@@ -38,6 +39,7 @@ public final class StatusBuilder {
     private final CoordinatorRegistry coordinators;
     private final PoolCommands pools;
     private final BackupManager backups;
+    private final ArchiveRestore restore;
     private final FormatLevelManager formatLevels;
     private final ClusterState state;
     private final MoveTracker tracker;
@@ -56,7 +58,9 @@ public final class StatusBuilder {
             FormatLevelManager formatLevels,
             PlacementManager placement,
             PoolCommands pools,
-            BackupManager backups) {
+            BackupManager backups,
+            ArchiveRestore restore) {
+        this.restore = restore;
         this.backups = backups;
         this.context = context;
         this.routers = routers;
@@ -96,7 +100,7 @@ public final class StatusBuilder {
     }
 
     private List<String> listProblems() {
-        List<String> problems = new ArrayList<>();
+        List<String> problems = new ArrayList<>(restore.listProblems());
         if (!state.isInitialized()) {
             problems.add("the cluster is not initialized");
         }

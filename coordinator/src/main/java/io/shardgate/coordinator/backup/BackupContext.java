@@ -10,10 +10,13 @@ import io.shardgate.core.topology.Member;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What the parts of one {@link BackupRun} share. Its timers and reply handlers end with the run or the election. */
+/** What the parts of one {@link BackupRun} or restore share. Its timers and reply handlers end with the run or the election. */
 final class BackupContext {
     final CoordinatorContext coordinator;
     final ClusterState state;
@@ -53,6 +56,11 @@ final class BackupContext {
                         ClusterArchive.openArchive(coordinator.objectStores, settings.url(), settings.clusterId())),
                 result -> runUnlessStopped(() -> callback.accept(result)),
                 reason -> runUnlessStopped(() -> failureCallback.accept(reason)));
+    }
+
+    /** Returns the IDs in ascending order. */
+    Set<Integer> listShardIds() {
+        return state.getShards().stream().map(shard -> shard.id).collect(Collectors.toCollection(TreeSet::new));
     }
 
     long getMillis() {

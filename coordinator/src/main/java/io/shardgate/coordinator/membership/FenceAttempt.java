@@ -214,7 +214,8 @@ final class FenceAttempt {
                 state.getPoolCatalog().withoutProposal(),
                 excludedNodeId,
                 context.writer.getFormatLevel(),
-                forced == null ? computeRestartSequence() : 0);
+                forced == null ? computeRestartSequence() : 0,
+                state.restore.listRestoredShards(group));
         appointeeId = appointee.nodeId();
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);

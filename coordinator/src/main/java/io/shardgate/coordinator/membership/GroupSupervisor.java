@@ -395,6 +395,9 @@ public final class GroupSupervisor {
 
     /** No term is allocated that could not be appointed: that would end a working term, or count up without end. */
     private boolean canAllocateTerm() {
+        if (state.restore.isRunning()) {
+            return false;
+        }
         return context.getMillis() - allocatedAtMillis >= backoffMillis
                 && !isAwaitingRouters()
                 && AppointmentRule.canAppoint(group);

@@ -22,7 +22,7 @@ public record ClusterRecord(
         @Tag(5) boolean isBalancerEnabled,
         @Tag(60) long restoredBackupId)
         implements StoredMetadata.Entry {
-    static final ClusterRecord UNINITIALIZED = new ClusterRecord(0, false, List.of(), List.of(), false, 0);
+    public static final ClusterRecord UNINITIALIZED = new ClusterRecord(0, false, List.of(), List.of(), false, 0);
 
     @Override
     public String getKey() {

@@ -20,7 +20,9 @@ public final class MetadataWriter {
     private Map<String, byte[]> updates = new TreeMap<>();
     private Set<String> deletedKeys = new TreeSet<>();
     private List<Runnable> callbacks = new ArrayList<>();
+    private final Set<String> existingKeys = new TreeSet<>();
     private int pendingWriteCount;
+    private boolean isClosed;
     private int formatLevel = FormatLevels.MIN_SUPPORTED;
 
     public MetadataWriter(MetadataStore store, Function<Runnable, CoalescedTask> taskFactory) {
@@ -37,13 +39,31 @@ public final class MetadataWriter {
         this.formatLevel = formatLevel;
     }
 
+    /** Records the keys that the store had at the election. */
+    public void addExistingKeys(Set<String> keys) {
+        existingKeys.addAll(keys);
+    }
+
+    /** Atomically replaces every entry of the cluster by {@code entries}. This writer then writes nothing, and runs no other callback. */
+    public void replaceCluster(List<StoredMetadata.Entry> entries, Runnable onDurable) {
+        isClosed = true;
+        Map<String, byte[]> values = new TreeMap<>();
+        entries.forEach(entry -> values.put(entry.getKey(), StoredMetadata.encodeEntry(entry, formatLevel)));
+        existingKeys.addAll(deletedKeys);
+        existingKeys.removeAll(values.keySet());
+        existingKeys.remove(MetadataStore.COORDINATORS_KEY);
+        store.writeEntries(values, List.copyOf(existingKeys), onDurable);
+    }
+
     public void putEntry(StoredMetadata.Entry entry) {
+        existingKeys.add(entry.getKey());
         deletedKeys.remove(entry.getKey());
         updates.put(entry.getKey(), StoredMetadata.encodeEntry(entry, formatLevel));
         requestFlush();
     }
 
     public void deleteEntry(StoredMetadata.Entry entry) {
+        existingKeys.remove(entry.getKey());
         updates.remove(entry.getKey());
         deletedKeys.add(entry.getKey());
         requestFlush();
@@ -64,7 +84,7 @@ public final class MetadataWriter {
     }
 
     private void flushEntries() {
-        if (updates.isEmpty() && deletedKeys.isEmpty() && callbacks.isEmpty()) {
+        if (isClosed || (updates.isEmpty() && deletedKeys.isEmpty() && callbacks.isEmpty())) {
             return;
         }
         Map<String, byte[]> batchUpdates = updates;
@@ -76,7 +96,9 @@ public final class MetadataWriter {
         pendingWriteCount++;
         store.writeEntries(batchUpdates, batchDeletedKeys, () -> {
             pendingWriteCount--;
-            batchCallbacks.forEach(Runnable::run);
+            if (!isClosed) {
+                batchCallbacks.forEach(Runnable::run);
+            }
             requestFlush();
         });
     }

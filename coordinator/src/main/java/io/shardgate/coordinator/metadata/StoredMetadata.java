@@ -31,13 +31,17 @@ public record StoredMetadata(
         List<LostRangesRecord> lostRanges,
         List<PrimaryPinRecord> primaryPins,
         PoolsRecord pools,
-        BackupSettings backup) {
+        BackupSettings backup,
+        @Nullable RestoreRecord restore,
+        List<RestoreRecord.RestoredGroupRecord> restoredGroups) {
     private static final byte FORMAT_VERSION = 2;
     private static final RecordCodec<Entry> CODEC = new RecordCodec<>(Entry.class);
 
     /** A value in the store. */
     public sealed interface Entry
             permits FormatRecord,
+                    RestoreRecord,
+                    RestoreRecord.RestoredGroupRecord,
                     BackupRecord,
                     PoolsRecord,
                     CoordinatorNamesRecord,
@@ -65,6 +69,8 @@ public record StoredMetadata(
         ClusterRecord cluster = ClusterRecord.UNINITIALIZED;
         PoolsRecord pools = PoolsRecord.EMPTY;
         BackupSettings backup = BackupSettings.NONE;
+        RestoreRecord restore = null;
+        List<RestoreRecord.RestoredGroupRecord> restoredGroups = new ArrayList<>();
         List<GroupRecord> groups = new ArrayList<>();
         List<ShardRoute> shardRoutes = new ArrayList<>();
         List<MoveRecord> moves = new ArrayList<>();
@@ -79,6 +85,8 @@ public record StoredMetadata(
                 case FormatRecord _ -> {}
                 case CoordinatorNamesRecord entry -> coordinatorNames = entry.names();
                 case BackupRecord entry -> backup = entry.settings();
+                case RestoreRecord entry -> restore = entry;
+                case RestoreRecord.RestoredGroupRecord entry -> restoredGroups.add(entry);
                 case PoolsRecord entry -> pools = entry;
                 case ClusterRecord entry -> cluster = entry;
                 case GroupRecord entry -> groups.add(entry);
@@ -103,7 +111,9 @@ public record StoredMetadata(
                 lostRanges,
                 primaryPins,
                 pools,
-                backup);
+                backup,
+                restore,
+                restoredGroups);
     }
 
     /** Decodes the value of {@link MetadataStore#FORMAT_KEY}, which every release can read. */

@@ -38,6 +38,7 @@ public final class ClusterState {
     public final AppointmentHistory appointments;
     public final PrimaryPins primaryPins;
     public final ShardPins shardPins;
+    public final RestoreState restore;
     public final RequestLog requestLog;
     public final UnfitNodes unfitNodes;
     public final TermChanges termChanges = new TermChanges();
@@ -59,6 +60,7 @@ public final class ClusterState {
         this.primaryPins = new PrimaryPins(context.writer, stored.primaryPins());
         this.requestLog = new RequestLog(context.writer, stored.requests());
         this.shardPins = new ShardPins(context.writer, stored.shardPins());
+        this.restore = new RestoreState(context.writer, stored);
         this.unfitNodes = new UnfitNodes(context);
         for (GroupRecord group : stored.groups()) {
             if (!isRemoved(group.groupId())) {

@@ -1,6 +1,8 @@
 package io.shardgate.core.admin;
 
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.topology.PoolDefinition;
+import io.shardgate.core.topology.RestoreSource;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -237,6 +239,15 @@ public sealed interface AdminCommand {
     /** Returns {@link AdminResult.Backup}. */
     @Tag(value = 482, level = 4)
     record GetBackup() implements AdminCommand {}
+
+    /**
+     * Replaces a cluster without writes by a new one with the shards of {@code source}, and is pending until they are served.
+     *
+     * @param pools those of the point
+     */
+    @Tag(value = 483, level = 4)
+    record RestoreArchive(
+            @Tag(1) RestoreSource source, @Tag(2) List<PoolDefinition> pools) implements AdminCommand {}
 
     /** Sets a storage node's injected delays. 0 clears a delay, and {@link #UNCHANGED} keeps its last value. */
     @Tag(18)

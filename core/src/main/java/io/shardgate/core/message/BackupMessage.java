@@ -3,6 +3,7 @@ package io.shardgate.core.message;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.BackupSettings;
+import io.shardgate.core.topology.RestoreSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,10 @@ public sealed interface BackupMessage extends Message {
 
     /** Asks a member for a {@link CutReply}. A primary then commits nothing for {@code maxHoldNanos}, or until the next request. */
     @Tag(value = 482, level = 4)
-    record CutRequest(@Tag(1) long requestId, @Tag(2) long maxHoldNanos) implements BackupMessage {}
+    record CutRequest(@Tag(1) long requestId, @Tag(2) long maxHoldNanos) implements BackupMessage {
+        /** The hold then ends only with the next request, or with the term. */
+        public static final long NO_TIMEOUT = -1;
+    }
 
     /**
      * The state of a verified member when it received a {@link CutRequest}.
@@ -46,7 +50,12 @@ public sealed interface BackupMessage extends Message {
             @Tag(1) int shardId,
             @Tag(2) long sequence,
             @Tag(3) List<SequenceRange> lostRanges,
-            @Tag(4) boolean isOwner) {}
+            @Tag(4) boolean isOwner) {
+        /** Returns whether anything but skips has followed {@code previousSequence}. */
+        public boolean hasWriteAfter(long previousSequence) {
+            return SequenceRange.skipRanges(lostRanges, previousSequence) < sequence;
+        }
+    }
 
     /**
      * Starts an upload on a member of {@code term}, or asks for its {@link UploadReply}. It replaces any other upload of its kind.
@@ -102,4 +111,36 @@ public sealed interface BackupMessage extends Message {
             @Tag(2) long previousSequence,
             @Tag(3) long lastSequence,
             @Tag(4) long byteCount) {}
+
+    /** A restore has replaced these clusters, none of which has committed a write. Their nodes and routers start again without state. */
+    @Tag(value = 486, level = 4)
+    record DiscardNotice(@Tag(1) List<Long> clusterIds) implements BackupMessage {}
+
+    /**
+     * Asks a member of a group without a term to build its stores, or for its {@link DownloadReply}.
+     *
+     * @param clockSequence the clock's bound for the sequences of the archived cluster
+     */
+    @Tag(value = 487, level = 4)
+    record DownloadRequest(
+            @Tag(1) long clusterId,
+            @Tag(2) RestoreSource source,
+            @Tag(3) long clockSequence,
+            @Tag(4) List<Integer> shardIds)
+            implements BackupMessage {}
+
+    /**
+     * The progress of a member's download.
+     *
+     * @param shards those whose stores are complete and durable. The last range of each is the restore's own skip
+     * @param problem the failure of a call that is being repeated, or an empty string
+     */
+    @Tag(value = 488, level = 4)
+    record DownloadReply(
+            @Tag(1) long clusterId,
+            @Tag(2) long incarnation,
+            @Tag(3) List<ControlMessage.ShardLoss> shards,
+            @Tag(4) long byteCount,
+            @Tag(5) String problem)
+            implements BackupMessage {}
 }

@@ -228,6 +228,7 @@ public sealed interface ControlMessage extends Message {
      * @param excludedNodeId a follower to exclude together with that entry, or an empty string
      * @param formatLevel the cluster's level, which that entry logs too
      * @param restartSequence the clock's bound for sequences if the members' disks may be restored copies, or else 0
+     * @param restoredShards those of {@code initialShardIds} whose stores come from an archive
      */
     @Tag(79)
     record Appoint(
@@ -240,7 +241,8 @@ public sealed interface ControlMessage extends Message {
             @Tag(7) PoolCatalog pools,
             @Tag(8) String excludedNodeId,
             @Tag(20) int formatLevel,
-            @Tag(value = 21, level = 3) long restartSequence)
+            @Tag(value = 21, level = 3) long restartSequence,
+            @Tag(value = 86, level = 4) List<ShardLoss> restoredShards)
             implements ControlMessage {}
 
     /**

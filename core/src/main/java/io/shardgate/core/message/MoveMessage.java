@@ -196,6 +196,15 @@ public sealed interface MoveMessage extends Message {
             this(firstRefused, first, last, false);
         }
 
+        /** Returns the sequence that a shard reaches from {@code sequence} by skipping {@code ranges} alone. */
+        public static long skipRanges(List<SequenceRange> ranges, long sequence) {
+            long nextSequence = sequence;
+            for (SequenceRange range : ranges) {
+                nextSequence = range.first == nextSequence + 1 ? range.last + 1 : nextSequence;
+            }
+            return nextSequence;
+        }
+
         /** Returns the range between two consecutive writes. */
         public static SequenceRange createRestartRange(long previousSequence, long nextSequence) {
             return new SequenceRange(previousSequence + 1, previousSequence + 1, nextSequence - 1, true);

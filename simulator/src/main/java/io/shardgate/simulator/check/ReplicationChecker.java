@@ -61,6 +61,8 @@ public final class ReplicationChecker implements NetworkObserver {
     /** The processes that a coordinator has listed together with their own disks. */
     private final Map<Voter, Integer> listedPositions = new HashMap<>();
 
+    private boolean isRestoredFromArchive;
+
     /** Forgets the committed log of a group when a forced recovery may replace it. */
     @Override
     public void handleDelivery(Envelope envelope) {
@@ -89,6 +91,11 @@ public final class ReplicationChecker implements NetworkObserver {
         switch (envelope.message()) {
             case AdminRequest request
             when request.command() instanceof RecoverGroup command -> recoverableGroupIds.add(command.groupId());
+            case Appoint appoint
+            when !appoint.restoredShards().isEmpty() && !isRestoredFromArchive -> {
+                isRestoredFromArchive = true;
+                historiesByGroupId.clear();
+            }
             case JoinGrant grant -> recordList(grant.membership());
             case MembershipUpdate update -> recordList(update.membership());
             case Fence fence -> recordList(fence.membership());

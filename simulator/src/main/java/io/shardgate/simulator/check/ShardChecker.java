@@ -96,7 +96,8 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
     @Override
     public void handleStoreState(Host host, int shardId, long sequence, long digest) {
         Long firstDigest = getHistory(shardId).digestsBySequence.putIfAbsent(sequence, digest);
-        if (firstDigest != null && firstDigest != digest) {
+        // A store stays at sequence 0 while it is being restored from an archive.
+        if (sequence > 0 && firstDigest != null && firstDigest != digest) {
             throw new InvariantViolation(
                     "EqualReplicas", host + " has different rows for shardId=" + shardId + " at sequence=" + sequence);
         }

@@ -9,6 +9,7 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.simulator.disk.DiskHost;
+import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.storage.StorageNode;
 import io.shardgate.storage.runtime.StorageSettings;
@@ -61,6 +62,11 @@ public final class StorageHost extends DiskHost {
                 createSettings(),
                 cluster.getArchive().createFactory(newProcess),
                 clock);
+    }
+
+    @Override
+    protected void discardCluster() {
+        replaceImage(new DiskImage());
     }
 
     public int getGroupId() {

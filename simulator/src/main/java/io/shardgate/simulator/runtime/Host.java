@@ -49,6 +49,11 @@ public abstract class Host {
         return false;
     }
 
+    /** Stops the process, and deletes what it has stored. */
+    protected void discardCluster() {
+        killProcess();
+    }
+
     public final String getNodeId() {
         return nodeId;
     }

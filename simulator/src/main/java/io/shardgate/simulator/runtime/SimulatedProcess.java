@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.codec.UnsupportedFormatException;
 import io.shardgate.core.disk.CorruptionException;
+import io.shardgate.core.runtime.ClusterDiscardedException;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.core.runtime.Peer;
@@ -135,6 +136,10 @@ public final class SimulatedProcess implements Environment {
         } catch (UnsupportedFormatException _) {
             context.recordEvent("process.unsupportedFormat", host);
             host.killProcess();
+        } catch (ClusterDiscardedException _) {
+            context.recordEvent("process.discardedCluster", host);
+            host.discardCluster();
+            context.scheduler().scheduleAction(Durations.MILLISECOND, host::startProcess);
         } catch (SupersededException _) {
             context.recordEvent("process.superseded", host);
             host.killProcess();

@@ -8,9 +8,12 @@ import io.shardgate.core.message.BackupMessage.BackupNotice;
 import io.shardgate.core.message.BackupMessage.BackupReport;
 import io.shardgate.core.message.BackupMessage.CheckpointContent;
 import io.shardgate.core.message.BackupMessage.CutRequest;
+import io.shardgate.core.message.BackupMessage.DiscardNotice;
+import io.shardgate.core.message.BackupMessage.DownloadRequest;
 import io.shardgate.core.message.BackupMessage.LogContent;
 import io.shardgate.core.message.BackupMessage.UploadRequest;
 import io.shardgate.core.message.Message;
+import io.shardgate.core.runtime.ClusterDiscardedException;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.BackupSettings;
 import io.shardgate.storage.replication.RoleManager;
@@ -27,6 +30,7 @@ public final class BackupService {
 
     private final UploadContext context;
     private final CutResponder cuts;
+    private final MemberDownload download;
     private final Consumer<Message> coordinator;
     private BackupSettings settings = BackupSettings.NONE;
     private long archivedIndex;
@@ -48,6 +52,7 @@ public final class BackupService {
                 node.getMetrics()
                         .createCounter("shardgate_backup_bytes_total", "Writes and rows uploaded, before compression"));
         this.cuts = new CutResponder(node, data, roles);
+        this.download = new MemberDownload(node, data, stores);
         this.coordinator = coordinator;
     }
 
@@ -62,6 +67,10 @@ public final class BackupService {
             }
             case CutRequest request -> cuts.handleRequest(sender, request, moves);
             case UploadRequest request -> handleUploadRequest(sender, request);
+            case DownloadRequest request
+            when request.clusterId() == context.data().member().getClusterId() ->
+                download.handleRequest(sender, request);
+            case DiscardNotice notice -> handleDiscardNotice(notice);
             default -> {}
         }
     }
@@ -82,6 +91,15 @@ public final class BackupService {
         if (settings.isRunning() && context.node().getNanoTime() - reportDeadlineNanos > 0) {
             reportDeadlineNanos = context.node().getNanoTime() + SECOND;
             coordinator.accept(new BackupReport(settings));
+        }
+    }
+
+    /** The member's own check keeps committed writes even from a coordinator that is wrong. */
+    private void handleDiscardNotice(DiscardNotice notice) {
+        long clusterId = context.data().member().getClusterId();
+        if (notice.clusterIds().contains(clusterId)
+                && cuts.createCut().shards().stream().noneMatch(shard -> shard.hasWriteAfter(0))) {
+            throw new ClusterDiscardedException(clusterId);
         }
     }
 

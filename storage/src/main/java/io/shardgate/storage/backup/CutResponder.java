@@ -32,6 +32,7 @@ final class CutResponder {
     private final LongConsumer holdDurations;
     private @Nullable Primary holdingPrimary;
     private long holdStartNanos;
+    private boolean hasTimeout;
 
     CutResponder(NodeContext context, MemberData data, RoleManager roles) {
         this.context = context;
@@ -39,7 +40,11 @@ final class CutResponder {
         this.roles = roles;
         this.holdDurations = context.getMetrics()
                 .createTimer("shardgate_backup_hold_seconds", "Holds of commits for a restore point");
-        this.holdTimer = new TaskScope(context.environment()).createTimer(this::releaseCommits);
+        this.holdTimer = new TaskScope(context.environment()).createTimer(() -> {
+            if (hasTimeout) {
+                releaseCommits();
+            }
+        });
     }
 
     void handleRequest(Peer sender, CutRequest request, @Nullable ShardAccess moves) {
@@ -56,11 +61,12 @@ final class CutResponder {
         }
         if (primary == null || isSwitching || request.maxHoldNanos() == 0) {
             releaseCommits();
-        } else if (holdingPrimary == null) {
+        } else if (request.maxHoldNanos() == CutRequest.NO_TIMEOUT || !primary.equals(holdingPrimary)) {
+            hasTimeout = request.maxHoldNanos() != CutRequest.NO_TIMEOUT;
             holdingPrimary = primary;
             holdStartNanos = context.getNanoTime();
             primary.holdCommits();
-            holdTimer.restartTimer(request.maxHoldNanos());
+            holdTimer.restartTimer(Math.max(0, request.maxHoldNanos()));
         }
     }
 
@@ -86,7 +92,7 @@ final class CutResponder {
         return false;
     }
 
-    private GroupCut createCut() {
+    GroupCut createCut() {
         List<ShardCut> shards = new ArrayList<>();
         for (ShardState shard : data.state().listShards()) {
             if (shard.getPhase().hasStore()) {

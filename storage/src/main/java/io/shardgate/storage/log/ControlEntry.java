@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
+import io.shardgate.core.message.ControlMessage.ShardLoss;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.migration.Format1Migration;
 import io.shardgate.core.topology.GroupRoute;
@@ -48,13 +49,15 @@ public sealed interface ControlEntry {
      *
      * @param formatLevel acts as a {@link FormatLevelRaise}, and applies to this entry too
      * @param restartSequence if not 0, each shard skips to this clock sequence before its next client write or move
+     * @param restoredShards the created shards whose stores come from an archive, and continue after their last range
      */
     @Tag(1)
     record TermBegin(
             @Tag(1) List<Integer> createdShardIds,
             @Tag(2) @Nullable PoolCatalog pools,
             @Tag(3) int formatLevel,
-            @Tag(value = 4, level = 3) long restartSequence)
+            @Tag(value = 4, level = 3) long restartSequence,
+            @Tag(value = 86, level = 4) List<ShardLoss> restoredShards)
             implements ControlEntry {}
 
     /**

@@ -385,7 +385,8 @@ public final class Primary implements Role {
                 accountedIndex == 0 ? appointment.initialShardIds() : List.of(),
                 appointment.pools(),
                 appointment.formatLevel(),
-                appointment.restartSequence()));
+                appointment.restartSequence(),
+                accountedIndex == 0 ? appointment.restoredShards() : List.of()));
         links.stream()
                 .filter(link -> link.getMember().nodeId().equals(excludedNodeId))
                 .forEach(link ->

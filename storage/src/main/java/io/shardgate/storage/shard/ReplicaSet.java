@@ -212,6 +212,15 @@ public final class ReplicaSet {
         return preloader.isPreloading(replica);
     }
 
+    /** Marks a store without a replica as {@linkplain #isBusy busy}, while the caller has it open. */
+    public void setBusy(StoreId storeId, boolean isBusy) {
+        if (isBusy) {
+            busyStoreIds.add(storeId);
+        } else {
+            busyStoreIds.remove(storeId);
+        }
+    }
+
     public void createReplica(StoreId storeId, Runnable callback) {
         openReplica(storeId, () -> context.disk().openStore(storeId), callback);
     }

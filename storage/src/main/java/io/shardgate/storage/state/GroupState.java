@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -343,8 +344,10 @@ public final class GroupState {
     /** Returns whether the stores exist that {@code control} begins empty. Otherwise the commit resumes once they do. */
     private boolean prepareStores(ControlEntry control) {
         List<StoreId> storeIds = new ArrayList<>();
+        Set<Integer> restoredShardIds =
+                ShardTransitions.getRestoredRanges(control).keySet();
         ShardTransitions.listCreatedShardIds(control, member.getGroupId(), pools).stream()
-                .filter(shardId -> findShard(shardId) == null)
+                .filter(shardId -> findShard(shardId) == null && !restoredShardIds.contains(shardId))
                 .forEach(shardId -> storeIds.add(new StoreId(shardId, 0)));
         if (control instanceof RecoveryBegin entry) {
             entry.keptShards().stream()
@@ -404,9 +407,8 @@ public final class GroupState {
         }
         attachReplica(shard);
         if (wasUnknown && shard.phase.hasStore() && shard.route.generation() == 1) {
-            // The empty store of a new shard advances to the initial sequence of its pool.
-            ShardReplica replica = shard.getReplica();
-            shard.lostRanges.forEach(range -> replica.skipLostRange(range, commitIndex));
+            // An empty store advances to the initial sequence of its pool, and an incompletely restored one is damaged.
+            new StoreReplay(shard, shard.getReplica()).finishReplay(commitIndex);
         }
 
         if (shard.isDamaged() && !wasDamaged) {

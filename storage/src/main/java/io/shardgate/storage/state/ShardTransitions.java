@@ -2,6 +2,7 @@ package io.shardgate.storage.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shardgate.core.message.ControlMessage.ShardLoss;
 import io.shardgate.core.message.MoveMessage.SequenceRange;
 import io.shardgate.core.topology.MovePlan;
 import io.shardgate.core.topology.MoveState;
@@ -25,9 +26,11 @@ import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.log.ShardWrite;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** The effect of each committed entry on the state of its shard. */
 final class ShardTransitions {
@@ -61,8 +64,12 @@ final class ShardTransitions {
             PoolCatalog pools,
             BiConsumer<Integer, Consumer<ShardState>> shardChanger) {
         long initialSequence = getInitialSequence(control, pools);
+        List<SequenceRange> poolRanges =
+                initialSequence > 0 ? List.of(SequenceRange.createRestartRange(0, initialSequence)) : List.of();
+        Map<Integer, List<SequenceRange>> restoredRanges = getRestoredRanges(control);
         for (int shardId : listCreatedShardIds(control, groupId, pools)) {
-            shardChanger.accept(shardId, shard -> createShard(shard, groupId, initialSequence));
+            shardChanger.accept(
+                    shardId, shard -> createShard(shard, groupId, restoredRanges.getOrDefault(shardId, poolRanges)));
         }
         if (control instanceof MoveEntry entry) {
             shardChanger.accept(entry.shardId(), shard -> applyEntry(shard, entry, index));
@@ -96,6 +103,13 @@ final class ShardTransitions {
         return control instanceof TermBegin entry ? entry.createdShardIds() : List.of();
     }
 
+    /** Returns the lost ranges of each shard that {@code control} creates from an archive. */
+    static Map<Integer, List<SequenceRange>> getRestoredRanges(ControlEntry control) {
+        return control instanceof TermBegin entry
+                ? entry.restoredShards().stream().collect(Collectors.toMap(ShardLoss::shardId, ShardLoss::lostRanges))
+                : Map.of();
+    }
+
     private static long getInitialSequence(ControlEntry control, PoolCatalog pools) {
         PoolCatalog merged = mergePools(pools, control);
         return pools.isProposalAcceptedBy(merged)
@@ -104,13 +118,11 @@ final class ShardTransitions {
     }
 
     /** A forced recovery may have kept or dropped the shard already. */
-    private static void createShard(ShardState shard, int groupId, long initialSequence) {
+    private static void createShard(ShardState shard, int groupId, List<SequenceRange> lostRanges) {
         if (shard.route.generation() == 0) {
             shard.route = new ShardRoute(shard.getShardId(), 1, groupId);
             shard.phase = ShardPhase.OWNED;
-            if (initialSequence > 0) {
-                addLostRange(shard, SequenceRange.createRestartRange(0, initialSequence));
-            }
+            lostRanges.forEach(range -> addLostRange(shard, range));
         }
     }
 

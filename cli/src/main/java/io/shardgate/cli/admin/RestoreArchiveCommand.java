@@ -1,0 +1,76 @@
+package io.shardgate.cli.admin;
+
+import io.shardgate.backup.format.ClusterArchive;
+import io.shardgate.backup.format.PointName;
+import io.shardgate.backup.format.RestorePoint;
+import io.shardgate.cli.session.AdminSession;
+import io.shardgate.cli.text.CliException;
+import io.shardgate.cli.text.Output;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.topology.RestoreSource;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "restore", description = "Fill a new, running cluster from an archive, and wait until it serves.")
+final class RestoreArchiveCommand implements Callable<Integer> {
+    @Mixin
+    private ArchiveOptions archiveOptions;
+
+    @Option(
+            names = "--time",
+            paramLabel = "TIME",
+            converter = TimeConverter.class,
+            description = "Use the last restore point at or before this RFC 3339 time. Default: the latest.")
+    private @Nullable Instant time;
+
+    @Option(
+            names = "--allow-inconsistent",
+            description = "Also use writes that were archived while a group was down. A trade may then be half done.")
+    private boolean allowsInconsistent;
+
+    @Mixin
+    private AdminOptions admin;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterArchive archive = archiveOptions.openArchive();
+        PointName name = selectPoint(archive.listPoints());
+        RestorePoint point = archive.readPoint(name);
+        try (AdminSession session = admin.openSession()) {
+            ContinuousBackupCommands.requireBackupLevel(session);
+            RestoreSource source = new RestoreSource(archiveOptions.getUrl(), archive.clusterId(), name.formatName());
+            String restoreTime = RestoreWindow.formatTime(name.timeMillis());
+            String summary = session.executeCommand(
+                                    new AdminCommand.RestoreArchive(source, point.pools()), AdminResult.Done.class)
+                            .summary()
+                    + ", as of " + restoreTime;
+            admin.printResult(
+                    Output.createObject()
+                            .put("summary", summary)
+                            .put("restoreTime", restoreTime)
+                            .put("consistent", name.isConsistent()),
+                    summary);
+        }
+        return 0;
+    }
+
+    private PointName selectPoint(List<PointName> names) {
+        return names.reversed().stream()
+                .filter(name ->
+                        name.isConsistent() || (allowsInconsistent && name.kind() == PointName.Kind.INCONSISTENT))
+                .filter(name ->
+                        time == null || !Instant.ofEpochMilli(name.timeMillis()).isAfter(time))
+                .findFirst()
+                .orElseThrow(() ->
+                        new CliException((time == null ? "" : "no restore point is at or before time=" + time + ": ")
+                                + "the archive has "
+                                + RestoreWindow.fromPoints(names).formatText()));
+    }
+}

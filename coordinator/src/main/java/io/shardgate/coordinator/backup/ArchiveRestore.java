@@ -1,0 +1,198 @@
+package io.shardgate.coordinator.backup;
+
+import io.shardgate.coordinator.metadata.RestoreRecord;
+import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.coordinator.runtime.AdminCommandException;
+import io.shardgate.coordinator.runtime.CoordinatorContext;
+import io.shardgate.coordinator.state.ClusterState;
+import io.shardgate.coordinator.state.Group;
+import io.shardgate.coordinator.state.Shard;
+import io.shardgate.core.admin.AdminCommand;
+import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.codec.FormatLevels;
+import io.shardgate.core.message.BackupMessage;
+import io.shardgate.core.message.BackupMessage.CutReply;
+import io.shardgate.core.message.BackupMessage.CutRequest;
+import io.shardgate.core.message.BackupMessage.DiscardNotice;
+import io.shardgate.core.message.BackupMessage.DownloadReply;
+import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.topology.BackupSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a cluster without writes by one from an archive. Every primary holds its commits from its report until the metadata
+ * is replaced, so the discarded cluster acknowledges no write. If the coordinator fails before that, the next term ends the hold.
+ */
+public final class ArchiveRestore {
+    /** Exceeds the time in which a node deletes its files and starts again. */
+    private static final long PROBLEM_TIMEOUT_MILLIS = 15_000;
+
+    /** The check of the cluster for one request. */
+    private static final class Check {
+        final long requestId;
+        final boolean isRepetition;
+        boolean isRunning = true;
+
+        @Nullable
+        AdminResult result;
+
+        Check(long requestId, boolean isRepetition) {
+            this.requestId = requestId;
+            this.isRepetition = isRepetition;
+        }
+    }
+
+    private final BackupContext context;
+    private final ClusterState state;
+    private final BackupManager backups;
+    private final RestoreDownloads downloads;
+    private final Consumer<List<StoredMetadata.Entry>> clusterReplacer;
+    private @Nullable Check check;
+    private long problemFreeMillis;
+
+    /** {@code clusterReplacer} stops this coordinator at once, and stores the entries in place of the present ones. */
+    public ArchiveRestore(
+            CoordinatorContext coordinator,
+            ClusterState state,
+            BackupManager backups,
+            Consumer<List<StoredMetadata.Entry>> clusterReplacer) {
+        this.context = new BackupContext(coordinator, state, BackupSettings.NONE);
+        this.state = state;
+        this.backups = backups;
+        this.clusterReplacer = clusterReplacer;
+        this.downloads = new RestoreDownloads(coordinator, state);
+        downloads.pollMembers();
+    }
+
+    public void handleMessage(BackupMessage message) {
+        switch (message) {
+            case CutReply reply -> context.handleReply(reply.requestId(), reply);
+            case DownloadReply reply -> downloads.handleReply(reply);
+            default -> {}
+        }
+    }
+
+    public boolean isDiscarded(long clusterId) {
+        RestoreRecord restore = state.restore.findRecord();
+        return restore != null && restore.discardedClusterIds().contains(clusterId);
+    }
+
+    public void sendDiscardNotice(Peer process) {
+        RestoreRecord restore = state.restore.findRecord();
+        if (restore != null) {
+            process.sendMessage(new DiscardNotice(restore.discardedClusterIds()));
+        }
+    }
+
+    public List<String> listProblems() {
+        return state.restore.isRunning()
+                ? List.of("the cluster is being restored: "
+                        + downloads.findProblem().orElseGet(downloads::describeProgress))
+                : List.of();
+    }
+
+    /** Refuses a change that would give a member other shards than it is restoring. */
+    public void checkCommand(AdminCommand command) throws AdminCommandException {
+        if (state.restore.isRunning()
+                && !(command instanceof AdminCommand.RestoreArchive || command instanceof AdminCommand.ReplaceNode)) {
+            throw new AdminCommandException("the cluster is being restored: " + downloads.describeProgress());
+        }
+    }
+
+    public AdminResult restoreArchive(long requestId, AdminCommand.RestoreArchive command)
+            throws AdminCommandException {
+        RestoreRecord restore = state.restore.findRecord();
+        boolean isRepetition = restore != null && restore.source().isSamePoint(command.source());
+        if (restore != null && isRepetition && (!restore.isDownloaded() || restore.requestId() == requestId)) {
+            if (restore.requestId() != requestId) {
+                problemFreeMillis = context.getMillis();
+            }
+            state.restore.saveRecord(restore.withRequest(command.source(), requestId));
+            return awaitRestore();
+        } else if (context.coordinator.writer.getFormatLevel() < FormatLevels.BACKUP) {
+            throw new AdminCommandException("a restore needs formatLevel=" + FormatLevels.BACKUP + " on every process");
+        } else if (check != null && check.requestId == requestId && check.result != null) {
+            return check.result;
+        } else if (check == null || !check.isRunning) {
+            List<StoredMetadata.Entry> entries =
+                    RestorePlan.createEntries(context.coordinator, state, requestId, command);
+            Check started = new Check(requestId, isRepetition);
+            check = started;
+            context.scheduleTask(0, () -> startCheck(started, entries));
+        }
+        return new AdminResult.Pending("every group must confirm that it has no writes"
+                + state.getGroups().values().stream()
+                        .filter(group -> !group.isLive())
+                        .findFirst()
+                        .map(group -> "; groupId=" + group.id + ": " + group.describeProblem())
+                        .orElse(""));
+    }
+
+    private AdminResult awaitRestore() throws AdminCommandException {
+        if (!state.restore.isRunning()) {
+            return state.getShards().stream().allMatch(Shard::isActivated)
+                            && state.getGroups().values().stream().allMatch(Group::isLive)
+                    ? createSummary()
+                    : new AdminResult.Pending("the groups are starting");
+        }
+        Optional<String> problem = downloads.findProblem();
+        if (problem.isEmpty()) {
+            problemFreeMillis = context.getMillis();
+        } else if (context.getMillis() - problemFreeMillis > PROBLEM_TIMEOUT_MILLIS) {
+            throw new AdminCommandException(
+                    problem.get()
+                            + ". The cluster serves nothing. The restore continues once that is repaired; or restore another time");
+        }
+        return new AdminResult.Pending(downloads.describeProgress());
+    }
+
+    private AdminResult createSummary() {
+        return new AdminResult.Done("Cluster " + Long.toHexString(state.getClusterId()) + " serves "
+                + state.getShards().size() + " restored shards");
+    }
+
+    /** The first pass holds nothing, so a command for the wrong cluster does not disturb that. */
+    private void startCheck(Check current, List<StoredMetadata.Entry> entries) {
+        if (!state.isInitialized() || state.restore.isRunning()) {
+            clusterReplacer.accept(entries);
+            return;
+        }
+        CutPass.startPass(context, 0, false, probe -> {
+            Map<Integer, Long> firstSequences = current.isRepetition ? state.restore.listFirstSequences() : Map.of();
+            current.result = probe.streamShards()
+                    .filter(shard -> shard.hasWriteAfter(firstSequences.getOrDefault(shard.shardId(), 0L)))
+                    .findFirst()
+                    .map(shard -> new AdminResult.Failed("the cluster is not empty: shardId=" + shard.shardId()
+                            + " has had writes. Restore into a new cluster"))
+                    .orElse(null);
+            if (current.result == null && probe.isComplete()) {
+                if (current.isRepetition) {
+                    current.result = createSummary();
+                } else if (backups.getStatus().settings().isRunning()) {
+                    current.result =
+                            new AdminResult.Failed("the cluster has a running backup; run 'backup stop' first");
+                } else {
+                    CutPass.startPass(
+                            context, CutRequest.NO_TIMEOUT, true, held -> replaceIfEmpty(current, held, entries));
+                    return;
+                }
+            }
+            current.isRunning = false;
+        });
+    }
+
+    private void replaceIfEmpty(Check current, CutPass held, List<StoredMetadata.Entry> entries) {
+        if (held.hasAllReplies()
+                && held.isComplete()
+                && !held.isSwitching()
+                && held.streamShards().noneMatch(shard -> shard.hasWriteAfter(0))) {
+            clusterReplacer.accept(entries);
+        } else {
+            CutPass.startPass(context, 0, false, _ -> current.isRunning = false);
+        }
+    }
+}
