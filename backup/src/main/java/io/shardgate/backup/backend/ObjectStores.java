@@ -5,18 +5,32 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Opens the object store that a URL names. Thread-safe. */
+/** Opens the object store that a URL names. The S3 library is loaded only for an S3 URL. Thread-safe. */
 public final class ObjectStores implements ObjectStore.Factory {
+    private final Map<String, ObjectStore> clientsByUrl = new HashMap<>();
+
     @Override
-    public ObjectStore openStore(String url) throws IOException {
-        if (url.startsWith("file:///")) {
+    public synchronized ObjectStore openStore(String url) throws IOException {
+        if (url.startsWith("file:///")
+                && url.chars().noneMatch(character -> character == '?' || character == '#')
+                && !url.contains("%00")) {
             return new DirectoryStore(Path.of(parseUrl(url).getPath()));
+        } else if (!url.startsWith("s3://")) {
+            throw new IOException(
+                    "url=" + url + " must have the form file:///DIRECTORY or s3://BUCKET/PREFIX?endpoint=URL");
         }
-        throw new IOException("url=" + url + " must have the form file:///DIRECTORY");
+        ObjectStore client = clientsByUrl.get(url);
+        if (client == null) {
+            client = S3Store.openStore(S3Location.parseUrl(parseUrl(url), System.getenv()));
+            clientsByUrl.put(url, client);
+        }
+        return client;
     }
 
-    private static URI parseUrl(String url) throws IOException {
+    static URI parseUrl(String url) throws IOException {
         try {
             return new URI(url.replace(" ", "%20"));
         } catch (URISyntaxException e) {

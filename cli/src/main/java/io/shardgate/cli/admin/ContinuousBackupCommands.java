@@ -37,7 +37,8 @@ final class ContinuousBackupCommands {
                 names = "--to",
                 required = true,
                 paramLabel = "URL",
-                description = "The archive: file:///DIRECTORY, which every coordinator and storage node shares.")
+                description =
+                        "The archive: s3://BUCKET/PREFIX?endpoint=URL, or file:///DIRECTORY on a shared file system.")
         private String url;
 
         @Option(

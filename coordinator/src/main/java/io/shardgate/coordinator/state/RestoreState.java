@@ -19,7 +19,7 @@ public final class RestoreState {
 
     RestoreState(MetadataWriter writer, StoredMetadata metadata) {
         this.writer = writer;
-        // A copy of the metadata under another cluster ID keeps the records.
+
         if (metadata.restore() != null
                 && metadata.restore().clusterId() == metadata.cluster().clusterId()) {
             stored = metadata.restore();

@@ -1,0 +1,156 @@
+package io.shardgate.backup.backend;
+
+import io.shardgate.backup.store.ObjectStore;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.Profile;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/** Objects in a bucket of any S3 server. Each call ends within a timeout, and reads the keys again, so they can be rotated. */
+final class S3Store implements ObjectStore {
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+
+    private final S3Location location;
+    private final S3Client client;
+
+    private S3Store(S3Location location) {
+        this.location = location;
+        Path credentialsFile = location.credentialsFile();
+        this.client = S3Client.builder()
+                .endpointOverride(location.endpoint())
+                .region(Region.of(location.region()))
+                .credentialsProvider(
+                        credentialsFile == null
+                                ? EnvironmentVariableCredentialsProvider.create()
+                                : () -> readCredentials(credentialsFile))
+                // The automatic mode, which a profile or a variable could select, asks the instance metadata service.
+                .defaultsMode(DefaultsMode.STANDARD)
+                .overrideConfiguration(options -> options.defaultProfileFile(
+                                ProfileFile.aggregator().build())
+                        .apiCallTimeout(CALL_TIMEOUT))
+                .httpClientBuilder(UrlConnectionHttpClient.builder()
+                        .connectionTimeout(CONNECTION_TIMEOUT)
+                        .socketTimeout(READ_TIMEOUT)
+                        .proxyConfiguration(proxy ->
+                                proxy.useEnvironmentVariablesValues(false).useSystemPropertyValues(false)))
+                // Many other servers than Amazon's lack host names for buckets, and checksums in trailers.
+                .forcePathStyle(true)
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .build();
+    }
+
+    static ObjectStore openStore(S3Location location) throws IOException {
+        try {
+            return new S3Store(location);
+        } catch (RuntimeException e) {
+            throw new IOException(
+                    "cannot create a client for endpoint=" + location.endpoint() + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void putObject(String name, byte[] content) throws IOException {
+        RequestBody body = RequestBody.fromContentProvider(
+                () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+        callServer(
+                "write",
+                name,
+                key -> client.putObject(
+                        request -> request.bucket(location.bucket()).key(key), body));
+    }
+
+    @Override
+    public byte @Nullable [] findObject(String name) throws IOException {
+        return callServer("read", name, key -> {
+                    try {
+                        return Optional.of(client.getObjectAsBytes(request ->
+                                        request.bucket(location.bucket()).key(key))
+                                .asByteArrayUnsafe());
+                    } catch (NoSuchKeyException e) {
+                        return Optional.<byte[]>empty();
+                    }
+                })
+                .orElse(null);
+    }
+
+    @Override
+    public List<String> listObjects(String directory, String afterName, String beforeName) throws IOException {
+        return callServer(
+                "list",
+                directory + "/",
+                prefix -> client
+                        .listObjectsV2Paginator(request -> request.bucket(location.bucket())
+                                .prefix(prefix)
+                                .startAfter(afterName.isEmpty() ? null : prefix + afterName))
+                        .contents()
+                        .stream()
+                        .map(object -> object.key().substring(prefix.length()))
+                        .takeWhile(name -> name.compareTo(beforeName) < 0)
+                        .toList());
+    }
+
+    @Override
+    public void deleteObject(String name) throws IOException {
+        callServer(
+                "delete",
+                name,
+                key -> client.deleteObject(
+                        request -> request.bucket(location.bucket()).key(key)));
+    }
+
+    /** The library reports bad responses and bad credentials with many unchecked exceptions, none of which may stop the process. */
+    private <T> T callServer(String action, String name, Function<String, T> call) throws IOException {
+        String key = location.prefix() + name;
+        try {
+            return call.apply(key);
+        } catch (RuntimeException e) {
+            throw new IOException(
+                    "cannot " + action + " s3://" + location.bucket() + "/" + key + " at endpoint="
+                            + location.endpoint() + ": " + e.getMessage(),
+                    e);
+        }
+    }
+
+    /** The library's own provider would also follow a profile's references to programs and to other hosts. */
+    private static AwsCredentials readCredentials(Path file) {
+        Map<String, String> properties = ProfileFile.builder()
+                .content(file)
+                .type(ProfileFile.Type.CREDENTIALS)
+                .build()
+                .profile("default")
+                .map(Profile::properties)
+                .orElse(Map.of());
+        String keyId = properties.get("aws_access_key_id");
+        String secretKey = properties.get("aws_secret_access_key");
+        String sessionToken = properties.get("aws_session_token");
+        if (keyId == null || secretKey == null) {
+            throw new IllegalArgumentException(
+                    "file=" + file + " must have aws_access_key_id and aws_secret_access_key in its section [default]");
+        }
+        return sessionToken == null
+                ? AwsBasicCredentials.create(keyId, secretKey)
+                : AwsSessionCredentials.create(keyId, secretKey, sessionToken);
+    }
+}
