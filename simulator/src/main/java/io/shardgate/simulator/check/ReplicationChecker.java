@@ -2,6 +2,7 @@ package io.shardgate.simulator.check;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
+import io.shardgate.core.message.BackupMessage.DownloadRequest;
 import io.shardgate.core.message.ControlMessage.Appoint;
 import io.shardgate.core.message.ControlMessage.Fence;
 import io.shardgate.core.message.ControlMessage.FenceReply;
@@ -61,7 +62,10 @@ public final class ReplicationChecker implements NetworkObserver {
     /** The processes that a coordinator has listed together with their own disks. */
     private final Map<Voter, Integer> listedPositions = new HashMap<>();
 
-    private boolean isRestoredFromArchive;
+    private final Set<Long> restoredClusterIds = new HashSet<>();
+
+    /** A restore from an archive has discarded the logs, and the next appointment begins new ones. */
+    private boolean isClusterReplaced;
 
     /** Forgets the committed log of a group when a forced recovery may replace it. */
     @Override
@@ -91,9 +95,10 @@ public final class ReplicationChecker implements NetworkObserver {
         switch (envelope.message()) {
             case AdminRequest request
             when request.command() instanceof RecoverGroup command -> recoverableGroupIds.add(command.groupId());
-            case Appoint appoint
-            when !appoint.restoredShards().isEmpty() && !isRestoredFromArchive -> {
-                isRestoredFromArchive = true;
+            case DownloadRequest request -> isClusterReplaced |= restoredClusterIds.add(request.clusterId());
+            case Appoint _
+            when isClusterReplaced -> {
+                isClusterReplaced = false;
                 historiesByGroupId.clear();
             }
             case JoinGrant grant -> recordList(grant.membership());
