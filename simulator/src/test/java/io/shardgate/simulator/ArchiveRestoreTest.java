@@ -119,6 +119,7 @@ class ArchiveRestoreTest {
         assertThat(target.cluster.runCommand(command, AdminResult.Failed.class).reason())
                 .contains(name);
         assertThat(target.cluster.fetchStatus().groups()).noneMatch(ClusterStatus.GroupStatus::isServing);
+        assertThat(target.runCommand("SET", "key0", "1")).asString().contains("CLUSTERDOWN");
         if (isRepaired) {
             objects.put(name, content);
             assertRestored("checkpointed", "logged");

@@ -15,6 +15,7 @@ import io.shardgate.core.message.BackupMessage.CutReply;
 import io.shardgate.core.message.BackupMessage.CutRequest;
 import io.shardgate.core.message.BackupMessage.DiscardNotice;
 import io.shardgate.core.message.BackupMessage.DownloadReply;
+import io.shardgate.core.message.MapMessage.OutageNotice;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.topology.BackupSettings;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class ArchiveRestore {
     private final Consumer<List<StoredMetadata.Entry>> clusterReplacer;
     private @Nullable Check check;
     private long problemFreeMillis;
+    private long unservedMillis;
 
     /** {@code clusterReplacer} stops this coordinator at once, and stores the entries in place of the present ones. */
     public ArchiveRestore(
@@ -134,8 +136,12 @@ public final class ArchiveRestore {
 
     private AdminResult awaitRestore() throws AdminCommandException {
         if (!state.restore.isRunning()) {
-            return state.getShards().stream().allMatch(Shard::isActivated)
-                            && state.getGroups().values().stream().allMatch(Group::isLive)
+            if (!state.getShards().stream().allMatch(Shard::isActivated)
+                    || !state.getGroups().values().stream().allMatch(Group::isLive)) {
+                unservedMillis = context.getMillis();
+            }
+            // The routers refuse commands until the next report of outages.
+            return context.getMillis() - unservedMillis > 2 * OutageNotice.INTERVAL_MILLIS
                     ? createSummary()
                     : new AdminResult.Pending("the groups are starting");
         }

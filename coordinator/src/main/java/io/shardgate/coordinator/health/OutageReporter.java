@@ -48,7 +48,7 @@ public final class OutageReporter {
         List<Integer> shardIds = new ArrayList<>();
         for (Shard shard : state.getShards()) {
             Group owner = state.getGroups().get(shard.getRoute().groupId());
-            if (owner != null && needsOperator(shard, owner)) {
+            if (state.restore.isRunning() || (owner != null && needsOperator(shard, owner))) {
                 shardIds.add(shard.id);
             } else if (owner != null && isServed(shard, owner)) {
                 outageStartMillisByShardId.remove(shard.id);
