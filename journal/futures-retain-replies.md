@@ -16,4 +16,11 @@ One run each offered 3.5 times the capacity for 10 s, with players of 300 KB and
 **Why it stays.** The client cannot tell whether the application still has the future, so it cannot clear the result. Serving only new logins would avoid the
 retention, but would fail batches that finish today. docs/client.md recommends a `Callback`.
 
+**A proposed proof that no client with this interface can fix it**, which nobody has tried to refute yet. One application keeps its future and calls `join`
+later, and another drops it. Their calls are identical, and only a collection of the old generation tells a dropped promoted future from a kept one. So both
+futures must refer to their result. A plain `CompletableFuture` of JDK 25, without the client, retains its result in the same test.
+
+Holding the future weakly would let a dropped one die young. But `allOf` and `thenCombine` attach their stage to the future without calling any of its methods:
+in a test, such a future was collected while its `allOf` waited, which then could never complete.
+
 **Test.** `ReplyRetentionTest`: the case with a future is expected to fail.

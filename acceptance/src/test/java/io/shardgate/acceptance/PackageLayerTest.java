@@ -31,7 +31,7 @@ class PackageLayerTest {
             disk | root > transfer > store, log > file
             backup      | root > format, backend > store
             commands | root > migration > execution, idempotency > keyspace
-            router | server > connection > root > dispatch > routing
+            router | server > connection > root > dispatch > routing, memory
             cli | root > admin > local > session, process > text
             bench | command > scenario > options, report > load, verify, wide > history > driver, root
             simulator | root > fleet, recovery > fault, workload > check > cluster > disk, archive > runtime

@@ -77,6 +77,18 @@ public final class RespRequestParser {
         return isDiscarding ? 0 : requestBytes + content.length + (long) arguments.length * ARGUMENT_OVERHEAD_BYTES;
     }
 
+    /** Returns about how much {@link #getBufferedBytes} grows if the parser consumes {@code inputBytes} more. */
+    public long estimateGrowthBytes(int inputBytes) {
+        boolean isDoubling = contentLength + inputBytes > content.length;
+        return inputBytes
+                + (isDoubling ? Math.max(0L, Math.min(content.length, expectedContentLength - content.length)) : 0);
+    }
+
+    /** Returns the argument at {@code index} of the incomplete request, if that argument is complete. */
+    public byte @Nullable [] findArgument(int index) {
+        return index < argumentCount && !isDiscarding ? arguments[index] : null;
+    }
+
     /** Returns whether only a part of a request has been consumed. */
     public boolean isInsideRequest() {
         return state != State.REQUEST_START;

@@ -24,7 +24,6 @@ import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.ShardRoute;
-import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.PoolTable;
 import io.shardgate.router.dispatch.CallResult;
@@ -73,7 +72,6 @@ public final class Router implements StateMachine {
 
     private final TrafficReporter trafficReporter;
     private final StallDetector stallDetector;
-    private final PipelineWindow pipelineWindow = new PipelineWindow();
 
     private final SequenceFloors sequenceFloors;
     private final long startNanos;
@@ -145,15 +143,6 @@ public final class Router implements StateMachine {
         return settings;
     }
 
-    /** Returns the last known owner of {@code clusterSlot}. Valid once {@link #isReady}. */
-    public int getGroupId(int clusterSlot) {
-        return getShardGroupId(getPools().getShardId(clusterSlot));
-    }
-
-    public int getShardGroupId(int shardId) {
-        return routes.getShard(shardId).groupId;
-    }
-
     public Environment getEnvironment() {
         return environment;
     }
@@ -162,17 +151,9 @@ public final class Router implements StateMachine {
         return stallDetector;
     }
 
-    public PipelineWindow getPipelineWindow() {
-        return pipelineWindow;
-    }
-
     /** Returns whether a client has recently sent single small requests beside the many of another. */
     public boolean hasSparseTraffic() {
         return dispatcher.hasSparseTraffic();
-    }
-
-    public ReplySizeEstimator getReplySizes() {
-        return dispatcher.getReplySizes();
     }
 
     public SequenceFloors getSequenceFloors() {
@@ -291,6 +272,11 @@ public final class Router implements StateMachine {
             commits.handleDisconnect(node);
             monitor.handleDisconnect(node);
         }
+    }
+
+    /** Returns whether the process may keep a fragment of a node's reply. */
+    public boolean reserveReplyFragment(long callId, int offset, int fragmentBytes) {
+        return responses.reserveFragment(callId, offset, fragmentBytes);
     }
 
     /** Reports that a node's reply was discarded, because the process had no memory for it. */

@@ -60,8 +60,11 @@ public final class RouterProcess extends ServerProcess {
                     () -> new Router(environment, settings.createRouterSettings(), floors));
             loops.add(new RouterLoop(environment, router));
         }
-        respServer = addResource(
-                new RespServer(loops, settings.process().listenAddress(), RespServerSettings.createDefault()));
+        RespServerSettings serverSettings = RespServerSettings.createForMemory(
+                Runtime.getRuntime().maxMemory(),
+                settings.process().memoryBytes(),
+                loops.getFirst().environment().getSettings().security().tls() != null);
+        respServer = addResource(new RespServer(loops, settings.process().listenAddress(), serverSettings));
         NettyEnvironment firstEnvironment = loops.getFirst().environment();
         RouterHeartbeats heartbeats =
                 new RouterHeartbeats(firstEnvironment, settings.process().coordinatorAddresses());

@@ -359,7 +359,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         environment.runBlocking(WorkerLane.CODEC, decoding, delivery -> {
             decodingBytes -= payloadBytes;
             decodingCount--;
-            environment.getReplyMemory().releaseBytes(payloadBytes);
             if (!isClosed) {
                 updateReadPause();
                 delivery.run();

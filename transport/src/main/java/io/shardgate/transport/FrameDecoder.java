@@ -27,21 +27,19 @@ final class FrameDecoder {
     private final Supplier<ReplyMemory> memory;
     private @Nullable ByteBuf input;
 
-    /** The part of {@link #fragments} that counts in {@link #memory}. */
-    private int reservedBytes;
+    /** The length so far of the unordered message that is arriving. */
+    private int arrivedBytes;
 
-    /** The length so far of a reply whose fragments are being discarded, or 0. */
-    private int discardedBytes;
+    private boolean isDiscarding;
 
-    private long discardedCallId;
+    private long callId;
 
     FrameDecoder(Consumer<ByteBuf> unorderedPayloadHandler) {
         this(unorderedPayloadHandler, () -> ReplyMemory.UNLIMITED);
     }
 
     /**
-     * {@code unorderedPayloadHandler} takes ownership of each large payload that need not be decoded in order, and of its
-     * reservation in {@code memory}.
+     * {@code unorderedPayloadHandler} takes ownership of each large payload that need not be decoded in order.
      */
     FrameDecoder(Consumer<ByteBuf> unorderedPayloadHandler, Supplier<ReplyMemory> memory) {
         this.unorderedPayloadHandler = unorderedPayloadHandler;
@@ -102,12 +100,8 @@ final class FrameDecoder {
         }
         ByteBuf content = frames.skipBytes(MessageFrames.HEADER_BYTES).readSlice(length);
         boolean isUnordered = (header & MessageFrames.UNORDERED_FLAG) != 0;
-        if (isUnordered) {
-            if (discardedBytes > 0 || !memory.get().reserveFragment(length, reservedBytes)) {
-                discardFragment(content, isLast);
-                return null;
-            }
-            reservedBytes += length;
+        if (isUnordered && !admitFragment(content, isLast)) {
+            return null;
         }
         ByteBuf fragment = fragments.size() < MAX_HEAP_FRAGMENT_COUNT
                 ? Unpooled.wrappedBuffer(new byte[length]).clear()
@@ -118,7 +112,6 @@ final class FrameDecoder {
         }
         ByteBuf payload = Unpooled.wrappedBuffer(fragments.size(), fragments.toArray(ByteBuf[]::new));
         fragments.clear();
-        reservedBytes = 0;
         if (isUnordered) {
             unorderedPayloadHandler.accept(payload);
             return null;
@@ -126,26 +119,27 @@ final class FrameDecoder {
         return decodePayload(payload);
     }
 
-    /** Pausing the connection instead would delay its small replies. */
-    private void discardFragment(ByteBuf content, boolean isLast) {
-        if (discardedBytes == 0) {
-            discardedCallId =
-                    MessageCodec.readReplyCallId(fragments.isEmpty() ? content.slice() : fragments.getFirst());
-            discardedBytes = reservedBytes;
+    /** Returns false for each fragment of a reply that is discarded. Pausing the connection instead would delay its small replies. */
+    private boolean admitFragment(ByteBuf content, boolean isLast) {
+        if (arrivedBytes == 0) {
+            callId = MessageCodec.readReplyCallId(content.slice());
+            isDiscarding = false;
+        }
+        isDiscarding = isDiscarding || !memory.get().reserveFragment(callId, arrivedBytes, content.readableBytes());
+        arrivedBytes += content.readableBytes();
+        if (isDiscarding) {
             releaseFragments();
+            if (isLast) {
+                memory.get().handleDiscardedReply(callId, arrivedBytes);
+            }
         }
-        discardedBytes += content.readableBytes();
-        if (isLast) {
-            memory.get().handleDiscardedReply(discardedCallId, discardedBytes);
-            discardedBytes = 0;
-        }
+        arrivedBytes = isLast ? 0 : arrivedBytes;
+        return !isDiscarding;
     }
 
     private void releaseFragments() {
         fragments.forEach(ByteBuf::release);
         fragments.clear();
-        memory.get().releaseBytes(reservedBytes);
-        reservedBytes = 0;
     }
 
     /** Releases {@code payload}. Callable from any thread. */

@@ -1,25 +1,13 @@
 package io.shardgate.transport;
 
-/** Limits the large replies that a router is receiving or decoding. All methods run on the event loop. */
+/** Limits the large replies that a router is receiving. All methods run on the event loop. */
 public interface ReplyMemory {
     /** For a process that receives no replies. */
-    ReplyMemory UNLIMITED = new ReplyMemory() {
-        @Override
-        public boolean reserveFragment(int fragmentBytes, int reservedBytes) {
-            return true;
-        }
+    ReplyMemory UNLIMITED = (_, _, _) -> true;
 
-        @Override
-        public void releaseBytes(int byteCount) {}
+    /** Returns false if the reply to {@code callId}, of which {@code offset} bytes have arrived, must be discarded. */
+    boolean reserveFragment(long callId, int offset, int fragmentBytes);
 
-        @Override
-        public void handleDiscardedReply(long callId, int replyBytes) {}
-    };
-
-    /** Returns false if a reply that already holds {@code reservedBytes} must be discarded. */
-    boolean reserveFragment(int fragmentBytes, int reservedBytes);
-
-    void releaseBytes(int byteCount);
-
-    void handleDiscardedReply(long callId, int replyBytes);
+    /** Reports the end of a discarded reply. */
+    default void handleDiscardedReply(long callId, int replyBytes) {}
 }

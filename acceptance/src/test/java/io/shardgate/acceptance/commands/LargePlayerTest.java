@@ -1,7 +1,6 @@
 package io.shardgate.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.shardgate.acceptance.commands.RespConnection.RespValue;
 import io.shardgate.acceptance.fixture.ClusterFixture;
@@ -104,7 +103,7 @@ class LargePlayerTest {
                 requests.add(() -> sendAlone(List.of("HVALS", key)));
             }
             for (Future<String> reply : executor.invokeAll(requests)) {
-                assertThat(reply.get()).matches("\\*7|-(TOOLARGE|TRYAGAIN|TIMEOUT) .*");
+                assertThat(reply.get()).matches("\\*7|-TOOLARGE .*");
             }
             assertThat(connection.sendCommand(List.of("DEL", key, "{large-hash}:count")))
                     .hasToString(":1");
@@ -115,7 +114,7 @@ class LargePlayerTest {
     }
 
     @Test
-    void unreadReplyIsDeliveredWhileRepliesThatDoNotFitAreRefused() throws IOException {
+    void unreadReplyIsKeptUntilAnotherClientNeedsItsMemory() throws Exception {
         String key = "{large-unread}:files";
         String value = "u".repeat(8 << 20);
         List<String> read = List.of("HVALS", key);
@@ -125,15 +124,16 @@ class LargePlayerTest {
                 assertThat(otherClient.sendCommand(List.of("HSET", key, "f" + index, value)))
                         .hasToString(":1");
             }
-            await().atMost(ClusterFixture.WAIT_TIMEOUT)
-                    .until(() -> slowClient.sendAndReadLine(read).equals("*7"));
+            assertThat(slowClient.sendAndReadLine(read)).isEqualTo("*7");
+            // This makes the client inactive.
+            Thread.sleep(2_000);
             for (int index = 0; index < 7; index++) {
-                // Each value is read after a refusal, so the client is never idle for the router's write timeout.
-                if (index < 2) {
-                    assertThat(otherClient.sendCommand(read).text()).startsWith("-TRYAGAIN");
-                }
+                assertThat(otherClient.sendCommand(List.of("HLEN", key))).hasToString(":7");
                 assertThat(slowClient.readValue().getContent().equals(value)).isTrue();
             }
+
+            assertThat(slowClient.sendAndReadLine(read)).isEqualTo("*7");
+            assertThat(otherClient.sendCommand(read).text()).isEqualTo("*7");
             assertThat(otherClient.sendCommand(List.of("DEL", key))).hasToString(":1");
         }
     }

@@ -126,7 +126,7 @@ class PipelineFaultTest {
             }
             for (RespConnection connection : connections) {
                 assertThat(connection.readValue().text()).isEqualTo("+OK");
-                assertThat(connection.readValue().text()).matches("\\+QUEUED|-TRYAGAIN .*");
+                assertThat(connection.readValue().text()).isEqualTo("+QUEUED");
             }
             try (RespConnection other = connectRouter(0)) {
                 assertThat(other.sendLines("SET " + key + " 1", "GET " + key)).containsExactly("+OK", "$1");

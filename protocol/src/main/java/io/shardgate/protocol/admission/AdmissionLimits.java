@@ -34,7 +34,7 @@ public final class AdmissionLimits {
     /** A shorter queue is slow because of a pause or of cold code, and refusing its requests would save little. */
     public static final int MIN_SHEDDING_LENGTH = MAX_QUEUE_LENGTH / 32;
 
-    /** The requests and expected replies for which a router reserves memory on one client connection. */
+    /** The requests and expected replies for which a router reserves memory in one pipeline. */
     public static final long CONNECTION_WINDOW_BYTES = 512L * BULK_BYTES;
 
     /** The expected replies of bulk reads that keep one event loop busy. More would only queue in its sockets. */

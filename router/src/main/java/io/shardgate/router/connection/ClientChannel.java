@@ -1,5 +1,6 @@
 package io.shardgate.router.connection;
 
+import io.shardgate.router.memory.CreditAccount;
 import java.util.Arrays;
 
 /** The transport beneath a {@link ClientConnection}. All methods run on the router's thread. */
@@ -12,9 +13,19 @@ public interface ClientChannel {
         writeBytes(Arrays.copyOfRange(bytes, start, end));
     }
 
-    /** Returns whether the router has memory for a reply of {@code replyBytes}, which then counts as buffered. */
-    default boolean reserveReplyBytes(int replyBytes, boolean isWrite) {
-        return true;
+    /** Called once, by the constructor of the connection. */
+    default CreditAccount getCreditAccount() {
+        return CreditAccount.createUnlimited();
+    }
+
+    /** Returns whether the last read may have left input in the socket. */
+    default boolean hasUnreadInput() {
+        return false;
+    }
+
+    /** Returns for how long the input that is being handled may have waited on this host. */
+    default long getInputAgeNanos() {
+        return 0;
     }
 
     /** Closes the connection after the output has been delivered. */

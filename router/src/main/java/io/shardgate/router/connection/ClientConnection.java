@@ -1,7 +1,9 @@
 package io.shardgate.router.connection;
 
 import io.shardgate.protocol.RespRequestException;
+import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.Router;
+import io.shardgate.router.memory.CreditAccount;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
@@ -16,7 +18,7 @@ public final class ClientConnection {
     private final Router router;
     private final ClientChannel channel;
     private final ClientState state;
-    private final ConnectionMemory memory;
+    private final CreditAccount account;
     private final CommandPipeline pipeline;
     private final CommandDecoder decoder;
     private final TransactionCommands transaction;
@@ -34,10 +36,10 @@ public final class ClientConnection {
     private ClientConnection(Router router, ClientChannel channel, ClientState state) {
         this.router = router;
         this.channel = channel;
-        memory = new ConnectionMemory(channel);
+        account = channel.getCreditAccount();
         this.state = state;
-        pipeline = new CommandPipeline(router, channel, memory, this::handleProgress);
-        decoder = new CommandDecoder(router, channel, state, memory, pipeline, this::handleProgress, this::endInput);
+        pipeline = new CommandPipeline(router, channel, account, this::handleProgress);
+        decoder = new CommandDecoder(router, channel, state, account, pipeline, this::handleProgress, this::endInput);
         transaction = decoder.getTransaction();
     }
 
@@ -79,12 +81,16 @@ public final class ClientConnection {
 
     /** Returns the approximate size of the requests and unwritten replies that the connection holds. */
     public long getBufferedBytes() {
-        return memory.getBufferedBytes() + transaction.getBufferedBytes();
+        return account.getCommandBytes() + transaction.getBufferedBytes();
     }
 
-    /** Returns the part of {@link #getBufferedBytes} that {@link #abortTransaction} releases. */
+    /** Returns the size of the queued commands and watched keys. */
     public long getTransactionBytes() {
         return transaction.getBufferedBytes();
+    }
+
+    public boolean hasOrderedCommands() {
+        return !pipeline.isEmpty();
     }
 
     public boolean hasPendingCommands() {
@@ -184,9 +190,18 @@ public final class ClientConnection {
         }
     }
 
-    /** Drops the queued commands and watched keys; {@code EXEC} then fails with {@code errorText}. */
-    public void abortTransaction(String errorText) {
-        transaction.abortTransaction(errorText);
+    /** Returns whether the incomplete request of {@code parser} is a {@code CALL} whose ID has arrived. */
+    public boolean isReceivingCall(RespRequestParser parser) {
+        byte[] name = parser.findArgument(0);
+        return isMultiplexed()
+                && name != null
+                && parser.findArgument(1) != null
+                && RouterCommand.findCommand(name) == RouterCommand.CALL;
+    }
+
+    /** Starts the commands that have waited for credit, as far as there is some now. */
+    public void retryWaitingCommands() {
+        pipeline.getCredit().retryWaiters();
     }
 
     /** Handles one command; {@code arguments} starts with its name and is not empty. */

@@ -6,6 +6,7 @@ import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.command.CommandType;
 import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.protocol.command.InternalCommands;
+import io.shardgate.protocol.command.SetOptions;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.ShardRequest;
@@ -27,22 +28,20 @@ final class CommandBatcher {
     private static final int MAX_BATCHED_STEP_COUNT = 64;
     private static final int MAX_BATCH_REQUEST_BYTES = 256 << 10;
 
+    /** The later replies of a batch may have to wait for other slots, although the first one's credit could not be refused. */
+    private static final int MAX_BATCH_REPLY_BYTES = 1 << 20;
+
     private final Router router;
     private final CommandPipeline pipeline;
-    private final ConnectionMemory memory;
     private final ClientState client;
     private final ObjIntConsumer<CallResult> resultListener;
 
     /** {@code resultListener} gets the result and the slot of each batch, before its commands complete. */
     CommandBatcher(
-            Router router,
-            CommandPipeline pipeline,
-            ConnectionMemory memory,
-            ClientState client,
-            ObjIntConsumer<CallResult> resultListener) {
+            Router router, CommandPipeline pipeline, ClientState client, ObjIntConsumer<CallResult> resultListener) {
+
         this.router = router;
         this.pipeline = pipeline;
-        this.memory = memory;
         this.client = client;
         this.resultListener = resultListener;
     }
@@ -54,6 +53,15 @@ final class CommandBatcher {
                 : command.findFirstKey() != null
                         && command.steps().size() <= MAX_BATCHED_STEP_COUNT
                         && command.steps().stream().noneMatch(step -> step.type() == CommandType.KEYVERSION);
+    }
+
+    /** Returns whether the reply of {@code write} may have stored values. Nothing would bound those of a batch of plain writes. */
+    static boolean mayReturnValues(DataCommand write) {
+        return switch (write.type()) {
+            case SET -> SetOptions.parseOptions(write.arguments()).returnsOldValue();
+            case TXN -> write.steps().stream().anyMatch(CommandBatcher::mayReturnValues);
+            default -> write.type().getCategory() == CommandType.Category.READ;
+        };
     }
 
     /** Returns the next command on the slot of {@code command}, if both are batchable and of the same kind. */
@@ -87,11 +95,10 @@ final class CommandBatcher {
                 null,
                 first.deadlineNanos,
                 true,
-                pipeline.createOrigin(first),
+                pipeline.createOrigin(first, MAX_BATCH_REPLY_BYTES),
                 client.getClientHash(),
                 first.deadlineNanos);
-        router.submitRequest(request, received -> {
-            CallResult result = memory.admitResult(received, exec.isWrite());
+        router.submitRequest(request, result -> {
             resultListener.accept(
                     result, router.getPools().getPoolOfShard(shardId).getClusterSlot(exec.slot()));
             if (result.status() == CallResult.Status.NOSPACE
@@ -108,10 +115,12 @@ final class CommandBatcher {
 
     private void completeBatch(List<PendingCommand> batch, int shardId, DataCommand exec, CallResult result) {
         List<byte[]> replies = RespValues.splitArray(result.reply());
+        if (!exec.isWrite()) {
+            pipeline.getCredit().recordReadReply(result.reply().length);
+        }
         for (int i = 0; i < batch.size(); i++) {
             PendingCommand pending = batch.get(i);
             byte[] reply = replies.get(i);
-            memory.recordReplySize(reply.length);
             SessionOptions session = pending.session;
             byte[] prefix = session == null || reply[0] == '-'
                     ? null

@@ -10,6 +10,7 @@ import io.shardgate.protocol.command.UnknownPoolException;
 import io.shardgate.router.PoolRefresher;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.memory.CreditAccount;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ final class CommandDecoder {
     private final Router router;
     private final ClientChannel channel;
     private final ClientState state;
-    private final ConnectionMemory memory;
+    private final CreditAccount account;
     private final CommandPipeline pipeline;
     private final Runnable progressListener;
     private final Runnable quitListener;
@@ -49,18 +50,18 @@ final class CommandDecoder {
             Router router,
             ClientChannel channel,
             ClientState state,
-            ConnectionMemory memory,
+            CreditAccount account,
             CommandPipeline pipeline,
             Runnable progressListener,
             Runnable quitListener) {
         this.router = router;
         this.channel = channel;
         this.state = state;
-        this.memory = memory;
+        this.account = account;
         this.pipeline = pipeline;
         this.progressListener = progressListener;
         this.quitListener = quitListener;
-        dataCommands = new DataCommands(router, pipeline, memory, state);
+        dataCommands = new DataCommands(router, pipeline, account, state);
         transaction = new TransactionCommands(router, pipeline, dataCommands);
     }
 
@@ -88,7 +89,7 @@ final class CommandDecoder {
                     router.getEnvironment().getNanoTime(),
                     router.computeOrderedDeadlineNanos(),
                     new ArrayList<>());
-            memory.addBytes(Arguments.estimateHeapBytes(arguments));
+            account.addBytes(Arguments.estimateHeapBytes(arguments));
             scheduleRetry(deferral);
         }
     }
@@ -158,7 +159,7 @@ final class CommandDecoder {
             return;
         }
         deferral = null;
-        memory.addBytes(-Arguments.estimateHeapBytes(waiting.arguments()));
+        account.addBytes(-Arguments.estimateHeapBytes(waiting.arguments()));
         waiting.laterCommands().forEach(Runnable::run);
         progressListener.run();
     }
@@ -209,7 +210,7 @@ final class CommandDecoder {
             case ECHO -> addOrQueueReply(LocalCommands.encodeBulkString(arguments[1]));
             case SELECT -> addOrQueueReply(LocalCommands.executeSelect(arguments));
             case INFO -> addOrQueueReply(ServerDescription.executeInfo(arguments, router));
-            case COMMAND -> addOrQueueReply(ServerDescription.executeCommand(arguments, memory));
+            case COMMAND -> addOrQueueReply(ServerDescription.executeCommand(arguments));
             case CONFIG -> addOrQueueReply(ServerDescription.executeConfig(arguments));
             case TOKENMERGE -> addOrQueueReply(dataCommands.mergeTokens(arguments));
             default -> dispatchOutsideTransaction(command, arguments, parser);
@@ -252,7 +253,7 @@ final class CommandDecoder {
         }
         if (multiplexedCalls == null) {
             multiplexedCalls =
-                    new MultiplexedCalls(router, channel, memory, state, pipeline.getStallGuard(), progressListener);
+                    new MultiplexedCalls(router, channel, account, state, pipeline.getStallGuard(), progressListener);
         }
         multiplexedCalls.enableOptions(options);
         if (options.clientName() != null) {

@@ -1,12 +1,11 @@
 package io.shardgate.router.connection;
 
-import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
-
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
 import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.SlotFence;
+import io.shardgate.router.memory.CreditAccount;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,19 +33,18 @@ final class CommandPipeline {
 
     private final Router router;
     private final ClientChannel channel;
-    private final ConnectionMemory memory;
+    private final CreditAccount account;
     private final Runnable progressListener;
     private final StallGuard stallGuard;
     private final CumulativeOutputWait cumulativeWait;
     private final OutputWait outputWait;
     private final ReplyQueue replies;
+    private final PipelineCredit credit;
     private final SlotQueues slotQueues = new SlotQueues();
     private final SkippedWrites skippedWrites = new SkippedWrites();
     private final BitSet blockedSlots = new BitSet(0);
     private final ArrayDeque<PendingCommand> readyCommands = new ArrayDeque<>();
     private int waitingCount;
-    private int unfinishedPartCount;
-    private long unfinishedBytes;
     private long nextIndex;
     private long nextInputOffset;
 
@@ -57,12 +55,13 @@ final class CommandPipeline {
     private boolean hasPlainWrite;
     private boolean isStartingCommands;
 
-    CommandPipeline(Router router, ClientChannel channel, ConnectionMemory memory, Runnable progressListener) {
+    CommandPipeline(Router router, ClientChannel channel, CreditAccount account, Runnable progressListener) {
         this.router = router;
         this.channel = channel;
-        this.memory = memory;
+        this.account = account;
         this.progressListener = progressListener;
-        replies = new ReplyQueue(router, channel, memory, this::advancePipeline, skippedWrites::handleWrittenReply);
+        replies = new ReplyQueue(router, channel, account, this::advancePipeline, skippedWrites::handleWrittenReply);
+        credit = new PipelineCredit(channel, account, replies);
         stallGuard = new StallGuard(router, channel, this::resumeCommands);
         cumulativeWait = new CumulativeOutputWait(
                 router.getEnvironment(), channel, stallGuard, this::findOldestUnansweredOffset);
@@ -77,13 +76,19 @@ final class CommandPipeline {
         return stallGuard;
     }
 
-    RequestOrigin createOrigin(PendingCommand command) {
+    PipelineCredit getCredit() {
+        return credit;
+    }
+
+    /** A read ends in {@code TOOLARGE} once the replies to the requests with the returned origin exceed {@code maxReplyBytes}. */
+    RequestOrigin createOrigin(PendingCommand command, long maxReplyBytes) {
         return new RequestOrigin(
                 stallGuard,
                 command.isPlainWrite(),
                 command.inputEndOffset,
                 command.watchStartNanos,
-                new CommandFence(command.slots));
+                new CommandFence(command.slots, command.bufferedBytes),
+                credit.createCredit(command, command.isWrite ? Long.MAX_VALUE : maxReplyBytes));
     }
 
     boolean isEmpty() {
@@ -118,8 +123,7 @@ final class CommandPipeline {
         return !slotQueues.hasScan()
                 && waitingCount < MAX_WAITING_COUNT
                 && replies.getSize() < MAX_PENDING_COUNT
-                && router.getPipelineWindow().hasCapacity(unfinishedPartCount, unfinishedBytes)
-                && memory.hasCapacity(replies.getSize());
+                && credit.hasCapacity();
     }
 
     /** Reports input on an idle connection. */
@@ -154,12 +158,7 @@ final class CommandPipeline {
     }
 
     void addError(String errorText, boolean isResp3) {
-        byte[] reply = RespWriter.encodeError(errorText);
-        if (errorText.startsWith("TRYAGAIN the router has no free memory")) {
-            addSkippedCommand(new CallResult(CallResult.Status.TRYAGAIN, reply, NO_SEQUENCE), isResp3);
-        } else {
-            addReply(reply, isResp3);
-        }
+        addReply(RespWriter.encodeError(errorText), isResp3);
     }
 
     /** Adds the {@code error} of a command that a fault has skipped before its slots were known. */
@@ -189,11 +188,9 @@ final class CommandPipeline {
         command.action = action;
         command.deadlineNanos = router.computeOrderedDeadlineNanos();
         command.bufferedBytes = requestBytes;
-        command.windowBytes = requestBytes + (command.isWrite ? 0 : memory.getEstimatedReplyBytes());
         hasWrite |= command.isWrite;
         hasPlainWrite |= command.isPlainWrite();
         enqueueCommand(command);
-        countUnfinished(command, 1);
         waitingCount++;
         if (slotQueues.addCommand(command)) {
             readyCommands.add(command);
@@ -213,7 +210,9 @@ final class CommandPipeline {
     void failCommand(PendingCommand command, CallResult error, byte[] reply) {
         CallResult successorError = switch (error.status()) {
             case EXECUTED, DUPLICATE, BADTOKEN -> null;
-            case NOSPACE, CLUSTERDOWN, DROPPED, TRYAGAIN -> error;
+            case NOSPACE, CLUSTERDOWN, DROPPED -> error;
+            case TRYAGAIN ->
+                throw new IllegalStateException("the ordered command at index=" + command.index + " got TRYAGAIN");
             case TIMEOUT -> router.getSettings().hasOrderedTimeout() ? null : CallResult.BEHIND_UNRESOLVED_WRITE;
             case INDETERMINATE -> {
                 stallGuard.abandonConnection();
@@ -227,15 +226,6 @@ final class CommandPipeline {
             skippedWrites.addCause(command, command.slots[0], successorError);
         }
         completeCommand(command, null, reply);
-    }
-
-    /** Reports that one shard has answered {@code command}, which still waits for others. */
-    void releasePart(PendingCommand command) {
-        if (command.partCount > 1) {
-            countUnfinished(command, -1);
-            command.windowBytes -= command.windowBytes / command.partCount--;
-            countUnfinished(command, 1);
-        }
     }
 
     /**
@@ -283,7 +273,6 @@ final class CommandPipeline {
     private void finishCommand(PendingCommand command, byte @Nullable [] replyPrefix, byte[] reply) {
         command.action = null;
         command.batchableCommand = null;
-        countUnfinished(command, -1);
         replies.storeReply(command, replyPrefix, reply);
         slotQueues.removeCommand(command, successor -> {
             if (reply.length > MAX_BATCHED_REPLY_BYTES) {
@@ -303,13 +292,6 @@ final class CommandPipeline {
         return channel.hasUnparsedInput() ? channel.getParsedBytes() + 1 : Long.MAX_VALUE;
     }
 
-    private void countUnfinished(PendingCommand command, int delta) {
-        long deltaBytes = delta * command.windowBytes;
-        unfinishedPartCount += delta * command.partCount;
-        unfinishedBytes += deltaBytes;
-        router.getPipelineWindow().addCommands(delta, delta * command.partCount, deltaBytes);
-    }
-
     /** Starts the ready commands, which may complete at once, and then writes the replies that are due. */
     private void advancePipeline() {
         if (isStartingCommands) {
@@ -319,6 +301,7 @@ final class CommandPipeline {
         startReadyCommands();
         isStartingCommands = false;
         replies.writeDueReplies();
+        credit.retryWaiters();
         progressListener.run();
     }
 
@@ -347,7 +330,11 @@ final class CommandPipeline {
     private final class CommandFence implements SlotFence {
         private final int[] slots;
 
-        CommandFence(int[] slots) {
+        /** The size of the write, which the router keeps while it blocks the slot. */
+        private final long requestBytes;
+
+        CommandFence(int[] slots, long requestBytes) {
+            this.requestBytes = requestBytes;
             this.slots = slots;
         }
 
@@ -359,6 +346,7 @@ final class CommandPipeline {
 
         @Override
         public void setBlocked(boolean isBlocked) {
+            account.addBytes(isBlocked ? requestBytes : -requestBytes);
             for (int slot : slots) {
                 blockedSlots.set(slot, isBlocked);
             }

@@ -13,7 +13,9 @@ import io.shardgate.protocol.command.DataCommand;
 import io.shardgate.router.Router;
 import io.shardgate.router.SequenceFloors;
 import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
+import io.shardgate.router.memory.CreditAccount;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the data commands of one connection, plain or inside {@code SESSION}, through its pipeline. */
 final class DataCommands {
-    private static final CallResult REPLY_TOO_LARGE = new CallResult(
-            CallResult.Status.EXECUTED, RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR), NO_SEQUENCE);
 
     /** Replaces the refusal of a node that has started after the {@code WATCH} of a transaction. */
     private static final CallResult FAILED_WATCH =
@@ -37,19 +37,18 @@ final class DataCommands {
 
     private final Router router;
     private final CommandPipeline pipeline;
-    private final ConnectionMemory memory;
+    private final CreditAccount account;
     private final ClientState client;
     private final SequenceFloors floors;
     private final CommandBatcher batcher;
 
-    DataCommands(Router router, CommandPipeline pipeline, ConnectionMemory memory, ClientState client) {
+    DataCommands(Router router, CommandPipeline pipeline, CreditAccount account, ClientState client) {
         this.client = client;
         this.router = router;
         this.pipeline = pipeline;
-        this.memory = memory;
+        this.account = account;
         floors = router.getSequenceFloors();
-        batcher = new CommandBatcher(
-                router, pipeline, memory, client, (result, slot) -> floors.recordResult(slot, result));
+        batcher = new CommandBatcher(router, pipeline, client, (result, slot) -> floors.recordResult(slot, result));
     }
 
     /** Throws {@code REQIDREQUIRED} if {@code command}, which has no request ID, is unsafe for a client to resend. */
@@ -110,13 +109,13 @@ final class DataCommands {
                 session == null ? null : session.requestId(),
                 pending.deadlineNanos,
                 pipeline.isPipelining() || collector.isPaced,
-                pipeline.createOrigin(pending),
+                collector.origin,
                 client.getClientHash(),
                 pending.deadlineNanos);
         router.submitRequest(request, received -> {
             CallResult result = pending.watchStartNanos.isPresent() && received.status() == CallResult.Status.BADTOKEN
                     ? FAILED_WATCH
-                    : memory.admitResult(received, part.command().isWrite());
+                    : received;
             for (int slot : slots) {
                 floors.recordResult(slot, result);
             }
@@ -145,8 +144,9 @@ final class DataCommands {
                 new PendingCommand(ShardCommand.listClusterSlots(parts, router.getPools()), command.isWrite(), isResp3);
         added.partCount = parts.size();
 
-        added.batchableCommand =
-                (session == null || command.isWrite()) && CommandBatcher.isBatchable(command) ? command : null;
+        boolean mayBeBatched =
+                command.isWrite() ? session != null || !CommandBatcher.mayReturnValues(command) : session == null;
+        added.batchableCommand = mayBeBatched && CommandBatcher.isBatchable(command) ? command : null;
         if (session != null) {
             added.session = session;
             added.tokenSequence = session.token().getSequence(parts.getFirst().shardId());
@@ -192,6 +192,7 @@ final class DataCommands {
         private final CallResult[] results;
         private final Consumer<CallResult[]> callback;
         private final boolean isPaced;
+        private final RequestOrigin origin;
         private int sentCount;
         private int inFlightArgumentCount;
         private long replyBytes;
@@ -202,6 +203,7 @@ final class DataCommands {
             this.pending = pending;
             this.callback = callback;
             results = new CallResult[parts.size()];
+            origin = pipeline.createOrigin(pending, parts.size() > 1 ? Limits.MAX_REPLY_BYTES : Long.MAX_VALUE);
             isPaced = parts.size() > 1
                     && IntStream.range(0, parts.size())
                                     .map(this::countArguments)
@@ -231,23 +233,21 @@ final class DataCommands {
                         SessionReplies.appendToken(
                                 pending.session, parts.get(partIndex).shardId(), result, result.reply()),
                         result.sequence());
-            } else if (error == null
-                    && results.length > 1
-                    && replyBytes + result.reply().length > Limits.MAX_REPLY_BYTES) {
-                error = REPLY_TOO_LARGE;
             } else if (error == null) {
                 results[partIndex] = result;
                 replyBytes += result.reply().length;
-                memory.addBytes(result.reply().length);
+                // Combining the parts copies them.
+                account.addBytes(2L * result.reply().length);
             }
             inFlightArgumentCount -= countArguments(partIndex);
             if (inFlightArgumentCount > 0 || canSendPart()) {
-                pipeline.releasePart(pending);
                 sendNextParts();
                 return;
             }
-            memory.addBytes(-replyBytes);
-            memory.recordReplySize((int) replyBytes);
+            account.addBytes(-2 * replyBytes);
+            if (!pending.isWrite) {
+                pipeline.getCredit().recordReadReply((int) replyBytes);
+            }
             if (error == null) {
                 callback.accept(results);
             } else {

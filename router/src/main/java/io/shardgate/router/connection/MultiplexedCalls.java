@@ -2,13 +2,11 @@ package io.shardgate.router.connection;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static io.shardgate.protocol.admission.AdmissionLimits.BULK_BYTES;
+import static io.shardgate.protocol.admission.AdmissionLimits.BULK_WINDOW_BYTES;
 import static io.shardgate.protocol.admission.AdmissionLimits.CONNECTION_WINDOW_BYTES;
 import static io.shardgate.protocol.admission.AdmissionLimits.MAX_QUEUE_LENGTH;
-import static io.shardgate.protocol.admission.AdmissionLimits.TIME_SLICE_NANOS;
 
-import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.protocol.RespWriter;
-import io.shardgate.protocol.admission.ReplySizeEstimator;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.protocol.command.CommandException;
 import io.shardgate.protocol.command.DataCommand;
@@ -17,54 +15,58 @@ import io.shardgate.protocol.command.UnknownPoolException;
 import io.shardgate.router.PoolRefresher;
 import io.shardgate.router.Router;
 import io.shardgate.router.dispatch.CallResult;
+import io.shardgate.router.dispatch.RequestCredit;
 import io.shardgate.router.dispatch.RequestOrigin;
 import io.shardgate.router.dispatch.ShardRequest;
-import java.util.Comparator;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.Priority;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.PriorityQueue;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@code CALL <call-id> <sequence> <fresh> <request-id> [timeout-ms] <command> [argument ...]}. Each call is answered as soon
  * as it completes, with {@code [call-id, new-sequence, reply]}.
  *
- * <p>A read waits while the connection has no memory for its expected reply, and is refused after half of the request timeout.
+ * <p>Invariant: no call waits for credit, or behind other calls in the input. It is refused at once instead.
  */
 final class MultiplexedCalls {
     private static final int TIMEOUT_INDEX = 5;
     private static final int MAX_PENDING_COUNT = 2 * MAX_QUEUE_LENGTH;
     private static final int MAX_PENDING_COUNT_AFTER_CLOSE = 64;
-    private static final int MAX_WAITING_COUNT = MAX_QUEUE_LENGTH;
-    private static final long MAX_BUFFERED_BYTES = 2 * CONNECTION_WINDOW_BYTES;
-    /** While other groups hold the window, each group may still reserve this much for its bulk reads. */
-    private static final long GROUP_RESERVE_BYTES = CONNECTION_WINDOW_BYTES / 4;
+    private static final long MAX_UNDELIVERED_BYTES = 2 * CONNECTION_WINDOW_BYTES;
+
+    /** Once the input is older than the request timeout divided by this, the router catches up by refusing calls. */
+    private static final int MAX_INPUT_AGE_DIVISOR = 5;
 
     private static final long UPLOAD_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long PAUSED_INPUT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final CallResult OVERLOADED =
             CallResult.createError(CallResult.Status.TRYAGAIN, "the connection has too many unanswered calls");
 
+    private static final CallResult LATE =
+            CallResult.createError(CallResult.Status.TRYAGAIN, "the router is overloaded");
+
     /** A call as the router took it up. {@code inputOffset} is its end in the connection's input. */
     private record Arrival(
-            long callId, byte[][] arguments, CommandParser parser, long deadlineNanos, long inputOffset) {}
+            long callId,
+            byte[][] arguments,
+            CommandParser parser,
+            long deadlineNanos,
+            long inputOffset,
+            long requestBytes) {}
 
     private final Router router;
     private final ClientChannel channel;
-    private final ConnectionMemory memory;
+    private final CreditAccount account;
     private final Runnable progressListener;
     private final RespWriter prefixWriter = new RespWriter();
+    private final RequestCredit credit = new CallCredit();
     private final ReplyFragments fragments;
     private final ClientState client;
     private final StallGuard stallGuard;
-    private final ReplySizeEstimator replySizes;
-    private final Map<Integer, GroupShare<PendingCall>> sharesByGroupId = new TreeMap<>();
-    private final CoalescedTask pausedInputTask;
-    private final CoalescedTask timedResumeTask;
     private int announcedPoolCount = 1;
     private boolean isFragmenting;
     private boolean hasDeadlines;
@@ -74,29 +76,22 @@ final class MultiplexedCalls {
     private long uploadStartNanos;
 
     private int pendingCount;
-    private int waitingCount;
-    private long smallRequestBytes;
-    private long largeRequestBytes;
-    private long reservedReplyBytes;
     private boolean isClosed;
 
     MultiplexedCalls(
             Router router,
             ClientChannel channel,
-            ConnectionMemory memory,
+            CreditAccount account,
             ClientState client,
             StallGuard stallGuard,
             Runnable progressListener) {
         this.router = router;
         this.channel = channel;
-        this.memory = memory;
+        this.account = account;
         this.progressListener = progressListener;
         this.client = client;
         this.stallGuard = stallGuard;
-        replySizes = router.getReplySizes();
-        timedResumeTask = new CoalescedTask(router.getEnvironment(), this::resumeReads);
-        pausedInputTask = new CoalescedTask(router.getEnvironment(), progressListener);
-        fragments = new ReplyFragments(channel, memory);
+        fragments = new ReplyFragments(channel, account);
     }
 
     void enableOptions(MultiplexOptions options) {
@@ -155,29 +150,14 @@ final class MultiplexedCalls {
         return pendingCount == 0 && !hasFragments();
     }
 
-    /**
-     * Calls that wait in the socket would run after their client has abandoned them, and no other call could overtake them. So
-     * reading stops only if the client reads no replies, or for large requests, which would be sent again after a refusal.
-     */
+    /** Calls that wait in the socket would be late, and no other call could overtake them. So only unread replies stop the input. */
     boolean isAcceptingCalls() {
         if (isClosed) {
-            // The remaining writes must not be refused for their number, because no client would repeat them.
-            return pendingCount < MAX_PENDING_COUNT_AFTER_CLOSE && largeRequestBytes < CONNECTION_WINDOW_BYTES;
+            // The remaining writes must not be refused, because no client would repeat them.
+            return pendingCount == 0
+                    || (pendingCount < MAX_PENDING_COUNT_AFTER_CLOSE && account.getCommandBytes() < BULK_WINDOW_BYTES);
         }
-        return hasRequestMemory() && (channel.isWritable() || channel.getUnsentBytes() < MAX_BUFFERED_BYTES);
-    }
-
-    /** The large requests of stalled groups have a second window, so that the calls of other groups are still read. */
-    private boolean hasRequestMemory() {
-        if (largeRequestBytes < CONNECTION_WINDOW_BYTES) {
-            return true;
-        }
-        pausedInputTask.scheduleRun(PAUSED_INPUT_CHECK_NANOS);
-        long nowNanos = router.getEnvironment().getNanoTime();
-        long stalledBytes = sharesByGroupId.values().stream()
-                .mapToLong(share -> share.getStalledRequestBytes(nowNanos))
-                .sum();
-        return largeRequestBytes - Math.min(stalledBytes, CONNECTION_WINDOW_BYTES) < CONNECTION_WINDOW_BYTES;
+        return channel.isWritable() || channel.getUnsentBytes() < MAX_UNDELIVERED_BYTES;
     }
 
     int getCommandIndex() {
@@ -193,9 +173,25 @@ final class MultiplexedCalls {
     void startCall(byte[][] arguments, CommandParser parser) {
         long callId = Arguments.parseInteger(arguments[1], "ERR call-id must be a 64-bit integer");
         uploadStartNanos = router.getEnvironment().getNanoTime();
-        admitCall(
-                new Arrival(callId, arguments, parser, router.computeDeadlineNanos(), channel.getParsedBytes()),
-                PoolRefresher.Outcome.NOT_REFRESHED);
+        long requestBytes = Arguments.estimateHeapBytes(arguments);
+        // The age of a large request would include its own transfer.
+        long ageNanos = requestBytes >= BULK_BYTES || stallGuard.isClientClosed() ? 0 : channel.getInputAgeNanos();
+        if (ageNanos > router.getSettings().getRequestTimeoutNanos() / MAX_INPUT_AGE_DIVISOR
+                && channel.hasUnreadInput()) {
+            refuseCall(callId, LATE);
+        } else if (pendingCount >= MAX_PENDING_COUNT || !account.ensureCredit(requestBytes, Priority.CALL)) {
+            refuseCall(callId, OVERLOADED);
+        } else {
+            long deadlineNanos = router.computeDeadlineNanos() - ageNanos;
+            admitCall(
+                    new Arrival(callId, arguments, parser, deadlineNanos, channel.getParsedBytes(), requestBytes),
+                    PoolRefresher.Outcome.NOT_REFRESHED);
+        }
+    }
+
+    private void refuseCall(long callId, CallResult error) {
+        router.countError(error.status());
+        writeReply(callId, NO_SEQUENCE, error.reply());
     }
 
     private void admitCall(Arrival arrival, PoolRefresher.Outcome refreshOutcome) {
@@ -204,7 +200,7 @@ final class MultiplexedCalls {
         try {
             request = parseRequest(arrival);
         } catch (UnknownPoolException error) {
-            if (refreshOutcome == PoolRefresher.Outcome.NOT_REFRESHED && !isAtCallLimit()) {
+            if (refreshOutcome == PoolRefresher.Outcome.NOT_REFRESHED) {
                 admitAfterPoolRefresh(arrival);
             } else {
                 writeReply(callId, NO_SEQUENCE, RespWriter.encodeError(refreshOutcome.formatError(error)));
@@ -221,107 +217,24 @@ final class MultiplexedCalls {
             // The client needs the call's shard ID when the reply arrives.
             pushPools();
         }
-        long requestBytes = Arguments.estimateHeapBytes(arrival.arguments());
-        GroupShare<PendingCall> share =
-                sharesByGroupId.computeIfAbsent(router.getShardGroupId(request.shardId()), _ -> new GroupShare<>());
-        if (isAtCallLimit() || (requestBytes >= BULK_BYTES && isStalledAtRequestLimit(share))) {
-            writeReply(callId, NO_SEQUENCE, OVERLOADED.reply());
-            return;
-        }
-        PendingCall call = new PendingCall(callId, request, requestBytes, share);
-        countRequest(1, requestBytes);
-        if (requestBytes >= BULK_BYTES) {
-            share.addLargeRequest(requestBytes, router.getEnvironment().getNanoTime());
-        }
-        int replyBytes = call.estimateReplyBytes();
-        if ((replyBytes < BULK_BYTES || share.waitingReads.isEmpty())
-                && hasReplyMemory(share, replyBytes, waitingCount == 0)) {
-            call.submitRequest(replyBytes);
-        } else if (waitingCount >= MAX_WAITING_COUNT) {
-            call.accept(OVERLOADED);
-        } else {
-            share.waitingReads.add(call);
-            waitingCount++;
-            timedResumeTask.scheduleRun(TIME_SLICE_NANOS);
-        }
-    }
-
-    private boolean isStalledAtRequestLimit(GroupShare<PendingCall> share) {
-        return largeRequestBytes >= CONNECTION_WINDOW_BYTES
-                && share.getStalledRequestBytes(router.getEnvironment().getNanoTime()) > 0;
-    }
-
-    private void admitAfterPoolRefresh(Arrival arrival) {
-        long requestBytes = Arguments.estimateHeapBytes(arrival.arguments());
-        countRequest(1, requestBytes);
-        router.getPoolRefresher().refreshPools(arrival.deadlineNanos(), outcome -> {
-            stallGuard.recordWait(router.computeDeadlineNanos() - arrival.deadlineNanos());
-            countRequest(-1, requestBytes);
-            admitCall(arrival, outcome);
-            progressListener.run();
-        });
-    }
-
-    private boolean isAtCallLimit() {
-        return pendingCount >= MAX_PENDING_COUNT || smallRequestBytes >= CONNECTION_WINDOW_BYTES;
+        countCall(1, arrival.requestBytes());
+        router.submitRequest(request, new PendingCall(callId, request, arrival.requestBytes()));
     }
 
     /** Adds a call to the connection's counts, or with {@code sign} -1 removes it. */
-    private void countRequest(int sign, long requestBytes) {
+    private void countCall(int sign, long requestBytes) {
         pendingCount += sign;
-        memory.addBytes(sign * requestBytes);
-        if (requestBytes < BULK_BYTES) {
-            smallRequestBytes += sign * requestBytes;
-        } else {
-            largeRequestBytes += sign * requestBytes;
-        }
+        account.addBytes(sign * requestBytes);
     }
 
-    /**
-     * Bulk reads may use only a part of the memory, so that the rest is free for small ones. Only the read that {@code isOldest}
-     * may exceed its group's reserve.
-     */
-    private boolean hasReplyMemory(GroupShare<PendingCall> share, int replyBytes, boolean isOldest) {
-        long bufferedBytes = memory.getBufferedBytes() - smallRequestBytes - largeRequestBytes;
-        if (replyBytes < BULK_BYTES) {
-            return replyBytes == 0 || bufferedBytes + reservedReplyBytes < MAX_BUFFERED_BYTES;
-        }
-        long undeliveredBytes = bufferedBytes + channel.getUnsentBytes();
-        long usedBytes = undeliveredBytes + reservedReplyBytes;
-        boolean isWithinReserve = share.reservedReplyBytes + undeliveredBytes < GROUP_RESERVE_BYTES;
-        return usedBytes < CONNECTION_WINDOW_BYTES
-                ? isOldest || isWithinReserve
-                : isWithinReserve && usedBytes + replyBytes < MAX_BUFFERED_BYTES - GROUP_RESERVE_BYTES;
-    }
-
-    private void resumeReads() {
-        long nowNanos = router.getEnvironment().getNanoTime();
-        long lateDeadlineNanos = nowNanos + (router.computeDeadlineNanos() - nowNanos) / 2;
-        PriorityQueue<GroupShare<PendingCall>> shares = new PriorityQueue<>(Comparator.comparingLong(
-                share -> share.waitingReads.element().request.deadlineNanos() - nowNanos));
-        sharesByGroupId.values().stream()
-                .filter(share -> !share.waitingReads.isEmpty())
-                .forEach(shares::add);
-        while (!shares.isEmpty()) {
-            GroupShare<PendingCall> share = shares.remove();
-            PendingCall call = share.waitingReads.element();
-            int replyBytes = call.estimateReplyBytes();
-            boolean isRefused = isClosed || call.request.deadlineNanos() - lateDeadlineNanos < 0;
-            if (!isRefused && !hasReplyMemory(share, replyBytes, true)) {
-                timedResumeTask.scheduleRun(TIME_SLICE_NANOS);
-                continue;
-            }
-            share.waitingReads.remove();
-            waitingCount--;
-            if (isRefused) {
-                call.accept(OVERLOADED);
-            } else {
-                call.submitRequest(replyBytes);
-            }
-            if (!share.waitingReads.isEmpty()) {
-                shares.add(share);
-            }
-        }
+    private void admitAfterPoolRefresh(Arrival arrival) {
+        countCall(1, arrival.requestBytes());
+        router.getPoolRefresher().refreshPools(arrival.deadlineNanos(), outcome -> {
+            stallGuard.recordWait(router.computeDeadlineNanos() - arrival.deadlineNanos());
+            countCall(-1, arrival.requestBytes());
+            admitCall(arrival, outcome);
+            progressListener.run();
+        });
     }
 
     /** Answers a call whose frame was discarded. Returns false if {@code callIdText} is not an integer. */
@@ -373,7 +286,8 @@ final class MultiplexedCalls {
                         command.isWrite() && requestId == null,
                         arrival.inputOffset(),
                         OptionalLong.empty(),
-                        null),
+                        null,
+                        credit),
                 client.getClientHash(),
                 clientDeadlineNanos);
     }
@@ -402,59 +316,46 @@ final class MultiplexedCalls {
         channel.writeBytes(reply);
     }
 
-    /** One unanswered call. It copies what its result needs from the request, which has left the CPU cache by then. */
-    private final class PendingCall implements Consumer<CallResult> {
-        private final long callId;
-        private final ShardRequest request;
-        private final long tokenSequence;
-        private final long requestBytes;
-        private final boolean isWrite;
-        private final boolean hasScan;
-        private final GroupShare<PendingCall> share;
-        private int reservedBytes;
-
-        PendingCall(long callId, ShardRequest request, long requestBytes, GroupShare<PendingCall> share) {
-            this.share = share;
-            this.callId = callId;
-            this.request = request;
-            this.tokenSequence = request.tokenSequence();
-            this.requestBytes = requestBytes;
-            this.isWrite = request.command().isWrite();
-            this.hasScan = CallCursors.hasScan(request.command());
-        }
-
-        int estimateReplyBytes() {
-            if (isWrite) {
-                return 0;
-            }
-            int replyBytes = replySizes.estimateBytes(replySizes.getShape(request.command()));
-            return replyBytes == ReplySizeEstimator.UNKNOWN_BYTES ? (int) memory.getEstimatedReplyBytes() : replyBytes;
-        }
-
-        void submitRequest(int replyBytes) {
-            reservedBytes = replyBytes;
-            reservedReplyBytes += replyBytes;
-            share.reservedReplyBytes += replyBytes;
-            router.submitRequest(request, this);
+    private final class CallCredit implements RequestCredit {
+        @Override
+        public CreditAccount getAccount() {
+            return account;
         }
 
         @Override
-        public void accept(CallResult received) {
-            CallResult result = memory.admitResult(received, isWrite);
-            countRequest(-1, requestBytes);
-            reservedReplyBytes -= reservedBytes;
-            share.reservedReplyBytes -= reservedBytes;
-            if (requestBytes >= BULK_BYTES) {
-                share.removeLargeRequest(
-                        requestBytes,
-                        received.sequence() != NO_SEQUENCE,
-                        router.getEnvironment().getNanoTime());
-            }
-            if (!received.isError()) {
-                memory.recordReplySize(received.reply().length);
-            }
+        public Priority getPriority() {
+            return Priority.CALL;
+        }
+
+        @Override
+        public boolean reserveBytes(long byteCount, boolean isReplyArriving) {
+            boolean isClientBehind = !isReplyArriving
+                    && byteCount >= BULK_BYTES
+                    && fragments.getBufferedBytes() + channel.getUnsentBytes() >= CONNECTION_WINDOW_BYTES;
+            return !isClientBehind && account.reserveBytes(byteCount, Priority.CALL);
+        }
+    }
+
+    /** One unanswered call. It copies what its result needs from the request, which has left the CPU cache by then. */
+    private final class PendingCall implements Consumer<CallResult> {
+        private final long callId;
+        private final long tokenSequence;
+        private final long requestBytes;
+        private final @Nullable DataCommand scanCommand;
+
+        PendingCall(long callId, ShardRequest request, long requestBytes) {
+            this.callId = callId;
+            this.requestBytes = requestBytes;
+            tokenSequence = request.tokenSequence();
+            scanCommand = CallCursors.hasScan(request.command()) ? request.command() : null;
+        }
+
+        @Override
+        public void accept(CallResult result) {
+            countCall(-1, requestBytes);
             if (!isClosed) {
-                byte[] reply = hasScan ? CallCursors.convertReply(request.command(), result.reply()) : result.reply();
+                byte[] reply =
+                        scanCommand == null ? result.reply() : CallCursors.convertReply(scanCommand, result.reply());
                 writeReply(callId, result.computeTokenEntry(tokenSequence), reply);
             }
             progressListener.run();

@@ -50,11 +50,8 @@ final class PendingCommand {
     long deadlineNanos;
     long bufferedBytes;
 
-    /** The number of shards that have yet to answer the command, and at least 1. */
+    /** The number of shards that the command names. */
     int partCount = 1;
-
-    /** The size of the request and its expected reply. */
-    long windowBytes;
 
     /** The number of earlier commands that must complete before this one starts. */
     int predecessorCount;

@@ -1,6 +1,7 @@
 package io.shardgate.router.connection;
 
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.router.memory.CreditAccount;
 import java.util.ArrayDeque;
 
 /**
@@ -15,13 +16,14 @@ final class ReplyFragments {
     private record LargeReply(long callId, long newSequence, byte[] reply) {}
 
     private final ClientChannel channel;
-    private final ConnectionMemory memory;
+    private final CreditAccount account;
     private final ArrayDeque<LargeReply> replies = new ArrayDeque<>(0);
+    private long bufferedBytes;
     private int offset;
 
-    ReplyFragments(ClientChannel channel, ConnectionMemory memory) {
+    ReplyFragments(ClientChannel channel, CreditAccount account) {
         this.channel = channel;
-        this.memory = memory;
+        this.account = account;
     }
 
     int getReplyCount() {
@@ -30,7 +32,7 @@ final class ReplyFragments {
 
     void addReply(long callId, long newSequence, byte[] reply) {
         replies.add(new LargeReply(callId, newSequence, reply));
-        memory.addBytes(reply.length);
+        countBytes(reply.length);
     }
 
     /** Writes the push {@code [call-id, new-sequence, remaining-bytes, fragment]}. A reply must be waiting. */
@@ -49,11 +51,21 @@ final class ReplyFragments {
         offset += length;
         if (offset == next.reply.length) {
             offset = 0;
-            memory.addBytes(-replies.remove().reply.length);
+            countBytes(-replies.remove().reply.length);
         }
     }
 
     void clearReplies() {
         replies.clear();
+        countBytes(-bufferedBytes);
+    }
+
+    long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    private void countBytes(long deltaBytes) {
+        bufferedBytes += deltaBytes;
+        account.addBytes(deltaBytes);
     }
 }

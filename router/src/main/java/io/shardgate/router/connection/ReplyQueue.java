@@ -3,6 +3,7 @@ package io.shardgate.router.connection;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.Router;
+import io.shardgate.router.memory.CreditAccount;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ final class ReplyQueue {
 
     private final Router router;
     private final ClientChannel channel;
-    private final ConnectionMemory memory;
+    private final CreditAccount account;
     private final Runnable conversionListener;
     private final Consumer<PendingCommand> writeListener;
     private final ArrayDeque<PendingCommand> commands = new ArrayDeque<>();
@@ -22,23 +23,28 @@ final class ReplyQueue {
     ReplyQueue(
             Router router,
             ClientChannel channel,
-            ConnectionMemory memory,
+            CreditAccount account,
             Runnable conversionListener,
             Consumer<PendingCommand> writeListener) {
         this.router = router;
         this.channel = channel;
-        this.memory = memory;
+        this.account = account;
         this.conversionListener = conversionListener;
         this.writeListener = writeListener;
     }
 
     void addCommand(PendingCommand command) {
-        memory.addBytes(command.bufferedBytes);
+        account.addBytes(command.bufferedBytes);
         commands.add(command);
     }
 
     int getSize() {
         return commands.size();
+    }
+
+    /** Returns whether all earlier replies have been written. */
+    boolean isOldest(PendingCommand command) {
+        return command.equals(commands.peek());
     }
 
     @Nullable
@@ -69,13 +75,15 @@ final class ReplyQueue {
         command.isConverting = needsConversion && reply.length > MAX_INLINE_CONVERSION_BYTES && reply[0] != '$';
         command.reply = !needsConversion || command.isConverting ? reply : RespValues.convertToResp2(reply);
         if (command.isConverting) {
+            account.addBytes(reply.length);
             router.runOnWorker(() -> RespValues.convertToResp2(reply), converted -> {
+                account.addBytes(-reply.length);
                 command.reply = converted;
                 command.isConverting = false;
                 conversionListener.run();
             });
         }
-        memory.addBytes(reply.length - command.bufferedBytes);
+        account.addBytes(reply.length - command.bufferedBytes);
         command.bufferedBytes = reply.length;
     }
 
@@ -84,7 +92,7 @@ final class ReplyQueue {
                 command != null && command.reply != null && !command.isConverting;
                 command = commands.peek()) {
             commands.remove();
-            memory.addBytes(-command.bufferedBytes);
+            account.addBytes(-command.bufferedBytes);
             if (!isClosed) {
                 writeReply(command, command.reply);
                 writeListener.accept(command);

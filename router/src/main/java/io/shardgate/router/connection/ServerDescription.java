@@ -2,6 +2,7 @@ package io.shardgate.router.connection;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.protocol.command.Arguments;
@@ -58,7 +59,7 @@ final class ServerDescription {
         return new RespWriter().writeBulkString(String.join("\r\n", selected)).toByteArray();
     }
 
-    static byte[] executeCommand(byte[][] arguments, ConnectionMemory memory) {
+    static byte[] executeCommand(byte[][] arguments) {
         boolean isInfo = arguments.length == 1 || Arguments.isKeyword(arguments[1], "INFO");
         if (isInfo && arguments.length <= 2) {
             return RespValues.joinArray(List.copyOf(COMMAND_DESCRIPTIONS.values()));
@@ -67,9 +68,12 @@ final class ServerDescription {
             List<byte[]> descriptions = streamLowerCaseArguments(arguments, 2)
                     .map(name -> COMMAND_DESCRIPTIONS.getOrDefault(name, RespValues.NULL))
                     .toList();
-            memory.reserveLocalReply(descriptions.stream()
-                    .mapToInt(description -> description.length)
-                    .sum());
+            if (descriptions.stream()
+                            .mapToLong(description -> description.length)
+                            .sum()
+                    > Limits.MAX_REPLY_BYTES) {
+                throw new CommandException(Limits.REPLY_TOO_LARGE_ERROR);
+            }
             return RespValues.joinArray(descriptions);
         }
         if (Arguments.isKeyword(arguments[1], "COUNT")) {

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** {@code MULTI}, {@code EXEC}, {@code DISCARD}, {@code WATCH} and {@code UNWATCH} for one connection. */
 final class TransactionCommands {
@@ -63,9 +62,7 @@ final class TransactionCommands {
         long byteCount;
         boolean isQueuing;
 
-        /** The reply of {@code EXEC}, if it must not execute. */
-        @Nullable
-        String errorText;
+        boolean isAborted;
     }
 
     TransactionCommands(Router router, CommandPipeline pipeline, DataCommands dataCommands) {
@@ -91,16 +88,11 @@ final class TransactionCommands {
     /** Makes the open {@code MULTI} end in {@code EXECABORT}, or the next one, which would run without its failed {@code WATCH}. */
     void handleFailedCommand(boolean mayBeWatch) {
         if (transaction.isQueuing || mayBeWatch) {
-            abortTransaction(ABORT_ERROR);
+            boolean isQueuing = transaction.isQueuing;
+            clearTransaction();
+            transaction.isQueuing = isQueuing;
+            transaction.isAborted = true;
         }
-    }
-
-    /** Drops the watched keys and queued commands, and makes the next {@code EXEC} fail with {@code errorText}. */
-    void abortTransaction(String errorText) {
-        boolean isQueuing = transaction.isQueuing;
-        clearTransaction();
-        transaction.isQueuing = isQueuing;
-        transaction.errorText = errorText;
     }
 
     byte[] beginTransaction() {
@@ -183,8 +175,8 @@ final class TransactionCommands {
             throw new CommandException("ERR EXEC without MULTI");
         }
         clearTransaction();
-        if (queued.errorText != null) {
-            throw new CommandException(queued.errorText);
+        if (queued.isAborted) {
+            throw new CommandException(ABORT_ERROR);
         }
         if (queued.commands.isEmpty() && queued.watchedKeys.isEmpty()) {
             pipeline.addReply(insertLocalReplies(queued, RespValues.EMPTY_ARRAY), isResp3);

@@ -46,6 +46,7 @@ final class BulkReadWindow {
     void handleCompletion(RoutedRequest request) {
         if (request.isInBulkWindow) {
             bytesInFlight.removeBytes(request.expectedReplyBytes, request.bulkWindowNanos);
+            request.isInBulkWindow = false;
             deferredReleaseTask.deferRun();
         }
     }

@@ -2,6 +2,7 @@ package io.shardgate.router.dispatch;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 
+import io.shardgate.protocol.Limits;
 import io.shardgate.protocol.RespWriter;
 
 /**
@@ -38,21 +39,12 @@ public record CallResult(Status status, byte[] reply, long sequence) {
     public static final CallResult BEHIND_UNRESOLVED_WRITE = createError(
             Status.CLUSTERDOWN, "not executed, because the outcome of an earlier write on its slot is unknown");
 
+    public static final CallResult REPLY_TOO_LARGE =
+            new CallResult(Status.EXECUTED, RespWriter.encodeError(Limits.REPLY_TOO_LARGE_ERROR), NO_SEQUENCE);
+
     /** Returns an error whose prefix is the name of {@code status}. */
     public static CallResult createError(Status status, String description) {
         return new CallResult(status, RespWriter.encodeError(status + " " + description), NO_SEQUENCE);
-    }
-
-    /**
-     * Returns the error for a reply that does not fit in the router. A write has executed by then, so its error is
-     * {@code TIMEOUT}, and a retry with its request ID returns the stored reply.
-     */
-    public static CallResult createMemoryError(int replyBytes, boolean isWrite) {
-        return createError(isWrite ? Status.TIMEOUT : Status.TRYAGAIN, describeMemoryShortage(replyBytes));
-    }
-
-    public static String describeMemoryShortage(int replyBytes) {
-        return "the router has no free memory for a reply of " + replyBytes + " bytes";
     }
 
     public boolean isError() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.MapMessage.OutageNotice;
+import io.shardgate.core.runtime.CoalescedTask;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StallDetector;
 import io.shardgate.protocol.admission.AdmissionLimits;
@@ -18,7 +19,9 @@ import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.Shard;
-import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,9 @@ public final class RequestDispatcher {
     private static final long ANSWER_TIME_NANOS = AdmissionLimits.REQUEST_TIMEOUT_NANOS / 10;
 
     private static final int GROUP_LIMIT_DIVISOR = 4;
+
+    /** This many requests keep a group busy. Further commands of pipelines wait in their sockets, where they delay nobody. */
+    private static final int MAX_PIPELINED_GROUP_REQUEST_COUNT = 2_000;
     /** With fewer unanswered requests on a group, waiting for a busy member adds no load that matters. */
     private static final int MIN_SHEDDING_REQUEST_COUNT = 128;
 
@@ -56,8 +62,10 @@ public final class RequestDispatcher {
     private final RequestMonitor monitor;
     final ReplySizeEstimator replySizes = new ReplySizeEstimator();
 
-    /** The ordered requests for which {@link #requests} has had no room, oldest first. */
-    private final ArrayDeque<RoutedRequest> excessRequests = new ArrayDeque<>();
+    /** The ordered requests that wait for credit, or for room in {@link #requests}, oldest first. */
+    private final Set<RoutedRequest> excessRequests = new LinkedHashSet<>();
+
+    private final CoalescedTask excessRetryTask;
 
     private int requestsSinceSparseRequest = AdmissionLimits.MAX_QUEUE_LENGTH;
 
@@ -71,6 +79,7 @@ public final class RequestDispatcher {
         metrics = new RouterMetrics(environment.getMetrics(), requests);
         requestIds = new RequestIdGenerator(environment);
         deferredRequests = new DeferredRequests(environment, routes, this::routeRequest, this::admitRequest);
+        excessRetryTask = new CoalescedTask(environment, () -> retryExcessRequests(environment.getNanoTime()));
         prober = new GroupProber(routes, reachability);
         outages = new ShardOutages(environment, settings, routes, this);
         monitor = new RequestMonitor(environment, routes, this);
@@ -99,7 +108,7 @@ public final class RequestDispatcher {
         RoutedRequest request = new RoutedRequest(shardRequest, requestId, replySizes, nowNanos, callback);
         if (!tryAddRequest(request, nowNanos)) {
             if (request.isOrdered) {
-                excessRequests.add(request);
+                awaitAdmission(request);
             } else {
                 deliverResult(request, RequestErrors.ROUTER_OVERLOADED, nowNanos);
             }
@@ -112,19 +121,46 @@ public final class RequestDispatcher {
     }
 
     void retryExcessRequests(long nowNanos) {
-        for (int remainingCount = excessRequests.size(); remainingCount > 0; remainingCount--) {
-            RoutedRequest request = excessRequests.remove();
-            request.recordWait(nowNanos);
-            CallResult error = findDueError(request, nowNanos);
-            if (error != null) {
-                deliverResult(request, error, nowNanos);
-            } else if (!tryAddRequest(request, nowNanos)) {
-                excessRequests.add(request);
-            }
+        List.copyOf(excessRequests).forEach(request -> retryExcessRequest(request, nowNanos));
+    }
+
+    /** Makes an ordered request wait for the credit of its reply, and refuses any other. */
+    void handleMissingCredit(RoutedRequest request, long nowNanos) {
+        request.delayReason = "the router has no free memory for its reply";
+        if (request.reservation.isTooLarge()) {
+            completeRequest(request, CallResult.REPLY_TOO_LARGE, nowNanos);
+        } else if (request.isOrdered) {
+            removeRequest(request);
+            awaitAdmission(request);
+        } else {
+            completeRequest(request, RequestErrors.createMemoryError(request), nowNanos);
         }
     }
 
-    /** Routes {@code request}, unless the router or the request's group is at its limit. */
+    private void awaitAdmission(RoutedRequest request) {
+        excessRequests.add(request);
+        request.getOrigin().credit().awaitAdmission(() -> retryExcessRequest(request, environment.getNanoTime()));
+    }
+
+    /** Returns whether {@code request} no longer waits for admission. */
+    private boolean retryExcessRequest(RoutedRequest request, long nowNanos) {
+        if (!excessRequests.contains(request)) {
+            return true;
+        }
+        request.recordWait(nowNanos);
+        CallResult error = findDueError(request, nowNanos);
+        if (error != null) {
+            excessRequests.remove(request);
+            deliverResult(request, error, nowNanos);
+        }
+        return error != null || tryAddRequest(request, nowNanos);
+    }
+
+    private boolean reserveExpectedReply(RoutedRequest request) {
+        return request.reservation.reserveExpectedReply(routes.getShard(request.shardId).groupId);
+    }
+
+    /** Routes {@code request}, unless the router or the request's group is at its limit, or an ordered request lacks credit. */
     private boolean tryAddRequest(RoutedRequest request, long nowNanos) {
         boolean isWrite = request.isWrite;
         Group group = routes.findGroup(routes.getShard(request.shardId).groupId);
@@ -138,6 +174,15 @@ public final class RequestDispatcher {
                 : isWrite ? group.requestCount - (request.isInSparseFlow ? group.readCount : 0) : group.readCount;
         if (requests.getSize() >= limit || groupRequestCount >= limit / GROUP_LIMIT_DIVISOR) {
             return false;
+        } else if (groupRequestCount >= MAX_PIPELINED_GROUP_REQUEST_COUNT
+                && !request.isInSparseFlow
+                && request.reservation.isPipelined()) {
+            return false;
+        } else if (request.isOrdered && !reserveExpectedReply(request)) {
+            return false;
+        }
+        if (!excessRequests.isEmpty()) {
+            excessRequests.remove(request);
         }
         requests.addRequest(request);
         if (request.isInSparseFlow && TrafficClass.INTERACTIVE.includesFlow(request.flowId)) {
@@ -171,10 +216,6 @@ public final class RequestDispatcher {
         return requestsSinceSparseRequest < AdmissionLimits.MAX_QUEUE_LENGTH;
     }
 
-    public ReplySizeEstimator getReplySizes() {
-        return replySizes;
-    }
-
     void routeRequest(RoutedRequest request, long nowNanos) {
         if (endIfDue(request, nowNanos)) {
             return;
@@ -187,6 +228,10 @@ public final class RequestDispatcher {
             return;
         }
         if (withholdAfterStall(request, nowNanos) || withholdBehindUnresolvedWrite(request, nowNanos)) {
+            return;
+        }
+        if (!reserveExpectedReply(request)) {
+            handleMissingCredit(request, nowNanos);
             return;
         }
         Shard shard = routes.getShard(request.shardId);
@@ -393,15 +438,23 @@ public final class RequestDispatcher {
         if (request.isOrdered && result.status() == Status.TIMEOUT && request.mayBeApplied()) {
             new WriteResolver(environment, settings, this, request).startResolution();
         }
-        request.stopWaiting();
+        removeRequest(request);
         request.transitionTo(State.COMPLETED);
+        deliverResult(request, result, nowNanos);
+    }
+
+    private void removeRequest(RoutedRequest request) {
+        request.stopWaiting();
+        if (request.reservation.hasGroupBytes() && !excessRequests.isEmpty()) {
+            excessRetryTask.deferRun();
+        }
+        request.reservation.releaseCredit();
         deferredRequests.bulkReads.handleCompletion(request);
         requests.removeRequest(request);
         if (request.admittingGroup != null) {
             request.admittingGroup.requestCount--;
             request.admittingGroup.readCount -= request.isWrite ? 0 : 1;
         }
-        deliverResult(request, result, nowNanos);
     }
 
     private void deliverResult(RoutedRequest request, CallResult result, long nowNanos) {

@@ -52,6 +52,10 @@ final class RequestErrors {
         return createError(request, Status.TIMEOUT, ", which refuses its resend");
     }
 
+    static CallResult createMemoryError(RoutedRequest request) {
+        return createError(request, Status.TRYAGAIN, "");
+    }
+
     static CallResult createCloseError(RoutedRequest request) {
         if (request.mayBeApplied()) {
             return CLOSED_IN_STALL_AFTER_SEND;

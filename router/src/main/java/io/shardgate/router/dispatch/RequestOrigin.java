@@ -16,4 +16,5 @@ public record RequestOrigin(
         boolean isPlainWrite,
         long inputOffset,
         OptionalLong watchStartNanos,
-        @Nullable SlotFence slotFence) {}
+        @Nullable SlotFence slotFence,
+        RequestCredit credit) {}

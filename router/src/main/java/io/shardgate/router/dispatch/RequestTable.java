@@ -52,6 +52,8 @@ public final class RequestTable {
         }
         request.tableIndex = freeCount > 0 ? freeIndexes[--freeCount] : usedLength++;
         requests[request.tableIndex] = request;
+        // A request that is added again must not match the IDs of those that have had this index meanwhile.
+        request.firstCallId = Long.MAX_VALUE;
     }
 
     void removeRequest(RoutedRequest request) {

@@ -82,7 +82,12 @@ public final class ResponseHandler {
         Status status = reply.isDuplicate() && !request.hasOwnRequestId ? Status.DUPLICATE : Status.EXECUTED;
         request.stopWaiting();
         deferredRequests.pendingWrites.releaseWrites(node, nowNanos);
-        dispatcher.completeRequest(request, new CallResult(status, reply.reply(), reply.sequence()), nowNanos);
+        if (request.reservation.reserveReply(reply.reply().length)) {
+            dispatcher.completeRequest(request, new CallResult(status, reply.reply(), reply.sequence()), nowNanos);
+        } else {
+            request.isOutcomeUnknown |= request.isWrite;
+            dispatcher.handleMissingCredit(request, nowNanos);
+        }
     }
 
     /** Answers with the time that a write would carry now, from which {@code node} bounds the transit time of later writes. */
@@ -90,11 +95,26 @@ public final class ResponseHandler {
         node.peer.sendMessage(new PingReply(ping.pingId(), requestIds.getTimeMillis(nowNanos)));
     }
 
-    /** Ends the request unless another of its sends may still be answered: that reply may be what has taken the memory. */
-    public void handleDiscardedReply(long callId, int replyBytes, long nowNanos) {
+    /** Returns whether the router may keep a fragment of the reply to {@code callId}. */
+    public boolean reserveFragment(long callId, int offset, int fragmentBytes) {
         RoutedRequest request = requests.findRequest(callId);
-        if (request != null && ++request.failedSendCount >= request.sendCount) {
-            dispatcher.completeRequest(request, CallResult.createMemoryError(replyBytes, request.isWrite), nowNanos);
+        return request != null && request.reservation.reserveFragment(offset, fragmentBytes);
+    }
+
+    /** Requests the reply again, once it has credit. A write then gets its stored reply. */
+    public void handleDiscardedReply(long callId, int messageBytes, long nowNanos) {
+        RoutedRequest request = requests.findRequest(callId);
+        if (request == null) {
+            return;
+        } else if (!request.isWrite) {
+            dispatcher.replySizes.recordReply(request.shape, messageBytes);
+        }
+        request.isOutcomeUnknown |= request.isWrite;
+        if (!request.reservation.reserveDiscardedReply(messageBytes)) {
+            dispatcher.handleMissingCredit(request, nowNanos);
+        } else if (callId == request.lastCallId && request.findNode() != null) {
+            request.stopWaiting();
+            deferredRequests.holdRequest(request, nowNanos);
         }
     }
 
@@ -105,7 +125,6 @@ public final class ResponseHandler {
             return;
         }
         RefusalReason reason = refusal.reason();
-        request.failedSendCount++;
         metrics.recordRefusal(reason);
         node.recordLatency(request.isWrite, nowNanos - request.sendNanos, false, nowNanos);
         request.stopWaiting();

@@ -67,6 +67,7 @@ final class RoutedRequest {
 
     final int expectedReplyBytes;
     final int flowId;
+    final ReplyReservation reservation;
 
     /** Whether its flow had only a small part of the router's requests when this one arrived. */
     boolean isInSparseFlow;
@@ -85,9 +86,6 @@ final class RoutedRequest {
     long lastCallId;
     int sendCount;
     long sendNanos;
-
-    /** The number of sends that were refused, or whose reply was discarded. */
-    int failedSendCount;
 
     int stalledSendCount;
 
@@ -145,6 +143,7 @@ final class RoutedRequest {
         this.shape = isWrite ? 0 : replySizes.getShape(shardRequest.command());
         this.expectedReplyBytes = isWrite ? 0 : replySizes.estimateBytes(shape);
         this.flowId = classifyTraffic().createFlowId(shardRequest.clientHash());
+        this.reservation = new ReplyReservation(this, shardRequest.origin());
     }
 
     State getState() {

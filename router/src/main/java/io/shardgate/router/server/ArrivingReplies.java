@@ -2,16 +2,11 @@ package io.shardgate.router.server;
 
 import io.shardgate.transport.ReplyMemory;
 
-/** Counts the large replies that {@code loop} is receiving in the {@code budget} of its process. */
-record ArrivingReplies(MemoryBudget budget, RouterLoop loop) implements ReplyMemory {
+/** Charges the large replies that {@code loop} is receiving to their requests. */
+record ArrivingReplies(RouterLoop loop) implements ReplyMemory {
     @Override
-    public boolean reserveFragment(int fragmentBytes, int reservedBytes) {
-        return budget.reserveArrivingBytes(fragmentBytes, reservedBytes);
-    }
-
-    @Override
-    public void releaseBytes(int byteCount) {
-        budget.releaseArrivingBytes(byteCount);
+    public boolean reserveFragment(long callId, int offset, int fragmentBytes) {
+        return loop.router().reserveReplyFragment(callId, offset, fragmentBytes);
     }
 
     @Override

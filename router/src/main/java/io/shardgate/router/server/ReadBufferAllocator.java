@@ -3,26 +3,30 @@ package io.shardgate.router.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.util.UncheckedBooleanSupplier;
 
-/** Reads in small buffers while the budget admits no input, because thousands of connections may each keep their last one. */
+/** Lets the {@link FlowControl} of one channel size each read, and tells it the result. */
 @SuppressWarnings("deprecation")
 final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
-    private static final int SMALL_BUFFER_BYTES = 2 << 10;
-
     /** Netty's value for sockets, which it sets only on a channel's initial allocator. */
     private static final int MAX_READS_PER_EVENT = 16;
 
-    private final MemoryBudget budget;
+    private final Channel channel;
 
-    ReadBufferAllocator(MemoryBudget budget) {
-        this.budget = budget;
+    ReadBufferAllocator(Channel channel) {
+        this.channel = channel;
         maxMessagesPerRead(MAX_READS_PER_EVENT);
     }
 
     @Override
     public Handle newHandle() {
         return new LimitedHandle((ExtendedHandle) super.newHandle());
+    }
+
+    /** A migration replaces the handler, but not the channel's allocator. */
+    private FlowControl getFlowControl() {
+        return channel.pipeline().get(RespChannelHandler.class).getFlowControl();
     }
 
     private final class LimitedHandle extends DelegatingHandle implements ExtendedHandle {
@@ -35,7 +39,13 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
 
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
-            return budget.admitsInput() ? adaptiveHandle.allocate(allocator) : allocator.ioBuffer(SMALL_BUFFER_BYTES);
+            return allocator.ioBuffer(getFlowControl().reserveReadBuffer(guess()));
+        }
+
+        @Override
+        public void lastBytesRead(int byteCount) {
+            super.lastBytesRead(byteCount);
+            getFlowControl().recordRead(byteCount, byteCount < attemptedBytesRead());
         }
 
         @Override

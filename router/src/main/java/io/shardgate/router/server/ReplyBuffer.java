@@ -3,6 +3,7 @@ package io.shardgate.router.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.shardgate.router.memory.CreditAccount;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ final class ReplyBuffer {
 
     /** Returns whether the socket has accepted all flushed replies, and only a few have been added since. */
     boolean isNearlyEmpty() {
-        return getBufferedBytes() == 0 && (chunk == null || chunk.readableBytes() < MemoryBudget.SMALL_BYTES);
+        return getBufferedBytes() == 0 && (chunk == null || chunk.readableBytes() < CreditAccount.ALLOWANCE_BYTES / 2);
     }
 
     boolean hasBacklog() {
@@ -85,6 +86,11 @@ final class ReplyBuffer {
     /** Returns the memory of the flushed replies that the socket has not accepted completely. */
     long getBufferedBytes() {
         return backlogBytes + getChannelBytes();
+    }
+
+    /** Returns the memory of all replies, including those that have not been flushed. */
+    long getUsedBytes() {
+        return getBufferedBytes() + (chunk == null ? 0 : chunk.readableBytes());
     }
 
     /** Returns a value that increases when the socket accepts a chunk, and never otherwise. */

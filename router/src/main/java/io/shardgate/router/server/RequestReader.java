@@ -8,10 +8,12 @@ import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.protocol.command.Arguments;
 import io.shardgate.router.connection.ClientConnection;
 import io.shardgate.router.connection.OutputWait;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.Priority;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Queues the input of one connection, and passes its commands on as fast as the connection takes them. */
+/** Queues the input of one connection, and passes its commands on as far as the connection has credit for them. */
 final class RequestReader {
     /** A request with more arguments is checked on a worker thread. */
     private static final int MAX_INLINE_ARGUMENT_COUNT = 8192;
@@ -22,15 +24,26 @@ final class RequestReader {
     /** Each command of a connection that yields counts as this much input, so it starts 32 in one iteration. */
     private static final long YIELDING_COMMAND_BYTES = MAX_PARSED_BYTES_PER_ITERATION / 32;
 
-    private static final String REQUEST_REFUSED_ERROR = "TRYAGAIN the router has no free memory for a large request";
+    /** A smaller incomplete request fits in the allowance, beside its read buffer and its reply. */
+    private static final int MIN_RESERVING_REQUEST_BYTES = CreditAccount.ALLOWANCE_BYTES / 2;
+
+    /** With smaller steps, a full pool would consist of the beginnings of many requests, of which none can complete. */
+    private static final int MIN_RESERVED_BYTES = 128 << 10;
+
+    /** Covers the objects of a command, or a reply of the router itself. */
+    private static final int COMMAND_OVERHEAD_BYTES = 1 << 10;
+
+    private static final int MAX_UNAUTHENTICATED_COMMAND_COUNT = 64;
+    private static final int MAX_UNAUTHENTICATED_INPUT_BYTES = 32 << 10;
+    private static final String EXCESS_INPUT_ERROR = "ERR Protocol error: too much input before authentication";
+    private static final String CALL_REFUSED_ERROR = "TRYAGAIN the router has no free memory for a large request";
 
     private final Environment environment;
-    private final MemoryBudget budget;
+    private final CreditAccount account;
     private final ClientConnection connection;
     private final ReplyBuffer output;
     private final OutputWait outputWait;
     private final Runnable progressListener;
-    private final AuthenticationLimits authenticationLimits;
     private final RespRequestParser parser = new RespRequestParser();
     private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
     private long queuedBytes;
@@ -39,22 +52,24 @@ final class RequestReader {
     private long commandCount;
     private long iterationBytes;
 
+    /** The credit for the incomplete request and the open transaction. */
+    private long reservedBytes;
+
     /** The size of the request that a worker thread is parsing, or 0. */
     private long workerRequestBytes;
 
     RequestReader(
             Environment environment,
-            MemoryBudget budget,
+            CreditAccount account,
             ClientConnection connection,
             ReplyBuffer output,
             Runnable progressListener) {
         this.environment = environment;
-        this.budget = budget;
+        this.account = account;
         this.connection = connection;
         this.output = output;
         outputWait = connection.createOutputWait();
         this.progressListener = progressListener;
-        authenticationLimits = new AuthenticationLimits(budget);
     }
 
     /** Returns the memory of the input that the parser has not seen. */
@@ -77,14 +92,18 @@ final class RequestReader {
         return parsedBytes;
     }
 
-    /** Returns the heap size of the request that is being parsed. */
-    long getRequestBytes() {
-        return workerRequestBytes + parser.getBufferedBytes();
+    /** Returns the memory that is used or reserved for all input that has not become a command yet. */
+    long getBufferedBytes() {
+        long incompleteBytes = getIncompleteBytes();
+        return workerRequestBytes
+                + Math.max(
+                        queuedBytes + incompleteBytes,
+                        incompleteBytes < MIN_RESERVING_REQUEST_BYTES ? 0 : reservedBytes);
     }
 
-    /** Returns the size of the incomplete request or of the open transaction, whichever is larger. */
-    long getIncompleteBytes() {
-        return Math.max(parser.getBufferedBytes(), connection.getTransactionBytes());
+    /** Returns how much more input the credit of the incomplete request covers. */
+    long getSpareBytes() {
+        return getBufferedBytes() - workerRequestBytes - queuedBytes - getIncompleteBytes();
     }
 
     /** Returns whether further commands may follow without further input. */
@@ -113,14 +132,8 @@ final class RequestReader {
         }
     }
 
-    /** While memory is short, a connection must complete its commands and deliver their replies first. */
     boolean canParseInput() {
-        return !buffers.isEmpty()
-                && workerRequestBytes == 0
-                && connection.isAcceptingCommands()
-                && (budget.admitsPipelining(connection.isMultiplexed())
-                        || connection.isRefusingCommands()
-                        || !(connection.hasPendingCommands() || !output.isNearlyEmpty()));
+        return !buffers.isEmpty() && workerRequestBytes == 0 && connection.isAcceptingCommands() && reserveCredit();
     }
 
     void parseInput() {
@@ -129,11 +142,9 @@ final class RequestReader {
             try {
                 byte[][] arguments = parseRequest(buffers.element());
                 commandCount += arguments == null ? 0 : 1;
-                if (!connection.isAuthenticated()
-                        && !authenticationLimits.admitInput(
-                                arguments != null, parsedBytes, parser.getBufferedBytes())) {
-                    connection.refuseClient(parser.discardRequest(AuthenticationLimits.EXCESS_INPUT_ERROR)
-                            .getMessage());
+                if (!connection.isAuthenticated() && exceedsUnauthenticatedLimits()) {
+                    connection.refuseClient(
+                            parser.discardRequest(EXCESS_INPUT_ERROR).getMessage());
                 } else if (arguments != null && arguments.length > MAX_INLINE_ARGUMENT_COUNT) {
                     parseOnWorker(arguments);
                 } else if (arguments != null) {
@@ -156,21 +167,57 @@ final class RequestReader {
         iterationBytes = 0;
     }
 
-    /** Refuses the incomplete request and the open transaction, each if it exceeds {@code maxBytes}. */
-    void discardIncompleteRequests(long maxBytes) {
-        if (connection.getTransactionBytes() > maxBytes) {
-            connection.abortTransaction(REQUEST_REFUSED_ERROR);
-        }
-        if (parser.getBufferedBytes() > maxBytes) {
-            connection.handleRefusedFrame(parser.discardRequest(REQUEST_REFUSED_ERROR));
-        }
-    }
-
     void releaseInput() {
         buffers.forEach(ByteBuf::release);
         buffers.clear();
-        authenticationLimits.releaseMemory();
         queuedBytes = 0;
+    }
+
+    private long getIncompleteBytes() {
+        return parser.getBufferedBytes() + connection.getTransactionBytes();
+    }
+
+    private boolean exceedsUnauthenticatedLimits() {
+        return commandCount > MAX_UNAUTHENTICATED_COMMAND_COUNT
+                || parsedBytes > MAX_UNAUTHENTICATED_INPUT_BYTES
+                || (parser.getBufferedBytes() > MIN_RESERVING_REQUEST_BYTES
+                        && !account.ensureCredit(0, Priority.READ_AHEAD));
+    }
+
+    /** Returns whether the next buffer may be parsed. A large {@code CALL} without credit is refused, and its rest is skipped. */
+    private boolean reserveCredit() {
+        long incompleteBytes = getIncompleteBytes();
+        if (!connection.isAuthenticated() || connection.isRefusingCommands()) {
+            return true;
+        } else if (incompleteBytes < MIN_RESERVING_REQUEST_BYTES) {
+            reservedBytes = 0;
+            return connection.isMultiplexed()
+                    ? output.getBufferedBytes() == 0
+                            || account.ensureCredit(
+                                    COMMAND_OVERHEAD_BYTES, output.isWritable() ? Priority.CALL_INPUT : Priority.CALL)
+                    : account.ensureCredit(COMMAND_OVERHEAD_BYTES, selectOrderedPriority());
+        }
+        long neededBytes =
+                incompleteBytes + parser.estimateGrowthBytes(buffers.element().readableBytes());
+        if (neededBytes <= reservedBytes) {
+            return true;
+        }
+        long targetBytes = Math.max(MIN_RESERVED_BYTES, neededBytes + neededBytes / 4);
+        boolean isCall = connection.isReceivingCall(parser);
+        long additionalBytes = targetBytes - Math.max(reservedBytes, incompleteBytes);
+        if (account.ensureCredit(additionalBytes, isCall ? Priority.CALL : selectOrderedPriority())) {
+            reservedBytes = targetBytes;
+            return true;
+        } else if (isCall) {
+            connection.handleRefusedFrame(parser.discardRequest(CALL_REFUSED_ERROR));
+        }
+        return isCall;
+    }
+
+    private Priority selectOrderedPriority() {
+        return connection.hasOrderedCommands() || output.getBufferedBytes() > 0
+                ? Priority.PIPELINED
+                : Priority.REQUIRED;
     }
 
     private byte @Nullable [][] parseRequest(ByteBuf input) throws RespRequestException {

@@ -14,6 +14,7 @@ import io.netty.channel.socket.DuplexChannel;
 import io.shardgate.router.Router;
 import io.shardgate.router.connection.ClientChannel;
 import io.shardgate.router.connection.ClientConnection;
+import io.shardgate.router.memory.CreditAccount;
 import io.shardgate.transport.NettyEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Connects one socket to a {@link ClientConnection}, with backpressure in both directions. It outlives a socket that the
  * client closes, until the writes that were received have run.
  */
-final class RespChannelHandler extends ChannelInboundHandlerAdapter implements ClientChannel {
+final class RespChannelHandler extends ChannelInboundHandlerAdapter implements ClientChannel, CreditAccount.Owner {
     private static final Logger LOGGER = LoggerFactory.getLogger(RespChannelHandler.class);
     private static final long LINGER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CLOSE_EVENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -60,6 +61,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private final RequestReader input;
     private final ReplyBuffer output;
     private final ReplyDelay replyDelay;
+    private final CreditAccount account;
+    private final ClientActivity activity;
     private final FlowControl flowControl;
     private final ConnectionTimer closeTimer;
     private final ConnectionTimer authenticationTimer;
@@ -90,11 +93,13 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         this.channel = channel;
         environment = loop.environment();
         output = new ReplyBuffer(channel);
+        account = new CreditAccount(server.getPool(), this);
         connection = connectionFactory.apply(loop.router(), this);
-        input = new RequestReader(environment, server.getBudget(), connection, output, this::deferService);
+        input = new RequestReader(environment, account, connection, output, this::deferService);
         replyDelay = new ReplyDelay(environment, connection, input, output, this::deferService);
-        flowControl = new FlowControl(
-                server, environment, channel, connection, input, output, replyDelay, this::deferService);
+        activity = new ClientActivity(
+                channel, account, connection, input, output, new ConnectionTimer(environment, this::deferService));
+        flowControl = new FlowControl(environment, account, connection, input, output, replyDelay, activity);
         authenticationTimer = new ConnectionTimer(environment, this::deferService);
         closeTimer = new ConnectionTimer(environment, this::deferService);
         var _ = channel.closeFuture().addListener(closeListener);
@@ -192,12 +197,42 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     @Override
-    public boolean reserveReplyBytes(int replyBytes, boolean isWrite) {
+    public CreditAccount getCreditAccount() {
+        return account;
+    }
+
+    @Override
+    public long measureBufferedBytes() {
+        return input.getBufferedBytes() + output.getUsedBytes();
+    }
+
+    @Override
+    public void executeTask(Runnable task) {
+        environment.execute(task);
+    }
+
+    @Override
+    public void handleGrant() {
         deferService();
-        // After a close, a large read is not worth combining, but an error for a write would stop those behind it.
-        return isOutputClosed
-                ? isWrite || replyBytes <= MemoryBudget.SMALL_BYTES
-                : flowControl.reserveReplyBytes(replyBytes, isWrite);
+    }
+
+    @Override
+    public void handleEviction() {
+        abortClient("it neither reads nor sends, and other clients need memory");
+    }
+
+    @Override
+    public long getInputAgeNanos() {
+        return environment.getNanoTime() - flowControl.getBacklog().getEarliestArrivalNanos();
+    }
+
+    @Override
+    public boolean hasUnreadInput() {
+        return !flowControl.getBacklog().isSocketEmpty();
+    }
+
+    FlowControl getFlowControl() {
+        return flowControl;
     }
 
     @Override
@@ -334,18 +369,21 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         }
     }
 
-    /** Memory is counted after each read, because one iteration of the event loop may read thousands of sockets. */
     private void handleInput() {
-        if (isInputPaused()) {
-            flowControl.handleExcessInput();
+        if (isInputPaused()
+                && !connection.isRefusingCommands()
+                && server.getPool().isExceeded()) {
+            // The client has closed the connection, so epoll delivers all of its input.
+            abortClient("its remaining input exceeds the router's memory");
+            return;
         }
         if (connection.isRefusingCommands()) {
             input.endIteration();
         }
         parseInput();
-        flowControl.enforceBudget();
         if (!flowControl.admitsInput()) {
             channel.config().setAutoRead(false);
+            account.settleCredit();
         }
     }
 
@@ -365,12 +403,9 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         }
         advanceCommands();
         isServiceDeferred = false;
-        if (flowControl.hasTimedOut()) {
-            LOGGER.warn(
-                    "Closing client {}: it has read no reply for {} ms",
-                    channel.remoteAddress(),
-                    server.getSettings().writeTimeout().toMillis());
-            releaseResources();
+        long writeTimeoutMillis = server.getSettings().writeTimeout().toMillis();
+        if (activity.getBlockedMillis() >= writeTimeoutMillis && !connection.mayRepeatWrite()) {
+            abortClient("it has read no reply for " + writeTimeoutMillis + " ms");
             return;
         }
         if (isOutputClosed && !phase.isBefore(Phase.FLUSHING)) {
@@ -378,6 +413,7 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
             return;
         }
         flushOutput();
+        connection.retryWaitingCommands();
         if (connection.isRefusingCommands()) {
             advancePhase(Phase.DRAINING);
         }
@@ -388,9 +424,9 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         } else if (isOutputClosed && !closeTimer.isSet()) {
             endInputWhenSilent();
         }
-        flowControl.enforceBudget();
-        flowControl.watchProgress();
         boolean isReading = flowControl.admitsInput();
+        account.settleCredit();
+        activity.watchClient();
         // Netty's epoll channel fails if reading resumes after the end of the input.
         if (!isPeerOutputShutDown && isReading == isInputPaused()) {
             channel.config().setAutoRead(isReading);
@@ -418,7 +454,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         }
         phase = Phase.RELEASED;
         closeTimer.cancelTask();
-        flowControl.releaseResources();
+        activity.stopWatching();
+        account.closeAccount();
         channel.pipeline().remove(this);
         var _ = channel.closeFuture().removeListener(closeListener);
         var connectionFactory = connection.prepareSuccessor();
@@ -446,6 +483,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
             wasUnwritable = false;
             connection.handleWritable();
         }
+        flowControl.enforcePipelineLimit();
+        connection.retryWaitingCommands();
         parseInput();
         input.endIteration();
         if (phase == Phase.INPUT_ENDED && !input.hasQueuedInput()) {
@@ -509,6 +548,16 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         return connection.hasFragments() && output.getBufferedBytes() == 0;
     }
 
+    private void abortClient(String reason) {
+        LOGGER.warn(
+                "Closing client {} with grantedBytes={}: {}",
+                channel.remoteAddress(),
+                account.getGrantedBytes(),
+                reason);
+        connection.abortConnection();
+        releaseResources();
+    }
+
     /** Closes the socket, and drops the input that has not been parsed. */
     private void releaseResources() {
         advancePhase(Phase.RELEASED);
@@ -520,7 +569,8 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
         connection.endInput();
         input.releaseInput();
         output.releaseOutput();
-        flowControl.releaseResources();
+        activity.stopWatching();
+        account.closeAccount();
         registry.removeClient(this);
     }
 }

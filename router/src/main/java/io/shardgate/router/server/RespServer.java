@@ -8,6 +8,7 @@ import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.shardgate.core.runtime.Metrics;
 import io.shardgate.router.connection.ClientConnection;
+import io.shardgate.router.memory.CreditPool;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.Listeners;
 import io.shardgate.transport.NettyEnvironment;
@@ -32,7 +33,7 @@ public final class RespServer implements AutoCloseable {
     private final LoopScaler scaler;
     private final RespServerSettings settings;
     private final ClientRegistry registry;
-    private final MemoryBudget budget;
+    private final CreditPool pool;
     private final Channel serverChannel;
     private final HostPort address;
 
@@ -42,8 +43,8 @@ public final class RespServer implements AutoCloseable {
         this.settings = settings;
         scaler = new LoopScaler(loops.size());
         registry = new ClientRegistry(settings);
-        budget = new MemoryBudget(settings.maxBufferedBytes());
-        loops.forEach(loop -> loop.environment().setReplyMemory(new ArrivingReplies(budget, loop)));
+        pool = new CreditPool(settings.maxBufferedBytes(), settings.targetBufferedBytes());
+        loops.forEach(loop -> loop.environment().setReplyMemory(new ArrivingReplies(loop)));
         NettyEnvironment firstEnvironment = loops.getFirst().environment();
         Metrics metrics = firstEnvironment.getMetrics();
         firstEnvironment.execute(() -> {
@@ -55,8 +56,8 @@ public final class RespServer implements AutoCloseable {
                     scaler::getActiveLoopCount);
             metrics.registerGauge(
                     "shardgate_router_client_buffer_bytes",
-                    "Requests and replies that are buffered for clients.",
-                    budget::getUsedBytes);
+                    "Credit of client connections beyond their allowances, and their TLS buffers.",
+                    this::getUsedBytes);
         });
         if (loops.size() > 1) {
             firstEnvironment.execute(this::scaleLoops);
@@ -96,8 +97,12 @@ public final class RespServer implements AutoCloseable {
         return settings;
     }
 
-    MemoryBudget getBudget() {
-        return budget;
+    CreditPool getPool() {
+        return pool;
+    }
+
+    long getUsedBytes() {
+        return pool.getGrantedBytes() + (long) registry.getConnectionCount() * settings.tlsBufferBytes();
     }
 
     /** Returns the loop for a connection that may migrate. One that {@code isSequential} sends one command at a time. */
@@ -132,7 +137,7 @@ public final class RespServer implements AutoCloseable {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         // After a failed write, the socket can still hold writes that the client sent before it closed.
         channel.config().setAutoClose(false);
-        channel.config().setRecvByteBufAllocator(new ReadBufferAllocator(budget));
+        channel.config().setRecvByteBufAllocator(new ReadBufferAllocator(channel));
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         long clientId = registry.generateClientId();
         channel.pipeline()

@@ -1,15 +1,44 @@
 package io.shardgate.router.server;
 
+import io.shardgate.router.memory.CreditAccount;
 import java.time.Duration;
 
 /**
  * The limits of a {@link RespServer}, over all of its event loops.
  *
- * @param maxBufferedBytes limit of buffered requests and replies; see {@link MemoryBudget}
+ * @param maxBufferedBytes the size of the credit pool
+ * @param targetBufferedBytes the size of the pool for reservations that can wait
  * @param writeTimeout how long a client that has replies waiting may read none of them
+ * @param tlsBufferBytes what each connection needs beside its allowance
  */
-public record RespServerSettings(int maxConnectionCount, long maxBufferedBytes, Duration writeTimeout) {
+public record RespServerSettings(
+        int maxConnectionCount,
+        long maxBufferedBytes,
+        long targetBufferedBytes,
+        Duration writeTimeout,
+        int tlsBufferBytes) {
+    private static final int MAX_CONNECTION_COUNT = 10_000;
+
+    /** One record of the largest size, and the state of its session. */
+    private static final int TLS_BUFFER_BYTES = 30 << 10;
+
+    public RespServerSettings(int maxConnectionCount, long maxBufferedBytes, Duration writeTimeout) {
+        this(maxConnectionCount, maxBufferedBytes, maxBufferedBytes, writeTimeout, 0);
+    }
+
     public static RespServerSettings createDefault() {
-        return new RespServerSettings(10_000, Runtime.getRuntime().maxMemory() / 2, Duration.ofSeconds(10));
+        return createForMemory(Runtime.getRuntime().maxMemory(), Long.MAX_VALUE, false);
+    }
+
+    /** The buffers of the connections may take as much as {@code heapBytes}, which in a small process exceeds half of {@code processBytes}. */
+    public static RespServerSettings createForMemory(long heapBytes, long processBytes, boolean usesTls) {
+        int tlsBufferBytes = usesTls ? TLS_BUFFER_BYTES : 0;
+        long connectionCount = heapBytes / (CreditAccount.ALLOWANCE_BYTES + tlsBufferBytes);
+        return new RespServerSettings(
+                (int) Math.min(MAX_CONNECTION_COUNT, connectionCount),
+                heapBytes / 2,
+                Math.min(heapBytes / 2, processBytes / 4),
+                Duration.ofSeconds(10),
+                tlsBufferBytes);
     }
 }

@@ -7,41 +7,158 @@ import io.netty.buffer.Unpooled;
 import io.shardgate.protocol.RespRequestException;
 import io.shardgate.protocol.RespRequestParser;
 import io.shardgate.router.RouterFixture;
-import org.junit.jupiter.api.BeforeEach;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
+import io.shardgate.router.memory.ManualOwner;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests and replies for which the router has no memory. */
 class MemoryLimitTest {
-    private static final String LARGE_REPLY = "$200\r\n" + "x".repeat(200) + "\r\n";
+    private static final String LARGE_REPLY = "$20000\r\n" + "x".repeat(20_000) + "\r\n";
 
     private final RouterFixture fixture = new RouterFixture();
-    private final RecordingClient client = new RecordingClient(fixture.router);
+    private final CreditPool pool = new CreditPool(16 << 20);
+    private final RecordingClient client = new RecordingClient(fixture.router, pool);
 
-    @BeforeEach
-    void limitReplyMemory() {
-        client.freeReplyBytes = 100;
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GET b",
+                "SESSION NEW GET b",
+                "TXN 2 INCR {b}c 2 GET b",
+                "SESSION NEW REQID r TXN 2 INCR {b}c 2 GET b"
+            })
+    void requestsAReplyAgainWithTheSameIdOnceItHasCredit(String command) {
+        CreditAccount holder = ManualOwner.exhaustPool(pool);
+        client.sendCommands(command, "DEL b");
+        var firstSend = fixture.takeOnlyRequest();
+        fixture.sendReply(firstSend, LARGE_REPLY, 5);
+        fixture.environment.advanceMillis(5_000);
+        assertThat(fixture.takeRequests()).isEmpty();
+        assertThat(client.takeOutput()).isEmpty();
+
+        holder.closeAccount();
+        client.serviceConnection();
+
+        var secondSend = fixture.takeOnlyRequest();
+        assertThat(secondSend.message().requestId())
+                .isEqualTo(firstSend.message().requestId());
+        fixture.sendReply(secondSend, LARGE_REPLY, 5);
+        fixture.sendReply(fixture.takeOnlyRequest(), ":1\r\n", 6);
+        assertThat(client.takeOutput()).endsWith(LARGE_REPLY + ":1\r\n");
+        assertThat(client.connection.getBufferedBytes()).isZero();
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "GET b, -TRYAGAIN",
-        "SESSION NEW GET b, -TRYAGAIN",
-        "TXN 2 INCR {b}c 2 GET b, -TIMEOUT",
-        "SESSION NEW REQID r TXN 2 INCR {b}c 2 GET b, -TIMEOUT"
-    })
-    void neverReportsAnExecutedWriteAsNotApplied(String command, String expectedError) {
-        client.sendCommands(command);
+    @ValueSource(booleans = {false, true})
+    void neverReportsAnExecutedWriteAsNotApplied(boolean isDiscardedInTransport) {
+        ManualOwner.exhaustPool(pool);
+        client.sendCommands("TXN 2 INCR {b}c 2 GET b");
+        if (isDiscardedInTransport) {
+            fixture.router.handleDiscardedReply(
+                    fixture.takeOnlyRequest().message().callId(), 1 << 20);
+        } else {
+            fixture.sendReply(fixture.takeOnlyRequest(), LARGE_REPLY, 5);
+        }
+
+        fixture.reportOutageForMillis(3_000);
+
+        assertThat(client.takeOutput()).startsWith("-TIMEOUT");
+    }
+
+    @Test
+    void readmittedRequestIgnoresALateReplyToAnotherRequest() {
+        CreditAccount holder = ManualOwner.exhaustPool(pool);
+        client.sendCommands("GET b");
         fixture.sendReply(fixture.takeOnlyRequest(), LARGE_REPLY, 5);
-        assertThat(client.sendCommands("PING"))
-                .isEqualTo(expectedError + " the router has no free memory for a reply of 208 bytes\r\n+PONG\r\n");
-        assertThat(client.connection.getBufferedBytes()).isZero();
+        new RecordingClient(fixture.router).sendCommands("HLEN c");
+        var otherRequest = fixture.takeOnlyRequest();
+        fixture.sendReply(otherRequest, ":1\r\n", 5);
+        holder.closeAccount();
+        client.serviceConnection();
+
+        fixture.sendReply(otherRequest, ":1\r\n", 5);
+
+        fixture.sendReply(fixture.takeOnlyRequest(), LARGE_REPLY, 5);
+        assertThat(client.takeOutput()).isEqualTo(LARGE_REPLY);
+    }
+
+    /** Most replies are small, so the large ones are not predicted. */
+    @Test
+    void completesPipelinesWhoseRepliesArriveInAnyOrderInBoundedMemory() {
+        CreditPool smallPool = new CreditPool(256 << 10);
+        Random random = new Random(1);
+        List<String> replies = IntStream.range(0, 200)
+                .mapToObj(index -> "+" + index + "x".repeat(random.nextInt(10) == 0 ? 120_000 : 10) + "\r\n")
+                .toList();
+        List<RecordingClient> clients = Stream.generate(() -> new RecordingClient(fixture.router, smallPool))
+                .limit(10)
+                .toList();
+        String[] commands = IntStream.range(0, replies.size())
+                .mapToObj(index -> "GET " + index)
+                .toArray(String[]::new);
+        clients.forEach(reader -> reader.queueCommands(commands));
+
+        for (int round = 0; round < 5_000; round++) {
+            clients.forEach(RecordingClient::serviceConnection);
+            var requests = new ArrayList<>(fixture.takeRequests());
+            Collections.shuffle(requests, random);
+            for (var request : requests) {
+                fixture.sendReply(
+                        request,
+                        replies.get(Integer.parseInt(
+                                RouterFixture.formatCommand(request).substring(4))),
+                        1);
+                assertThat(smallPool.getGrantedBytes()).isLessThan(3 * smallPool.getMaxBytes());
+            }
+        }
+
+        String expectedOutput = String.join("", replies);
+        assertThat(clients).allMatch(reader -> reader.takeOutput().equals(expectedOutput));
+        assertThat(smallPool.getGrantedBytes()).isZero();
+    }
+
+    @Test
+    void keepsOnlyOneOfTheRepliesThatArriveForARequest() {
+        client.sendCommands("GET b");
+        long firstCallId = fixture.takeOnlyRequest().message().callId();
+        fixture.environment.advanceMillis(700);
+        long secondCallId = fixture.takeRequests().getLast().message().callId();
+
+        assertThat(fixture.router.reserveReplyFragment(firstCallId, 0, 65_536)).isTrue();
+        assertThat(fixture.router.reserveReplyFragment(secondCallId, 0, 65_536)).isFalse();
+        assertThat(fixture.router.reserveReplyFragment(firstCallId, 65_536, 65_536))
+                .isTrue();
+    }
+
+    @Test
+    void repliesThatAPausedGroupOwesLeaveCreditForAnotherGroup() {
+        client.sendCommands("GET {a}:inventory");
+        fixture.sendReply(fixture.takeOnlyRequest(), LARGE_REPLY, 1);
+        for (int index = 0; index < 2_000; index++) {
+            new RecordingClient(fixture.router, pool).sendCommands("GET {b}:inventory");
+        }
+        fixture.takeRequests();
+        client.serviceConnection();
+
+        client.sendCommands("GET {a}:inventory");
+
+        assertThat(fixture.takeRequests()).hasSize(1);
     }
 
     @ParameterizedTest
     @CsvSource({"CALL 7 -1 0  GET b, -TRYAGAIN", "CALL 7 -1 0 r TXN 2 INCR {b}c 2 GET b, -TIMEOUT"})
     void answersMultiplexedCallWithItsError(String command, String expectedError) {
+        ManualOwner.exhaustPool(pool);
         client.sendCommands("MULTIPLEX", command);
         fixture.sendReply(fixture.takeOnlyRequest(), LARGE_REPLY, 5);
         assertThat(client.takeOutput()).startsWith("*3\r\n:7\r\n:-1\r\n" + expectedError);
@@ -49,7 +166,6 @@ class MemoryLimitTest {
 
     @Test
     void answersSmallCallBetweenTheFragmentsOfALargeReply() {
-        client.freeReplyBytes = Integer.MAX_VALUE;
         client.sendCommands("MULTIPLEX FRAGMENTS", "CALL 7 -1 0  GET b");
         String reply = "$200000\r\n" + "x".repeat(200_000) + "\r\n";
         fixture.sendReply(fixture.takeOnlyRequest(), reply, 5);
@@ -72,7 +188,7 @@ class MemoryLimitTest {
     void keepsMultiplexedConnectionAfterADiscardedCall() throws RespRequestException {
         client.sendCommands("MULTIPLEX");
         discardRequest("*8\r\n$4\r\nCALL\r\n$1\r\n7\r\n$2\r\n-1\r\n");
-        assertThat(client.sendCommands("PING")).isEqualTo("*3\r\n:7\r\n:-1\r\n-TRYAGAIN\r\n+PONG\r\n");
+        assertThat(client.sendCommands("PING")).isEqualTo("*3\r\n:7\r\n:-1\r\n-TOOLARGE\r\n+PONG\r\n");
         assertThat(client.isClosed).isFalse();
     }
 
@@ -80,16 +196,7 @@ class MemoryLimitTest {
     void abortsTransactionAfterADiscardedWatch() throws RespRequestException {
         discardRequest("*3\r\n$5\r\nWATCH\r\n$1\r\nb\r\n");
         assertThat(client.sendCommands("MULTI", "SET b 1", "EXEC"))
-                .startsWith("-TRYAGAIN\r\n+OK\r\n+QUEUED\r\n-EXECABORT");
-        assertThat(fixture.takeRequests()).isEmpty();
-    }
-
-    @Test
-    void executesNoPartOfAnAbortedTransaction() {
-        client.sendCommands("MULTI", "SET b 1");
-        client.connection.abortTransaction("TRYAGAIN");
-        assertThat(client.connection.getTransactionBytes()).isZero();
-        assertThat(client.sendCommands("SET b 2", "EXEC")).isEqualTo("+QUEUED\r\n-TRYAGAIN\r\n");
+                .startsWith("-TOOLARGE\r\n+OK\r\n+QUEUED\r\n-EXECABORT");
         assertThat(fixture.takeRequests()).isEmpty();
     }
 
@@ -97,6 +204,6 @@ class MemoryLimitTest {
         RespRequestParser parser = new RespRequestParser();
         assertThat(parser.parseRequest(Unpooled.copiedBuffer(incompleteFrame, ISO_8859_1)))
                 .isNull();
-        client.connection.handleRefusedFrame(parser.discardRequest("TRYAGAIN"));
+        client.connection.handleRefusedFrame(parser.discardRequest("TOOLARGE"));
     }
 }

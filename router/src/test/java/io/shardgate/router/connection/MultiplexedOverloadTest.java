@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.router.memory.CreditPool;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class MultiplexedOverloadTest {
     private final RouterFixture fixture = new RouterFixture();
-    private final RecordingClient client = new RecordingClient(fixture.router);
+    private final RecordingClient client = new RecordingClient(fixture.router, new CreditPool(85 << 20));
 
     @Test
     void passesTheRemainingTimeoutToTheNodeAndSendsNothingAfterIt() {
@@ -74,10 +76,23 @@ class MultiplexedOverloadTest {
         assertThat(fixture.takeRequests()).map(RouterFixture::formatCommand).contains("INCR {b}:gold");
 
         fixture.environment.advanceMillis(760);
-        // The connection has memory for 56 replies.
+        // The group has credit for 56 replies.
         assertThat(client.takeOutput().lines())
                 .filteredOn(line -> line.startsWith("-TRYAGAIN"))
                 .hasSize(1_000 - 56);
+    }
+
+    @Test
+    void countsTheTimeoutFromTheArrivalAndRefusesCallsToCatchUp() {
+        client.sendCommands("MULTIPLEX DEADLINES");
+        client.inputAgeNanos = TimeUnit.MILLISECONDS.toNanos(200);
+        client.sendCommands("CALL 7 -1 0 r 500 INCR b");
+        assertThat(fixture.takeOnlyRequest().message().timeoutMillis()).isEqualTo(300);
+
+        client.inputAgeNanos = TimeUnit.MILLISECONDS.toNanos(400);
+
+        assertThat(client.sendCommands("CALL 8 -1 0 s 9000 INCR b")).startsWith("*3\r\n:8\r\n:-1\r\n-TRYAGAIN");
+        assertThat(fixture.takeRequests()).isEmpty();
     }
 
     @Test
@@ -111,9 +126,6 @@ class MultiplexedOverloadTest {
             client.queueCommands("CALL " + callId + " -1 0 save-" + callId + " SET b " + "x".repeat(100_000));
         }
         client.queueCommands("CALL 401 -1 0 order-1 INCR a");
-        client.parseQueuedCommands();
-        assertThat(client.takeOutput()).isEmpty();
-        fixture.environment.advanceMillis(500);
         client.parseQueuedCommands();
         assertThat(fixture.takeRequests().getLast().address()).isEqualTo("b0");
     }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shardgate.router.Router;
 import io.shardgate.router.RouterFixture;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.CreditPool;
+import io.shardgate.router.memory.ManualOwner;
 import java.util.ArrayDeque;
 import java.util.Collections;
 
@@ -16,11 +19,17 @@ final class RecordingClient implements ClientChannel {
     boolean hasIncompleteRequest;
     boolean hasUnsentOutput;
     private long receivedCount;
-    int freeReplyBytes = Integer.MAX_VALUE;
+    final ManualOwner owner;
+    long inputAgeNanos;
     private final ArrayDeque<String> queuedCommands = new ArrayDeque<>();
     private final StringBuilder output = new StringBuilder();
 
     RecordingClient(Router router) {
+        this(router, new CreditPool(Long.MAX_VALUE));
+    }
+
+    RecordingClient(Router router, CreditPool pool) {
+        owner = new ManualOwner(pool);
         connection = new ClientConnection(router, this, 1);
     }
 
@@ -84,9 +93,27 @@ final class RecordingClient implements ClientChannel {
         output.append(new String(bytes, ISO_8859_1));
     }
 
+    /** Does what a server does after each event of the connection. */
+    void serviceConnection() {
+        owner.runTasks();
+        connection.retryWaitingCommands();
+        parseQueuedCommands();
+        owner.account.settleCredit();
+    }
+
     @Override
-    public boolean reserveReplyBytes(int replyBytes, boolean isWrite) {
-        return replyBytes <= freeReplyBytes;
+    public long getInputAgeNanos() {
+        return inputAgeNanos;
+    }
+
+    @Override
+    public boolean hasUnreadInput() {
+        return inputAgeNanos > 0;
+    }
+
+    @Override
+    public CreditAccount getCreditAccount() {
+        return owner.account;
     }
 
     @Override

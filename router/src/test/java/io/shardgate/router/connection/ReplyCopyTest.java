@@ -50,11 +50,8 @@ class ReplyCopyTest {
     }
 
     @Test
-    void refusesCommandDescriptionsThatDoNotFit() {
+    void refusesCommandDescriptionsAboveTheReplyLimit() {
         RecordingClient client = new RecordingClient(fixture.router);
-        client.freeReplyBytes = 10_000;
-        assertThat(client.sendCommands("COMMAND INFO" + " get".repeat(1_000)).substring(0, 9))
-                .isEqualTo("-TRYAGAIN");
         assertThat(client.sendCommands("COMMAND INFO" + " tokenmerge".repeat(1_000_000))
                         .substring(0, 9))
                 .isEqualTo("-TOOLARGE");

@@ -12,7 +12,6 @@ class SharedWindowTest {
 
     @Test
     void commandsThatWaitForOneShardLeaveRoomForAShortPipeline() {
-        assertThat(fixture.router.getPipelineWindow().hasCapacity(1, 100)).isTrue();
         String command = IntStream.range(0, 100)
                 .mapToObj(index -> " key-" + index)
                 .collect(Collectors.joining("", "EXISTS", ""));
@@ -21,8 +20,7 @@ class SharedWindowTest {
             fixture.takeRequests().stream().skip(1).forEach(request -> fixture.sendReply(request, ":0\r\n", 1));
         }
 
-        assertThat(fixture.router.getPipelineWindow().hasCapacity(1, 100))
-                .as("capacity for a second command")
-                .isTrue();
+        new RecordingClient(fixture.router).sendCommands("SET a 1", "SET b 1");
+        assertThat(fixture.takeRequests()).hasSize(2);
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.Channel;
 import io.shardgate.protocol.RespWriter;
 import io.shardgate.router.connection.ClientConnection;
-import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.Listeners;
 import io.shardgate.transport.NettyEnvironment;
@@ -52,7 +51,6 @@ class ConnectionLifetimeTest {
     }
 
     @Test
-    @ExpectedFailure("the reply of the second client")
     void servesALargeReadWhileAnotherClientDoesNotRead() throws Exception {
         try (ServerFixture fixture = new ServerFixture(settings, null, 20_000)) {
             fixture.publishReplyingGroup(
@@ -62,6 +60,24 @@ class ConnectionLifetimeTest {
             assertThat(readFirstByte(fixture.connectClient(), "GET key\r\n"))
                     .as("the reply of the second client")
                     .isEqualTo('$');
+        }
+    }
+
+    /** The plain write exempts the first connection from the write timeout. */
+    @Test
+    void disconnectsWithoutAnErrorAClientWhoseUnreadReplyAnotherClientWaitsFor() throws Exception {
+        try (ServerFixture fixture =
+                new ServerFixture(new RespServerSettings(10, 16 << 20, Duration.ofMinutes(10)), null, 20_000)) {
+            fixture.publishReplyingGroup(
+                    new RespWriter().writeBulkString(new byte[30 << 20]).takeBytes());
+            Socket blockedClient = fixture.connectClient();
+            assertThat(readFirstByte(blockedClient, "SET key 1 GET\r\nDEL key\r\n"))
+                    .isEqualTo('$');
+
+            assertThat(readFirstByte(fixture.connectClient(), "GET key\r\n")).isEqualTo('$');
+
+            assertThat(new String(blockedClient.getInputStream().readAllBytes(), ISO_8859_1).replace("\0", ""))
+                    .isEqualTo((30 << 20) + "\r\n");
         }
     }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.ManualOwner;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -22,7 +24,6 @@ class RespServerTest {
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
     private static final String ECHO_REPLY = "$100000\r\n" + "x".repeat(100_000) + "\r\n";
     private static final String ECHO_REQUEST = "*2\r\n$4\r\nECHO\r\n" + ECHO_REPLY;
-    private static final String REQUEST_REFUSAL = "-TRYAGAIN the router has no free memory for a large request\r\n";
 
     private ServerFixture fixture;
     private RespServer server;
@@ -123,23 +124,23 @@ class RespServerTest {
     }
 
     @Test
-    void refusesLargeRequestAtTheMemoryLimitAndContinues() throws IOException {
+    void answersARequestAboveThePool() throws IOException {
         startServer(new RespServerSettings(10, 4 << 20, LONG_TIMEOUT), null);
         Socket smallClient = connectClient();
         writeText(smallClient, ECHO_REQUEST.substring(0, 50_000));
         Socket largeClient = connectClient();
         writeText(largeClient, "*2\r\n$4\r\nECHO\r\n" + encodeValue(8 << 20) + "PING\r\nQUIT\r\n");
-        assertThat(readUntilClosed(largeClient)).isEqualTo(REQUEST_REFUSAL + "+PONG\r\n+OK\r\n");
+        assertThat(readUntilClosed(largeClient)).isEqualTo(encodeValue(8 << 20) + "+PONG\r\n+OK\r\n");
         writeText(smallClient, ECHO_REQUEST.substring(50_000) + "QUIT\r\n");
         assertThat(readUntilClosed(smallClient)).isEqualTo(ECHO_REPLY + "+OK\r\n");
     }
 
     @Test
-    void refusesLargeTransactionAtTheMemoryLimit() throws IOException {
+    void runsATransactionAboveThePool() throws IOException {
         startServer(new RespServerSettings(10, 4 << 20, LONG_TIMEOUT), null);
         Socket client = connectClient();
         writeText(client, "MULTI\r\n" + ECHO_REQUEST.repeat(100) + "EXEC\r\nQUIT\r\n");
-        assertThat(readUntilClosed(client)).matches("(?s).*-(TRYAGAIN|EXECABORT) [^\r]*\r\n\\+OK\r\n");
+        assertThat(readUntilClosed(client)).endsWith("*100\r\n" + ECHO_REPLY.repeat(100) + "+OK\r\n");
     }
 
     @Test
@@ -152,33 +153,38 @@ class RespServerTest {
     }
 
     @Test
-    void keepsClientThatHasNotReadYetWhileOthersAreRefused() throws IOException {
+    void largeRequestWaitsForCreditWhileSmallOnesRun() throws Exception {
         startServer(new RespServerSettings(10, 32 << 20, LONG_TIMEOUT), null);
-        String value = encodeValue(8 << 20);
-        Socket slowClient = connectClient();
-        writeText(slowClient, "*2\r\n$4\r\nECHO\r\n" + value);
-        assertThat(slowClient.getInputStream().read()).isEqualTo('$');
-        server.getBudget().addBytes(64 << 20);
+        CreditAccount holder = ManualOwner.exhaustPool(server.getPool());
+        Socket client = connectClient();
+        writeText(client, "ECHO " + "x".repeat(20_000) + "\r\nQUIT\r\n");
+        while (server.getPool().getWaiterCount() == 0) {
+            Thread.sleep(1);
+        }
+        assertPingSucceeds(connectClient());
+        assertThat(client.getInputStream().available()).isZero();
 
-        Socket otherClient = connectClient();
-        writeText(otherClient, "PING\r\n*2\r\n$4\r\nECHO\r\n" + value + "PING\r\nQUIT\r\n");
-        assertThat(readUntilClosed(otherClient)).isEqualTo("+PONG\r\n" + REQUEST_REFUSAL + "+PONG\r\n+OK\r\n");
-        writeText(slowClient, "QUIT\r\n");
-        assertThat(readUntilClosed(slowClient).equals(value.substring(1) + "+OK\r\n"))
-                .isTrue();
+        holder.closeAccount();
+
+        assertThat(readUntilClosed(client)).isEqualTo(encodeValue(20_000) + "+OK\r\n");
     }
 
     @Test
-    void discardsStalledRequestWhileOthersAreRefused() throws Exception {
-        startServer(new RespServerSettings(10, 1L << 30, Duration.ofMillis(20)), null);
-        Socket client = connectClient();
-        writeText(client, ECHO_REQUEST.substring(0, 90_000));
-        while (client.getInputStream().available() == 0) {
-            assertThat(server.getBudget().reserveReplyBytes(1L << 30, false, 0)).isFalse();
+    void disconnectsAClientWithAStalledRequestOnlyOnceAnotherWaits() throws Exception {
+        startServer(new RespServerSettings(10, 1 << 20, LONG_TIMEOUT), null);
+        String value = encodeValue(4 << 20);
+        Socket stalledClient = connectClient();
+        writeText(stalledClient, "*2\r\n$4\r\nECHO\r\n" + value.substring(0, 3 << 20));
+        Thread.sleep(1_500);
+        while (server.getPool().getGrantedBytes() < 3 << 20) {
             Thread.sleep(1);
         }
-        writeText(client, ECHO_REQUEST.substring(90_000) + "QUIT\r\n");
-        assertThat(readUntilClosed(client)).isEqualTo(REQUEST_REFUSAL + "+OK\r\n");
+
+        Socket client = connectClient();
+        writeText(client, "*2\r\n$4\r\nECHO\r\n" + value + "QUIT\r\n");
+
+        assertThat(readUntilClosed(client).equals(value + "+OK\r\n")).isTrue();
+        assertThat(readUntilClosed(stalledClient)).isEmpty();
     }
 
     @Test

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.protocol.RespValues;
 import io.shardgate.protocol.RespWriter;
+import io.shardgate.router.memory.CreditAccount;
+import io.shardgate.router.memory.ManualOwner;
 import io.shardgate.transport.NettyEnvironment;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -12,6 +15,7 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,16 +37,25 @@ class ServerMemoryTest {
     }
 
     @Test
-    void refusesAReplyAboveTheBudgetWithoutDecodingIt() throws IOException {
+    void refusesCallsWithoutCreditAndKeepsReading() throws IOException {
         startServer(10, null);
         fixture.publishReplyingGroup(
                 new RespWriter().writeBulkString(new byte[BUDGET_BYTES]).takeBytes());
         blockDecoders();
         Socket client = fixture.connectClient();
-        assertThat(sendText(client, "GET key\r\n").readLine())
-                .startsWith("-TRYAGAIN the router has no free memory for a reply");
-        assertThat(sendText(client, "TXN 2 GET key 2 DEL key\r\n").readLine())
-                .startsWith("-TIMEOUT the router has no free memory for a reply");
+        assertThat(sendText(client, "MULTIPLEX\r\n").lines().limit(3)).startsWith("*2");
+        String largeCall = new String(
+                RespValues.joinArray(Stream.of("CALL", "3", "-1", "0", "r", "SET", "key", "x".repeat(BUDGET_BYTES))
+                        .map(argument ->
+                                new RespWriter().writeBulkString(argument).toByteArray())
+                        .toList()),
+                ISO_8859_1);
+
+        assertThat(sendCall(client, "CALL 1 -1 0 r GET key\r\n")).matches("-TRYAGAIN .* no free memory for its reply");
+        assertThat(sendCall(client, "CALL 2 -1 0 r TXN 2 GET key 2 DEL key\r\n"))
+                .matches("-TIMEOUT .* no free memory for its reply");
+        assertThat(sendCall(client, largeCall)).matches("-TRYAGAIN .* no free memory for a large request");
+        assertThat(sendText(client, "PING\r\n").readLine()).isEqualTo("+PONG");
     }
 
     @Test
@@ -59,14 +72,14 @@ class ServerMemoryTest {
     }
 
     @Test
-    void answersALoneReadWhoseRequestAndReplyExceedTheLimitOfReads() throws IOException {
+    void answersAReadWhoseRequestAndReplyExceedThePool() throws IOException {
         startServer(10, null);
         byte[] reply =
-                new RespWriter().writeBulkString(new byte[BUDGET_BYTES / 5 * 2]).takeBytes();
+                new RespWriter().writeBulkString(new byte[BUDGET_BYTES * 2]).takeBytes();
         fixture.publishReplyingGroup(reply);
         Socket client = fixture.connectClient();
         String request = "*251\r\n$4\r\nMGET\r\n" + ("$4000\r\n" + "x".repeat(4_000) + "\r\n").repeat(250);
-        assertThat(sendText(client, request).readLine()).isEqualTo("$" + BUDGET_BYTES / 5 * 2);
+        assertThat(sendText(client, request).readLine()).isEqualTo("$" + BUDGET_BYTES * 2);
     }
 
     @Test
@@ -81,21 +94,31 @@ class ServerMemoryTest {
         // The router fills the socket again, and parses the remaining input.
         do {
             Thread.sleep(500);
-        } while (fixture.server.getBudget().getUsedBytes() > 16 << 10);
+        } while (fixture.server.getUsedBytes() > 16 << 10);
     }
 
     /** A worker parses the first request, so the later input waits. */
     @Test
-    void dropsTheRestOfAClosedMultiplexedConnectionWithoutMemory() throws IOException {
+    void dropsTheRestOfAClosedMultiplexedConnectionWithoutMemory() throws Exception {
         startServer(10, null);
         fixture.publishSilentGroup();
         blockDecoders();
         Socket client = fixture.connectClient();
         assertThat(sendText(client, "MULTIPLEX\r\n").lines().limit(3)).startsWith("*2");
-        fixture.server.getBudget().addInputBytes(2L * BUDGET_BYTES);
-        BufferedReader replies = sendText(client, "INFO" + " x".repeat(8_200) + "\r\n" + "PING\r\n".repeat(2_000));
+        CreditAccount holder = new ManualOwner(fixture.server.getPool()).account;
+        holder.addBytes(2L * BUDGET_BYTES);
+        holder.settleCredit();
+        sendText(client, "INFO" + " x".repeat(8_200) + "\r\nPING\r\n");
+        while (fixture.server.getUsedBytes() < holder.getGrantedBytes() + 190_000) {
+            Thread.sleep(1);
+        }
+        sendText(client, "PING\r\n".repeat(7_000));
         client.shutdownOutput();
-        assertThat(replies.lines()).isEmpty();
+
+        while (fixture.server.getUsedBytes() > holder.getGrantedBytes()) {
+            Thread.sleep(1);
+        }
+        assertThat(client.getInputStream().available()).isZero();
     }
 
     @Test
@@ -145,6 +168,10 @@ class ServerMemoryTest {
     private void startServer(int maxConnectionCount, String password) throws IOException {
         fixture = new ServerFixture(
                 new RespServerSettings(maxConnectionCount, BUDGET_BYTES, LONG_TIMEOUT), password, 20_000);
+    }
+
+    private static String sendCall(Socket client, String text) throws IOException {
+        return sendText(client, text).lines().skip(3).findFirst().orElseThrow();
     }
 
     /** Returns a reader of the replies. */

@@ -1,0 +1,48 @@
+# One rule for a router's memory: reserve first, then wait
+
+**Problem.** A router counted memory after using it, in four counters and five windows, and refused what exceeded them. Stock clients got `TRYAGAIN`
+without a fault, and one unread reply could keep other clients' reads refused. At three times the capacity, a `CALL` was answered after up to 15 s.
+
+**Design.** Each connection has a `CreditAccount` with an allowance of 8 KiB, and one `CreditPool` grants the rest. `Priority` says how far each
+purpose may fill the pool. Only the reservation without which a connection cannot progress waits in the pool: any other is repeated when one of the
+connection's own commands completes. The oldest waiter may exceed the pool by one command, which excludes a deadlock of incomplete requests.
+
+## Choices
+
+Those without a figure were decided by reasoning, and only the chosen side was built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| A reply above its reservation | Reserve as its fragments arrive; without credit, discard it and ask again with the exact size | A limit in the request, above which the node returns only the size. That costs a second execution even when the pool has room, does not bound the replies of 0.2.0 nodes, and lets each resend of a slow read return the whole reply. Discarding wastes a transfer instead. |
+| Order of waiters | The one that holds most, and the overdraft for the oldest | The one that holds least. A full pool then consists of beginnings of requests, and only the overdraft completes any. |
+| Credit for a request | A quarter more than has arrived, and at least 128 KiB | The declared length: thirty headers would take the pool. |
+| Allowance | 8 KiB | 16 KiB: for 10,000 connections, that is half of the smallest heap. |
+| Fairness | By connection in the pool, and by flow in a group's share | By client. All unnamed connections of a host are one client, so one that does not read would stop the others. |
+| TLS buffers | 30 KiB for each connection, in the gauge and the connection limit. It is an estimate: one record and a session. | Measuring them: BoringSSL keeps an incomplete record in native memory. |
+| A pipeline above the limit | `TOOLARGE` for the rest, as before | A close, after which the client sends the same pipeline again |
+
+A first version kept all waiters in one order. One slow reader of 64 MiB with the overdraft, and one more such read, would then have stopped every other reservation of an
+empty pool. One such reply would also have filled its group's share. Reservations above 2 MiB now wait, and count, apart.
+
+A request that leaves the dispatcher's table to wait for credit returns under another index. Its range of call IDs must start again, or it takes a late
+reply to the request that had this index meanwhile.
+
+## Why calls were late
+
+From the code, not for lack of memory: beside light clients, a multiplexed connection parsed only 32 calls in each iteration of the event loop, read 16 MiB ahead, and
+started a timeout at the parse. It now parses all that it reads. The queue then moves to the socket, so `SocketBacklog` bounds the age of the input, the timeout counts from there,
+and calls are refused at once while that age exceeds a fifth of the timeout. Over 98% of the refusals at 450,000 calls/s are of this kind.
+
+## Measurements
+
+The machine was shared and busy, so differences below about a third are noise. Twelve server processes had 3 cores. Three connections sent 85% `GET` and 15% `SET` in an open loop, for 8 s each.
+
+| Offered calls/s | Successes within 1 s, per second | Slowest reply |
+|---|---|---|
+| 100,000 | 100,000 and 100,000 | 0.4 s |
+| 130,000 to 200,000 | 103,000 to 125,000 in four bursts | 1.51 s |
+| 450,000 | 107,000 and 100,000 | 1.51 s |
+| 450,000 with deadlines of 1 s | 107,000 | 1.10 s |
+| 690,000 with deadlines of 1 s, which saturated the load generator | 89,000 | 2.16 s |
+
+A cluster whose code is not compiled yet completed 3,000 of 100,000 calls/s in its first burst, and answered within 2.5 s.

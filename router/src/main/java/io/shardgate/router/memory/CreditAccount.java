@@ -1,0 +1,140 @@
+package io.shardgate.router.memory;
+
+/**
+ * The memory of one connection. Invariant: after {@link #settleCredit}, the allowance and the credit from the pool cover what the
+ * connection uses, with less than one unit to spare. Used only on the connection's thread.
+ */
+public final class CreditAccount {
+    /** Each connection owns this much, so a small command never depends on the pool. */
+    public static final int ALLOWANCE_BYTES = 8 << 10;
+
+    private static final int UNIT_BYTES = 16 << 10;
+
+    /** The connection of an account. */
+    public interface Owner {
+        /** Returns the memory of the input and output, which the account measures instead of counting it. */
+        default long measureBufferedBytes() {
+            return 0;
+        }
+
+        /** Runs {@code task} in a later event of the connection's thread. Called on any thread. */
+        void executeTask(Runnable task);
+
+        /** Reports that a failed {@link Priority#REQUIRED} reservation can be repeated. */
+        default void handleGrant() {}
+
+        /** Must lead to {@link #closeAccount}. */
+        default void handleEviction() {}
+    }
+
+    private final CreditPool pool;
+    private final Owner owner;
+    private long commandBytes;
+    private long grantedBytes;
+    private boolean isWaiting;
+    private boolean isInactive;
+    private boolean isClosed;
+
+    public CreditAccount(CreditPool pool, Owner owner) {
+        this.pool = pool;
+        this.owner = owner;
+    }
+
+    public static CreditAccount createUnlimited() {
+        return new CreditAccount(new CreditPool(Long.MAX_VALUE), Runnable::run);
+    }
+
+    public CreditPool getPool() {
+        return pool;
+    }
+
+    /** Returns the size of the parsed requests, and of their expected or unwritten replies. */
+    public long getCommandBytes() {
+        return commandBytes;
+    }
+
+    public long getGrantedBytes() {
+        return grantedBytes;
+    }
+
+    /** Returns whether the connection may use {@code byteCount} more. That holds until the next {@link #settleCredit}. */
+    public boolean ensureCredit(long byteCount, Priority priority) {
+        long missingBytes = computeRequiredBytes(byteCount) - grantedBytes;
+        if (isClosed || missingBytes <= 0) {
+            return !isClosed;
+        } else if (isWaiting && priority.canWait()) {
+            return false;
+        } else if (pool.acquireBytes(this, missingBytes, priority)) {
+            grantedBytes += missingBytes;
+            return true;
+        } else if (priority == Priority.REQUIRED) {
+            settleCredit();
+            isWaiting = true;
+            pool.addWaiter(this, computeRequiredBytes(byteCount) - grantedBytes);
+        }
+        return false;
+    }
+
+    /** Adds {@code byteCount} if {@link #ensureCredit} permits it. */
+    public boolean reserveBytes(long byteCount, Priority priority) {
+        boolean hasCredit = ensureCredit(byteCount, priority);
+        commandBytes += hasCredit ? byteCount : 0;
+        return hasCredit;
+    }
+
+    /** Counts bytes that were reserved in another form, such as a request that was input, or releases bytes. */
+    public void addBytes(long deltaBytes) {
+        commandBytes += deltaBytes;
+    }
+
+    /** Returns the unused credit to the pool. */
+    public void settleCredit() {
+        long spareBytes = grantedBytes - (isClosed ? 0 : computeRequiredBytes(0));
+        grantedBytes -= spareBytes;
+        if (spareBytes > 0) {
+            pool.releaseBytes(this, spareBytes);
+        } else if (spareBytes < 0) {
+            pool.chargeBytes(-spareBytes);
+        }
+    }
+
+    /** Sets whether the pool may evict this account when another one needs credit. */
+    public void setInactive(boolean isNowInactive) {
+        if (isInactive != isNowInactive && !isClosed) {
+            isInactive = isNowInactive;
+            pool.setInactive(this, isNowInactive);
+        }
+    }
+
+    /** Returns all credit. Every later reservation fails. */
+    public void closeAccount() {
+        isClosed = true;
+        pool.removeAccount(this);
+        grantedBytes = 0;
+    }
+
+    void deliverGrant(long byteCount) {
+        owner.executeTask(() -> {
+            isWaiting = false;
+            grantedBytes += byteCount;
+            if (isClosed) {
+                settleCredit();
+            } else {
+                owner.handleGrant();
+            }
+        });
+    }
+
+    void deliverEviction() {
+        owner.executeTask(() -> {
+            if (!isClosed) {
+                owner.handleEviction();
+            }
+        });
+    }
+
+    private long computeRequiredBytes(long additionalBytes) {
+        long sharedBytes = commandBytes + owner.measureBufferedBytes() + additionalBytes - ALLOWANCE_BYTES;
+        return Math.ceilDiv(Math.max(0, sharedBytes), UNIT_BYTES) * UNIT_BYTES;
+    }
+}

@@ -1,0 +1,28 @@
+package io.shardgate.router.memory;
+
+/** The purpose of a reservation. It decides how far the reservation may fill the {@link CreditPool}. */
+public enum Priority {
+    /** Input that could also wait in the socket. */
+    READ_AHEAD(8),
+    /** A command whose connection has earlier commands or replies in progress, and tries again after those. */
+    PIPELINED(11),
+    /** The only way for a connection to progress. Such a reservation waits in the pool, and is always granted in the end. */
+    REQUIRED(12),
+    /** A reply that is already arriving, or the input of a client that reads only after it has written its whole pipeline. */
+    ARRIVING(14),
+    /** A {@code CALL}, which cannot wait. A connection gets at most three times what remains free, so none takes all. */
+    CALL(16),
+    /** The input of a multiplexed connection, which must be read even if its calls are refused. */
+    CALL_INPUT(16);
+
+    final int poolSixteenths;
+
+    Priority(int poolSixteenths) {
+        this.poolSixteenths = poolSixteenths;
+    }
+
+    /** Returns whether the failure of a reservation costs only time. */
+    boolean canWait() {
+        return compareTo(REQUIRED) <= 0;
+    }
+}
