@@ -33,3 +33,5 @@ equal lists during a dispute, with which 0.2.0 never ends one.
 A decision needs format level 4.
 
 **Tests.** `DisputeResolutionTest`, `ScrubResultTest`, `ShardResolveTest` on real processes, and the mutants in `dispute_resolution.toml`. They replace `DisputeUpgradeTest`.
+`DisputeFaultTest` passed 300 schedules of random faults during a decision, and keeps 10. On real processes, a dispute that began under 0.2.0 stayed open through each step of a rolling upgrade, and the command
+then ended it. That run showed that `status` called the disputed shard `served`, which is fixed.

@@ -37,6 +37,17 @@ No format level is needed.
 - That release reports no witness ID, so it never counts for the quorum.
 - Its election empties the parent node's data, which holds the epoch. It also drops the confirmation from a group's record.
 
+## Result
+
+A local cluster ran on four busy cores. A link fault held a rebuild, and the other follower and the elected coordinator got SIGKILL. A command then cleared the fault, and its start-up is included.
+
+| Build | From the kill to the next write |
+|---|---|
+| 0.2.0 | None in 30 s, in one run |
+| With the epoch | 4.6, 4.7 and 4.2 s |
+
+In a rolling upgrade from 0.2.0, both elections of an upgraded coordinator beside an earlier one started an epoch. The first election after the last upgrade continued one.
+
 ## Limits
 
 - With an external ZooKeeper, or after the restart of two coordinators, each group needs two reports again.

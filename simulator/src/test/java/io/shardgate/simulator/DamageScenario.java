@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
+import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.message.DataMessage.DataReply;
@@ -135,7 +136,9 @@ record DamageScenario(Scenario scenario) {
         for (StorageHost host : scenario.cluster.getGroupHosts(source.getGroupId())) {
             if (!host.equals(source)) {
                 rebuildMember(host);
-                scenario.cluster.waitUntilHealthy();
+                scenario.cluster.waitUntilResolved(() -> Optional.of(scenario.fetchGroup(source.getGroupId()))
+                        .filter(group -> !group.isHealthy())
+                        .map(GroupStatus::problem));
             }
         }
         requestLoss.endFault();

@@ -8,6 +8,7 @@ import io.shardgate.core.admin.AdminCommand.UpgradeCluster;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Failed;
+import io.shardgate.core.admin.ClusterStatus.ShardStatus;
 import io.shardgate.core.codec.FormatLevels;
 import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.message.ControlMessage.DecisionNotice;
@@ -61,6 +62,17 @@ class DisputeResolutionTest {
                         "run 'shard resolve --shard 0 --keep NODE_ID'");
         assertThat(getDispute(alteredHost).content().rowCount())
                 .isEqualTo(getDispute(correctHost).content().rowCount() + 1);
+    }
+
+    @Test
+    void statusShowsTheShardAsUnavailableUntilItIsResolved() {
+        assertThat(scenario.cluster.fetchStatus().shards())
+                .extracting(ShardStatus::isServed)
+                .containsExactly(false, true, true);
+
+        damage.resolveDispute(correctHost);
+
+        assertThat(scenario.cluster.fetchStatus().isReady()).isTrue();
     }
 
     @Test

@@ -35,7 +35,7 @@ class ShardResolveTest {
             followerIds.forEach(cluster::terminateNode);
             replaceFirstStore(cluster, followerIds.get(0), 1);
             replaceFirstStore(cluster, followerIds.get(1), 2);
-            cluster.startAllNodes();
+            followerIds.forEach(cluster::startNode);
             cluster.waitForStatus(status -> memberIds.stream()
                     .allMatch(nodeId -> status.get("problems")
                             .toString()

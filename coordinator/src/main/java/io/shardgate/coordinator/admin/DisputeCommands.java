@@ -34,7 +34,7 @@ public record DisputeCommands(ClusterState state) {
         ShardDispute dispute = findDispute(primary, shardId).orElse(null);
         if (state.requestLog.findOperation(requestId) instanceof Resolution resolution) {
             return awaitResolution(primary, dispute, resolution);
-        } else if (!primary.getStoreHealth().mismatchedShardIds().contains(shardId)) {
+        } else if (!isDisputed(group, shardId)) {
             throw new AdminCommandException("shardId=" + shardId + " is not disputed");
         } else if (dispute == null || primary.getHeartbeat().formatLevel() < ShardDispute.DECISION_FORMAT_LEVEL) {
             throw new AdminCommandException("a decision needs formatLevel=" + ShardDispute.DECISION_FORMAT_LEVEL
@@ -58,6 +58,11 @@ public record DisputeCommands(ClusterState state) {
                 new Resolution(shardId, dispute.changeIndex(), new Decision(command.keptNodeId(), content));
         state.requestLog.startOperation(requestId, resolution);
         return awaitResolution(primary, dispute, resolution);
+    }
+
+    static boolean isDisputed(Group owner, int shardId) {
+        Node primary = owner.findServingPrimary();
+        return primary != null && primary.getStoreHealth().mismatchedShardIds().contains(shardId);
     }
 
     /** Returns the line of {@code status} for a disputed shard. */

@@ -218,7 +218,8 @@ public final class StatusBuilder {
                 shard.isActivated()
                         && owner != null
                         && !tracker.conflicts.isContested(shard.id)
-                        && ReportedHealth.isCommitting(owner),
+                        && ReportedHealth.isCommitting(owner)
+                        && !DisputeCommands.isDisputed(owner, shard.id),
                 shard.getSequence(),
                 shard.getSizeBytes(),
                 shard.load.getReadsPerSecond(),

@@ -53,10 +53,15 @@ final class StoreFaults implements DiskObserver {
         List<StoreId> storeIds = host.getImage().listStores();
         if (!storeIds.isEmpty()) {
             StoreId storeId = random.chooseElement(storeIds);
-            alteredShardIds.add(storeId.shardId());
+
             host.alterStore(storeId, 0);
         }
         return !storeIds.isEmpty();
+    }
+
+    @Override
+    public void handleAlteration(StoreId storeId) {
+        alteredShardIds.add(storeId.shardId());
     }
 
     /** A move's copy that replaced a damaged one may be too old for the log, and is then quarantined as incomplete. */
