@@ -153,7 +153,9 @@ final class FakeNode extends RecordingPeer {
                 false,
                 PoolCatalog.EMPTY,
                 isVerified,
-                !isEarlierRelease));
+                !isEarlierRelease,
+                0,
+                null));
     }
 
     @Override

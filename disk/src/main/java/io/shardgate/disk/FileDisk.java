@@ -8,6 +8,8 @@ import io.shardgate.core.disk.Quarantine;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreId;
 import io.shardgate.core.disk.VolumeSpace;
+import io.shardgate.core.file.ContinuityDirectory;
+import io.shardgate.core.file.ContinuityFile;
 import io.shardgate.core.file.DurableFiles;
 import io.shardgate.core.runtime.Environment;
 import io.shardgate.core.runtime.StateMachine;
@@ -32,7 +34,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,6 +55,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final Path temporaryDirectory;
     private final InterruptedCopies interruptedCopies;
     private final StateFiles stateFiles;
+    private final ContinuityDirectory continuityDirectory;
+    private final Map<Long, ContinuityFile> continuityFilesByDiskId = new HashMap<>();
     private final StoreCatalog stores;
     private final Quarantines quarantines;
     private final CapacityMonitor capacity;
@@ -62,6 +68,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private FileDisk(DiskSettings settings, DataDirectory dataDirectory, FileDeleter deleter) throws IOException {
         this.dataDirectory = dataDirectory;
         this.deleter = deleter;
+        continuityDirectory = settings.continuityDirectory();
         Path liveDirectory = dataDirectory.getLiveDirectory();
         deleter.getReserve().releaseForMetadata(0);
         quarantines = new Quarantines(dataDirectory.getRoot(), deleter);
@@ -70,7 +77,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         deleter.waitForFreeSpace();
         DurableFiles.createDirectories(temporaryDirectory);
         Path stateDirectory = liveDirectory.resolve("state");
-        stateFiles = new StateFiles(stateDirectory);
+        stateFiles = new StateFiles(stateDirectory, deleter.getReserve()::releaseForMetadata);
         StoreCatalog.Settings storeSettings = new StoreCatalog.Settings(
                 liveDirectory.resolve("stores"),
                 temporaryDirectory,
@@ -170,8 +177,38 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void writeStateFile(String name, byte[] content) {
-        deleter.getReserve().releaseForMetadata(content.length);
+
         runOperation("write state file=" + name, () -> stateFiles.writeFile(name, content));
+    }
+
+    @Override
+    public void duplicateStateFiles() {
+        runOperation("duplicate the state files", stateFiles::duplicateFiles);
+    }
+
+    @Override
+    public byte @Nullable [] readContinuityRecord(long diskId) {
+        return callOperation(
+                        "read the continuity record",
+                        () -> Optional.ofNullable(openContinuityFile(diskId).readContent()))
+                .orElse(null);
+    }
+
+    @Override
+    public void writeContinuityRecord(long diskId, byte[] content) {
+        runOperation(
+                "write the continuity record", () -> openContinuityFile(diskId).writeContent(content));
+    }
+
+    private ContinuityFile openContinuityFile(long diskId) throws IOException {
+        synchronized (continuityFilesByDiskId) {
+            ContinuityFile file = continuityFilesByDiskId.get(diskId);
+            if (file == null) {
+                file = continuityDirectory.openFile(dataDirectory.getRoot(), diskId);
+                continuityFilesByDiskId.put(diskId, file);
+            }
+            return file;
+        }
     }
 
     @Override
@@ -300,6 +337,9 @@ public final class FileDisk implements Disk, AutoCloseable {
         try (deleter;
                 stores;
                 capacity) {
+            for (ContinuityFile file : continuityFilesByDiskId.values()) {
+                file.close();
+            }
             SegmentedLog openedLog = log;
             if (openedLog != null) {
                 openedLog.close();

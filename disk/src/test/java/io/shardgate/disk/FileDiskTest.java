@@ -62,6 +62,32 @@ class FileDiskTest {
     }
 
     @Test
+    void repairsEitherCopyOfADuplicatedStateFile() throws IOException {
+        List<Path> copies =
+                List.of(directory.resolve("live/state/member"), directory.resolve("live/state/member.copy"));
+        try (FileDisk disk = openDisk()) {
+            disk.writeStateFile("member", encodeText("first"));
+            assertThat(copies.getLast()).doesNotExist();
+            disk.duplicateStateFiles();
+        }
+        try (FileDisk disk = openDisk()) {
+            disk.writeStateFile("member", encodeText("second"));
+            for (Path path : copies) {
+                for (int offset = 0; offset < Files.size(path); offset++) {
+                    invertByte(path, offset);
+                    assertThat(disk.readStateFile("member")).isEqualTo(encodeText("second"));
+                }
+                Files.delete(path);
+                assertThat(disk.readStateFile("member")).isEqualTo(encodeText("second"));
+            }
+            for (Path path : copies) {
+                invertByte(path, 0);
+            }
+            assertThatThrownBy(() -> disk.readStateFile("member")).isInstanceOf(CorruptionException.class);
+        }
+    }
+
+    @Test
     void refusesOtherFormatVersionWithoutReportingCorruption() throws IOException {
         try (FileDisk disk = openDisk()) {
             new FileEnvelope(0x53475354, 3).writeFile(directory.resolve("live/state/member"), new byte[1]);

@@ -1,5 +1,6 @@
 package io.shardgate.server;
 
+import io.shardgate.core.file.ContinuityDirectory;
 import io.shardgate.core.topology.Location;
 import io.shardgate.transport.HostPort;
 import io.shardgate.transport.IoBackend;
@@ -28,7 +29,8 @@ public record ProcessSettings(
         IoBackend ioBackend,
         Duration batchInterval,
         Location location,
-        boolean areLinkFaultsEnabled) {
+        boolean areLinkFaultsEnabled,
+        ContinuityDirectory continuityDirectory) {
     public static final long MINIMUM_MEMORY_BYTES = 64L << 20;
 
     private static final Duration MAXIMUM_BATCH_INTERVAL = Duration.ofMillis(5);

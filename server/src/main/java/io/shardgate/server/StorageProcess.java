@@ -70,7 +70,8 @@ public final class StorageProcess extends ServerProcess {
                 settings.process()
                         .advertisedAddress()
                         .addPortOffset(FileDisk.TRANSFER_PORT_OFFSET)
-                        .toString());
+                        .toString(),
+                settings.process().continuityDirectory());
     }
 
     public static StorageProcess startProcess(StorageProcessSettings settings) {

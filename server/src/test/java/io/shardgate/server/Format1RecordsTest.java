@@ -107,11 +107,11 @@ class Format1RecordsTest {
             Files.write(file, releasedEnvelope.encodeContent(original));
             Files.write(directory.resolve("." + fileName + ".tmp"), Arrays.copyOf(convertedFile, length));
 
-            assertThat(new StateFiles(directory).readFile(fileName)).isEqualTo(expected);
+            assertThat(new StateFiles(directory, _ -> {}).readFile(fileName)).isEqualTo(expected);
 
             assertThat(DurableFiles.listDirectory(directory)).containsExactly(file);
         }
-        assertThat(new StateFiles(directory).readFile(fileName)).isEqualTo(expected);
+        assertThat(new StateFiles(directory, _ -> {}).readFile(fileName)).isEqualTo(expected);
         assertThatThrownBy(() -> releasedEnvelope.readFile(file))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("has formatVersion=2");

@@ -10,6 +10,7 @@ import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.admin.ClusterStatus.GroupStatus;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.disk.Quarantine;
+import io.shardgate.core.file.ContinuityDirectory;
 import io.shardgate.core.message.AdminMessage.AdminReply;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
@@ -291,7 +292,8 @@ class InProcessClusterTest {
                 IoBackend.detectDefault(),
                 Duration.ZERO,
                 Location.UNKNOWN,
-                false);
+                false,
+                ContinuityDirectory.DEFAULT);
     }
 
     private Jedis connectClient() {

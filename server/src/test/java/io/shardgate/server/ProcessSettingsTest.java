@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shardgate.coordinator.runtime.PlacementSettings;
+import io.shardgate.core.file.ContinuityDirectory;
 import io.shardgate.core.topology.Location;
 import io.shardgate.storage.runtime.StorageSettings;
 import io.shardgate.transport.HostPort;
@@ -37,7 +38,8 @@ class ProcessSettingsTest {
                 IoBackend.NIO,
                 Duration.ZERO,
                 Location.UNKNOWN,
-                false);
+                false,
+                ContinuityDirectory.DEFAULT);
     }
 
     private static ProcessSettings createSettings(String listen, SecuritySettings security) {

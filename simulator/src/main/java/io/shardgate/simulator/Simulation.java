@@ -11,6 +11,7 @@ import io.shardgate.simulator.cluster.ClusterSettings;
 import io.shardgate.simulator.cluster.PoolSettings;
 import io.shardgate.simulator.cluster.RandomPlacement;
 import io.shardgate.simulator.cluster.SimulatedCluster;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.fault.FaultInjector;
 import io.shardgate.simulator.fault.RandomBackup;
 import io.shardgate.simulator.fault.RandomBalancing;
@@ -88,7 +89,8 @@ public final class Simulation {
                 context,
                 settings.withPlacement(placement.createSettings(random)).withPools(pools));
         placement.assignLocations(cluster);
-        context.writeTrace(cluster.getSettings()::toString);
+        cluster.setRecordLifetime(random.chooseElement(List.of(RecordLifetime.values())));
+        context.writeTrace(() -> cluster.getSettings() + " recordLifetime=" + cluster.getRecordLifetime());
         if (random.nextBoolean(0.4)) {
             cluster.getRouters().getLast().setOrderedTimeout(random.nextLogUniform(100, 1_500));
         }

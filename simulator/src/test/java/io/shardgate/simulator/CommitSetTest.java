@@ -15,6 +15,7 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
@@ -38,6 +39,12 @@ class CommitSetTest {
     @BeforeEach
     void dropCommitReports() {
         scenario.cluster.dropCommitReports();
+    }
+
+    /** These rules must hold without a continuity record. */
+    @BeforeEach
+    void eraseRecordsAtEachStart() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
     }
 
     @Test

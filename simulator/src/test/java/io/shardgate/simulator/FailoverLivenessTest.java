@@ -24,7 +24,6 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.TimingSettings;
 import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.runtime.ScrubSettings;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -250,9 +249,8 @@ class FailoverLivenessTest {
         assertThat(scenario.awaitFirst(answers)).isInstanceOf(DataReply.class);
     }
 
-    /** A write may have been only on the lost primary and on the restarted follower, whose disk may be old. */
+    /** A write may have been only on the lost primary and on the restarted follower, whose continuity record proves its disk current. */
     @Test
-    @ExpectedFailure("Liveness")
     void followersResumeIfOneRestartsWhenThePrimaryIsLost() {
         primary.killProcess();
         syncFollower.killProcess();

@@ -19,6 +19,7 @@ import io.shardgate.core.topology.ClockReading;
 import io.shardgate.simulator.cluster.CoordinatorHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
@@ -44,6 +45,12 @@ class FailoverRuleTest {
     @BeforeEach
     void dropCommitReports() {
         scenario.cluster.dropCommitReports();
+    }
+
+    /** These rules must hold without a continuity record. */
+    @BeforeEach
+    void eraseRecordsAtEachStart() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.MoveProgress;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.io.ByteArrayOutputStream;
@@ -129,6 +130,7 @@ class Format1RecoveryTest extends RecoveryFixture {
 
     /** Restarts the group on {@code images}, whose logs then end with {@code payload} in a term of its own. */
     private void restartAfterRecovery(int groupId, List<DiskImage> images, byte[] payload) {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
         scenario.cluster.runCommand(new SwitchPrimary(groupId, ""), AdminResult.Done.class);
         LogEntry entry = new LogEntry(scenario.getRoute(groupId).term(), payload);
         List<StorageHost> members = scenario.cluster.getGroupHosts(groupId);

@@ -22,6 +22,7 @@ import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.simulator.cluster.CoordinatorHost;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Network;
@@ -247,6 +248,7 @@ class IdentityTest {
 
     @Test
     void volumeThatFailedToMountReturnsWithTheOnlyCopyOfAWrite() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
         submitDepositWithout(syncFollower);
         DiskImage volume = asyncFollower.getImage();
         startOnImage(asyncFollower, new DiskImage());

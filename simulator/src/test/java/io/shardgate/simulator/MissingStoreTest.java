@@ -12,6 +12,7 @@ import io.shardgate.core.message.Message;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -136,6 +137,7 @@ class MissingStoreTest {
 
     @Test
     void appointeeIsVerifiedOnlyWithEveryStore() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
         scenario.submitDeposit();
         damage.submitDeposits(20);
         syncFollower.killProcess();

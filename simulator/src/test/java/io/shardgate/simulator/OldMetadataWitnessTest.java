@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.testing.ExpectedFailure;
@@ -16,6 +17,7 @@ class OldMetadataWitnessTest {
 
     @Test
     void routerThatKnowsTheLastTermMakesTheGroupWaitForItsPrimary() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
         assertGroupWaitsForPrimary(() -> {});
     }
 

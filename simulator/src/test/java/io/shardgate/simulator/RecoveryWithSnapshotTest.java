@@ -16,6 +16,7 @@ import io.shardgate.core.topology.Membership;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Durations;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
@@ -23,6 +24,7 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ControlEntry.MoveInBegin;
 import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,6 +39,12 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
 
     RecoveryWithSnapshotTest() {
         super(DamageScenario.createScenario(2, 4, ScrubSettings.DEFAULT));
+    }
+
+    /** A continuity record would make some of these recoveries unnecessary. */
+    @BeforeEach
+    void eraseRecordsAtEachStart() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
     }
 
     /** The group can appoint a primary, but no follower can install its snapshot, so it never commits. */
@@ -229,6 +237,7 @@ class RecoveryWithSnapshotTest extends RecoveryFixture {
 
     /** {@link LostDiskTest#blankFollowerDoesNotConfirmThePrimarysOldDisk} shows the write that any appointment in this state can lose. */
     private void recoverFromDoubleFault(int groupId) {
+
         scenario.cluster.getGroupHosts(groupId).forEach(Host::startProcess);
         scenario.runForMillis(5_000);
         List<Heartbeat> statuses = scenario.cluster.getGroupHosts(groupId).stream()

@@ -69,8 +69,8 @@ class ReplacementFaultMatrixTest {
     /** See journal/host-crash-during-a-rebuild.md and journal/failure-as-a-replacement-begins.md. */
     private static boolean isKnownOutage(Step step, Failure failure, boolean isPrimaryReplaced) {
         return switch (failure) {
-            case FIRST_MEMBER, FIRST_MEMBER_AND_COORDINATOR -> step.compareTo(Step.APPOINTMENT) < 0;
-            case SECOND_MEMBER -> step == Step.FENCE && isPrimaryReplaced;
+            case FIRST_MEMBER_AND_COORDINATOR -> step.compareTo(Step.APPOINTMENT) < 0;
+            case FIRST_MEMBER, SECOND_MEMBER -> false;
             case SECOND_MEMBER_AND_COORDINATOR -> step.compareTo(Step.LISTING) < 0;
             case SPARE_AND_COORDINATOR, POWER_LOSS -> false;
         };
@@ -78,8 +78,8 @@ class ReplacementFaultMatrixTest {
 
     @Test
     @ExpectedFailure("the write after")
-    void groupTakesWritesIfThePrimaryFailsBeforeTheAppointment() {
-        groupTakesWritesAgain(Step.FENCE, Failure.FIRST_MEMBER, false);
+    void groupTakesWritesIfThePrimaryAndTheCoordinatorFailBeforeTheAppointment() {
+        groupTakesWritesAgain(Step.FENCE, Failure.FIRST_MEMBER_AND_COORDINATOR, false);
     }
 
     @ParameterizedTest

@@ -8,10 +8,12 @@ import io.shardgate.core.message.ControlMessage.FenceReply;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.runtime.ScrubSettings;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +26,12 @@ class TwoOldDisksTest extends RecoveryFixture {
 
     TwoOldDisksTest() {
         super(DamageScenario.createScenario(1, 1, ScrubSettings.DEFAULT));
+    }
+
+    /** These rules must hold without a continuity record. */
+    @BeforeEach
+    void eraseRecordsAtEachStart() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
     }
 
     @Test

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -23,11 +23,11 @@ class UndetectedOldDisksTest {
 
     @Test
     void twoOldDisksThatLackOnlyAWriteAboveTheCommitFloorStopTheGroup() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
         assertTwoOldDisksStopTheGroup(() -> {});
     }
 
     @Test
-    @ExpectedFailure("DurableLog")
     void twoOldDisksStopTheGroupAlthoughTheRouterOfTheirLastWriteHasFailedToo() {
         assertTwoOldDisksStopTheGroup(scenario.router::killProcess);
     }
@@ -48,6 +48,7 @@ class UndetectedOldDisksTest {
 
     @Test
     void oldDiskBesideOldMetadataStopsTheGroup() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
         follower.killProcess();
         scenario.runForMillis(3_000);
         Map<String, byte[]> oldMetadata = scenario.cluster.getMetadata().copyContents();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
 import java.util.List;
@@ -23,6 +24,7 @@ class UnverifiedPairTest extends RecoveryFixture {
 
     @BeforeEach
     void restartPrimaryBeforeExclusion() {
+        scenario.cluster.setRecordLifetime(RecordLifetime.PROCESS);
         StorageHost primary = scenario.getPrimary(0);
         Fault lag = stopReplicationTo(scenario.getAsyncFollower(0));
         token = incrementCounter();

@@ -40,6 +40,7 @@ import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.core.message.TimingMessage.Ping;
 import io.shardgate.core.message.TimingMessage.PingReply;
 import io.shardgate.core.runtime.Peer;
+import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.storage.backup.BackupService;
 import io.shardgate.storage.log.ControlEntry;
@@ -97,6 +98,7 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
     private @Nullable PendingSwitchover switchover;
     private String loggedJoinRefusal = "";
     private boolean isShuttingDown;
+    private boolean areStateFilesDuplicated;
 
     /** The last verdict of a coordinator, which compares the heartbeats of the members. */
     private boolean isLagging;
@@ -359,10 +361,18 @@ final class RunningNode implements GroupState.Listener, Role.Listener, TickTimer
                         repairs.getRetainedIndex());
         unusedStores.handleTick();
         pools.createProposedStores();
+        duplicateStateFilesIfDue();
         timings.handleTick();
         coordinator.requestHeartbeat(false);
         if (role == null || !role.isQuiescent() || !isReady() || isShuttingDown || hasRunningMoves()) {
             ticks.recordActivity();
+        }
+    }
+
+    private void duplicateStateFilesIfDue() {
+        if (!areStateFilesDuplicated && data.state().getFormatLevel() >= FormatLevels.DUPLICATE_STATE_FILES) {
+            areStateFilesDuplicated = true;
+            context.runBlocking(WorkerLane.MAINTENANCE, context.disk()::duplicateStateFiles, () -> {});
         }
     }
 

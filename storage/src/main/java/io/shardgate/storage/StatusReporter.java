@@ -115,7 +115,9 @@ final class StatusReporter {
                 isLagging,
                 includesShards ? data.state().getPools() : null,
                 member.isLogVerified(),
-                true);
+                true,
+                member.getContinuity().getContinuityId(),
+                member.getContinuity().findMissingLogEnd());
     }
 
     void reportReadLoad() {

@@ -8,6 +8,7 @@ import io.shardgate.core.admin.RecoveryPreview;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,6 +18,14 @@ public final class GroupCommand {
     static final class GroupOption {
         @Option(names = "--group", required = true, paramLabel = "G", description = "The group.")
         private int id;
+    }
+
+    static final class GroupSelection {
+        @Option(names = "--group", required = true, paramLabel = "G", description = "The group.")
+        private int id = -1;
+
+        @Option(names = "--all", required = true, description = "Every group that has no primary.")
+        private boolean includesAll;
     }
 
     static final class PlacementOptions {
@@ -70,6 +79,13 @@ public final class GroupCommand {
                     String nodeId,
             @Mixin AdminOptions admin) {
         admin.executeAndPrint(new AdminCommand.SwitchPrimary(group.id, nodeId));
+    }
+
+    @Command(
+            name = "resume",
+            description = "After a power loss: assert that no disk was restored, so that two members resume.")
+    void resumeGroups(@ArgGroup(multiplicity = "1") GroupSelection selection, @Mixin AdminOptions admin) {
+        admin.executeAndPrint(new AdminCommand.ResumeGroups(selection.includesAll ? List.of() : List.of(selection.id)));
     }
 
     @Command(name = "recover", description = "Force a primary on a group that cannot appoint one. May lose writes.")

@@ -1,5 +1,6 @@
 package io.shardgate.cli.process;
 
+import io.shardgate.core.file.ContinuityDirectory;
 import io.shardgate.core.topology.Location;
 import io.shardgate.server.ProcessSettings;
 import io.shardgate.transport.HostPort;
@@ -52,6 +53,15 @@ public final class CommonServerOptions {
             description = "The trusted PEM certificates. Default: the JDK's trust store.")
     private @Nullable Path caFile;
 
+    @Option(
+            names = "--continuity-directory",
+            paramLabel = "D",
+            defaultValue = "${env:SHARDGATE_CONTINUITY_DIRECTORY}",
+            description =
+                    "Holds the record with which a restart proves that --data-dir is current. Use tmpfs, or a volume"
+                            + " that is never restored. Default: variable SHARDGATE_CONTINUITY_DIRECTORY, or /dev/shm/shardgate-USER.")
+    private @Nullable Path continuityDirectory;
+
     @Option(names = "--io-backend", paramLabel = "NAME", description = "epoll or nio. Default: epoll where available.")
     private @Nullable IoBackend ioBackend;
 
@@ -87,7 +97,10 @@ public final class CommonServerOptions {
                 Objects.requireNonNullElseGet(ioBackend, IoBackend::detectDefault),
                 batchInterval,
                 location,
-                isFaultInjectionEnabled);
+                isFaultInjectionEnabled,
+                continuityDirectory == null
+                        ? ContinuityDirectory.DEFAULT
+                        : new ContinuityDirectory(continuityDirectory));
     }
 
     private SecuritySettings loadSecuritySettings() {

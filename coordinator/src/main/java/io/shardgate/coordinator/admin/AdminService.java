@@ -32,6 +32,7 @@ import io.shardgate.core.admin.AdminCommand.RemoveGroup;
 import io.shardgate.core.admin.AdminCommand.ReplaceNode;
 import io.shardgate.core.admin.AdminCommand.ResolveShard;
 import io.shardgate.core.admin.AdminCommand.RestoreCluster;
+import io.shardgate.core.admin.AdminCommand.ResumeGroups;
 import io.shardgate.core.admin.AdminCommand.SetBalancer;
 import io.shardgate.core.admin.AdminCommand.SetLag;
 import io.shardgate.core.admin.AdminCommand.SetLinkFault;
@@ -257,6 +258,7 @@ public final class AdminService {
                 coordinators.replaceCoordinator(replace.oldNodeId(), replace.newNodeId());
             case ReplaceNode replace -> topology.replaceNode(requestId, replace);
             case SwitchPrimary switchover -> maintenance.switchPrimary(requestId, switchover);
+            case ResumeGroups resume -> maintenance.resumeGroups(resume);
             case RecoverGroup recover -> recovery.recoverGroup(requestId, recover);
             case RestoreCluster restore -> recovery.confirmRestore(restore);
             case PreviewRecovery preview -> recovery.previewRecovery(preview);
@@ -284,7 +286,7 @@ public final class AdminService {
         return switch (command) {
             case AdminCommand.RestoreArchive _ -> true;
             case InitCluster _, UpgradeCluster _, AddGroup _, RemoveGroup _, ReplaceNode _, DrainGroup _ -> true;
-            case ResolveShard _ -> true;
+            case ResolveShard _, ResumeGroups _ -> true;
             case SwitchPrimary _, RecoverGroup _, PreviewRecovery _, CheckStop _, MoveShard _ -> true;
             case SetLinkFault _, AddPool _, BindPool _ -> true;
             default -> false;

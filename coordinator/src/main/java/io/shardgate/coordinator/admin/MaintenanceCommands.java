@@ -6,10 +6,12 @@ import io.shardgate.coordinator.membership.GroupSupervisor;
 import io.shardgate.coordinator.membership.GroupSupervisors;
 import io.shardgate.coordinator.metadata.RequestLog.Switchover;
 import io.shardgate.coordinator.runtime.AdminCommandException;
+import io.shardgate.coordinator.state.AppointmentRule;
 import io.shardgate.coordinator.state.ClusterState;
 import io.shardgate.coordinator.state.Group;
 import io.shardgate.coordinator.state.Node;
 import io.shardgate.core.admin.AdminCommand.CheckStop;
+import io.shardgate.core.admin.AdminCommand.ResumeGroups;
 import io.shardgate.core.admin.AdminCommand.SetLag;
 import io.shardgate.core.admin.AdminCommand.SwitchPrimary;
 import io.shardgate.core.admin.AdminResult;
@@ -17,6 +19,7 @@ import io.shardgate.core.admin.AdminResult.Done;
 import io.shardgate.core.admin.AdminResult.Pending;
 import io.shardgate.core.message.ControlMessage.FaultReply;
 import io.shardgate.core.message.ControlMessage.InjectLag;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The commands that act on a running group or node. Each may be executed any number of times. */
@@ -67,6 +70,48 @@ public final class MaintenanceCommands {
         state.requestLog.startOperation(requestId, new Switchover(group.getAllocatedTerm(), group.getPrimaryId()));
         supervisor.startSwitchover(requestId, nodeId.isEmpty() ? successorIds.getFirst() : nodeId);
         return new Pending("the follower is catching up");
+    }
+
+    /** Resumes every group that it can, and then fails if another one cannot serve. */
+    AdminResult resumeGroups(ResumeGroups command) throws AdminCommandException {
+        List<Integer> groupIds =
+                command.groupIds().isEmpty() ? List.copyOf(state.getGroups().keySet()) : command.groupIds();
+        List<Integer> pendingGroupIds = new ArrayList<>();
+        List<String> problems = new ArrayList<>();
+        if (!state.isInitialized()) {
+            throw new AdminCommandException("the cluster is not initialized");
+        }
+        for (int groupId : groupIds) {
+            Group group = state.requireGroup(groupId);
+            if (group.isServing()) {
+                continue;
+            }
+            supervisors.getSupervisor(group).resumeGroup();
+            if (AppointmentRule.canAppoint(group) || hasJoiningMember(group)) {
+                pendingGroupIds.add(groupId);
+            } else {
+                problems.add("groupId=" + groupId + " cannot resume without two running members on current disks: "
+                        + group.describeProblem());
+            }
+        }
+        if (!pendingGroupIds.isEmpty()) {
+            return new Pending("groupIds=" + pendingGroupIds + " have no serving primary yet");
+        } else if (!problems.isEmpty()) {
+            throw new AdminCommandException(problems.getFirst()
+                    + (problems.size() > 1
+                            ? "; " + problems.size() + " groups cannot resume, and 'status' lists them"
+                            : ""));
+        }
+        return command.groupIds().size() == 1
+                ? describePrimary(state.requireGroup(groupIds.getFirst()))
+                : new Done("Every group has a primary");
+    }
+
+    private static boolean hasJoiningMember(Group group) {
+        return !group.isRebuilding()
+                && !group.listNodes(node ->
+                                node.isRunning() && node.getRefusalReason().isEmpty() && !node.isActive())
+                        .isEmpty();
     }
 
     AdminResult checkStop(long requestId, CheckStop command) throws AdminCommandException {

@@ -220,6 +220,7 @@ final class FenceAttempt {
         appointedAtMillis = context.getMillis();
         sentAtMillisByNodeId.remove(appointeeId);
         group.recordMemberReleases();
+        group.completeLogs.markComplete(group.getNode(appointeeId).getHeartbeat());
         group.updateRecord(stored -> stored.withAppointedTerm(fence.term(), appointee.incarnation(), exclusion));
         awaitMetadata();
         LOGGER.info(

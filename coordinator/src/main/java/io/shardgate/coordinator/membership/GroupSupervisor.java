@@ -112,8 +112,7 @@ public final class GroupSupervisor {
 
     /** A router's later term shows that the last stored appointment is not the group's, unless a restore has restarted the group. */
     private void adoptRouterTerm() {
-        if (routerTerm > group.getAllocatedTerm()
-                && !group.listNodes(Node::isVerified).isEmpty()) {
+        if (routerTerm > group.getAllocatedTerm() && group.completeLogs.countActiveMembers() > 0) {
             group.updateRecord(stored -> stored.withAllocatedTerm(routerTerm).withAppointedTerm(0, 0, null));
             attempt = null;
         }
@@ -134,7 +133,9 @@ public final class GroupSupervisor {
             return;
         }
         state.appointments.learnAppointment(group);
+        Member previous = group.getMembership().getMember(node.getId());
         memberList.handleHeartbeat(node);
+        group.completeLogs.handleHeartbeat(previous, node.getHeartbeat());
         if (node.equals(group.findServingPrimary())) {
             commits.recordCommit(node.getHeartbeat().commitIndex(), context.getMillis());
             group.recordMemberReleases();
@@ -202,7 +203,9 @@ public final class GroupSupervisor {
      */
     public void replaceMember(String oldNodeId, Member newMember) {
         LOGGER.info("groupId={}: replacing {} with {}", group.id, oldNodeId, newMember);
+        Member previous = group.getMembership().getMember(oldNodeId);
         memberList.replaceNode(oldNodeId, newMember);
+        group.completeLogs.handleReplacement(previous, group.getMembership().getMember(newMember.nodeId()));
         if (group.getAllocatedTerm() > 0) {
             allocateTerm("membership change", createPlannedPreference());
         }
@@ -215,6 +218,15 @@ public final class GroupSupervisor {
         }
         group.updateRecord(stored -> stored.withRecovering(true));
         allocateTerm("forced recovery", createPlannedPreference());
+    }
+
+    /** Accepts an operator's assertion that no disk was restored, if the group needs it and can resume with it. */
+    public void resumeGroup() {
+        if (!AppointmentRule.canAppoint(group) && AppointmentRule.canResume(group)) {
+            LOGGER.warn("groupId={}: an operator asserts that no disk was restored", group.id);
+            group.listNodes(Node::isActive).forEach(node -> group.completeLogs.markComplete(node.getHeartbeat()));
+            evaluateGroup();
+        }
     }
 
     public void startSwitchover(long requestId, String nodeId) {
@@ -403,13 +415,13 @@ public final class GroupSupervisor {
                 && AppointmentRule.canAppoint(group);
     }
 
-    /** One verified member beside a restarted one suffices only if the metadata is current, which a router could disprove. */
+    /** One complete log beside a restarted member suffices only if the metadata is current, which a router could disprove. */
     private boolean isAwaitingRouters() {
         return context.getMillis() < ROUTER_DISCOVERY_MILLIS
                 && group.getShardReports() == null
                 && !group.isRecovering()
                 && group.listNodes(Node::isActive).size() < 3
-                && group.listNodes(Node::isVerified).size() == 1;
+                && group.completeLogs.countActiveMembers() == 1;
     }
 
     private Preference createPlannedPreference() {

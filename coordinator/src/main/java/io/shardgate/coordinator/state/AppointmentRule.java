@@ -3,13 +3,12 @@ package io.shardgate.coordinator.state;
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.GroupRecord.InitialExclusion;
 import io.shardgate.core.message.ControlMessage.FenceReply;
-import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.LogPosition;
 import io.shardgate.core.topology.Membership;
 import java.util.Comparator;
 import java.util.List;
 
-/** The safety rule of failover: which members may become primary, given the fence replies of listed incarnations. */
+/** Outside a forced recovery, only a member with every committed entry is eligible. The replies are those of listed incarnations. */
 public final class AppointmentRule {
     /** A later last term outranks a longer log. */
     public static final Comparator<FenceReply> LOG_ORDER =
@@ -19,79 +18,95 @@ public final class AppointmentRule {
 
     /** Returns the members that hold every committed entry, or in a forced recovery those with the most advanced log. */
     public static List<FenceReply> listEligible(List<FenceReply> replies, Group group) {
+        List<Vote> votes = replies.stream()
+                .map(reply ->
+                        Vote.createVote(reply, group.getNode(reply.nodeId()).getHeartbeat(), group))
+                .toList();
+        return filterEligible(votes, group).stream().map(Vote::reply).toList();
+    }
+
+    private static List<Vote> filterEligible(List<Vote> votes, Group group) {
         if (group.isRecovering()) {
             // A forced recovery still fences two members, since a primary cannot commit without a follower.
-            return replies.stream()
-                    .filter(reply -> replies.size() >= 2 && isMostAdvanced(reply, replies))
+            return votes.stream()
+                    .filter(vote -> votes.size() >= 2
+                            && votes.stream().map(Vote::getLogEnd).allMatch(vote::reachesPosition))
                     .toList();
         }
-        return replies.stream()
-                .filter(reply ->
-                        isEligible(reply, replies, group.getRecord()) || isEligibleDuringUpgrade(reply, replies, group))
+        return votes.stream()
+                .filter(vote ->
+                        isEligible(vote, votes, group.getRecord()) || isEligibleDuringUpgrade(vote, votes, group))
                 .toList();
     }
 
-    static boolean isEligible(FenceReply candidate, List<FenceReply> replies, GroupRecord group) {
-        List<FenceReply> voters = listVoters(replies);
-        List<FenceReply> verified =
-                voters.stream().filter(FenceReply::isVerified).toList();
-        boolean leadsTwoVerified = candidate.isVerified() && countNotAhead(verified, candidate) >= 2;
+    static boolean isEligible(Vote candidate, List<Vote> replies, GroupRecord group) {
+        List<Vote> voters = listVoters(replies);
+        List<Vote> complete = voters.stream().filter(Vote::isComplete).toList();
+        boolean leadsTwoComplete = candidate.isComplete() && countNotAhead(complete, candidate) >= 2;
         boolean hasAllVoters = voters.size() == 3;
         boolean leadsAllThree = hasAllVoters && isMostAdvanced(candidate, voters);
         boolean holdsLastTerm = isLastTermConfirmed(voters, group)
-                && (holdsCommitSet(candidate, voters, group) || isLastAppointee(candidate, group));
-        // If the excluded member is ahead of an unverified log, both other disks may be old.
-        boolean mayBeOld = !candidate.isVerified() && hasAllVoters && !leadsAllThree;
-        return !candidate.isBlank()
+                && (holdsCommitSet(candidate, voters, group) || isLastAppointee(candidate.reply(), group));
+        // If the excluded member is ahead of a log that may be incomplete, both other disks may be old.
+        boolean mayBeOld = !candidate.isComplete() && hasAllVoters && !leadsAllThree;
+        return !candidate.reply().isBlank()
                 && !mayBeOld
-                && reachesCommitFloor(candidate, group)
-                && (leadsTwoVerified || leadsAllThree || holdsLastTerm);
+                && candidate.reachesPosition(group.commitFloor())
+                && (leadsTwoComplete || leadsAllThree || holdsLastTerm);
     }
 
     /** An earlier release excludes no blank follower, so one restart during a rebuild would otherwise stop its group. */
-    private static boolean isEligibleDuringUpgrade(FenceReply candidate, List<FenceReply> replies, Group group) {
-        List<FenceReply> voters = listVoters(replies);
+    private static boolean isEligibleDuringUpgrade(Vote candidate, List<Vote> replies, Group group) {
+        List<Vote> voters = listVoters(replies);
         return replies.size() == 3
                 && voters.size() == 2
                 && voters.contains(candidate)
                 && isMostAdvanced(candidate, voters)
-                && reachesCommitFloor(candidate, group.getRecord())
+                && candidate.reachesPosition(group.getRecord().commitFloor())
                 && group.isBeingUpgraded();
     }
 
     /** Returns whether the running members would suffice if they were fenced now. */
     public static boolean canAppoint(Group group) {
-        return !predictEligible(group).isEmpty();
+        return !filterEligible(predictVotes(group), group).isEmpty();
     }
 
     public static boolean canAppointOtherThan(Group group, String nodeId) {
-        return predictEligible(group).stream().anyMatch(reply -> !reply.nodeId().equals(nodeId));
+        return filterEligible(predictVotes(group), group).stream()
+                .anyMatch(vote -> !vote.reply().nodeId().equals(nodeId));
     }
 
-    private static List<FenceReply> predictEligible(Group group) {
-        List<FenceReply> replies = group.listNodes(Node::isActive).stream()
-                .map(node -> predictReply(node.getHeartbeat()))
+    /** Returns whether the running members would suffice if no disk was restored, and nothing shows that they lack an entry. */
+    public static boolean canResume(Group group) {
+        List<Vote> votes =
+                predictVotes(group).stream().map(Vote::assumeCurrentDisk).toList();
+        return filterEligible(votes, group).stream().anyMatch(vote -> isMostAdvanced(vote, listVoters(votes)));
+    }
+
+    private static List<Vote> predictVotes(Group group) {
+        return group.listNodes(node -> node.isActive() && !group.isRebuilding()).stream()
+                .map(node -> Vote.predictVote(node.getHeartbeat(), group))
                 .toList();
-        return group.isRebuilding() ? List.of() : listEligible(replies, group);
     }
 
     /** The second voter protects against old metadata, whose {@code appointedTerm} may not be the last. */
-    private static boolean isLastTermConfirmed(List<FenceReply> voters, GroupRecord group) {
-        return voters.size() >= 2 && voters.stream().allMatch(other -> other.lastTerm() <= group.appointedTerm());
+    private static boolean isLastTermConfirmed(List<Vote> voters, GroupRecord group) {
+        return voters.size() >= 2
+                && voters.stream().allMatch(other -> other.getLastLoggedTerm() <= group.appointedTerm());
     }
 
     /**
-     * Every commit since an exclusion needed both remaining members. One of them suffices if it is verified. Otherwise either disk
-     * may be old, so the more advanced one does.
+     * Every commit since an exclusion needed both remaining members. One of them suffices if its log is complete. Otherwise either
+     * disk may be old, so the more advanced one does.
      */
-    private static boolean holdsCommitSet(FenceReply candidate, List<FenceReply> voters, GroupRecord group) {
-        int excludedPosition = findExcludedPosition(candidate, group);
-        List<FenceReply> commitSet = voters.stream()
-                .filter(voter -> group.membership().findPosition(voter.nodeId()) != excludedPosition)
+    private static boolean holdsCommitSet(Vote candidate, List<Vote> voters, GroupRecord group) {
+        int excludedPosition = findExcludedPosition(candidate.reply(), group);
+        List<Vote> commitSet = voters.stream()
+                .filter(voter -> group.membership().findPosition(voter.reply().nodeId()) != excludedPosition)
                 .toList();
         return excludedPosition != Membership.NO_POSITION
                 && commitSet.contains(candidate)
-                && (candidate.isVerified() || countNotAhead(commitSet, candidate) == 2);
+                && (candidate.isComplete() || countNotAhead(commitSet, candidate) == 2);
     }
 
     /** Returns the position that the last appointed term excludes at the end of the candidate's log, or {@link Membership#NO_POSITION}. */
@@ -117,36 +132,15 @@ public final class AppointmentRule {
         return candidate.incarnation() == group.appointeeIncarnation();
     }
 
-    private static boolean reachesCommitFloor(FenceReply candidate, GroupRecord group) {
-        LogPosition floor = group.commitFloor();
-        return floor == null || new LogPosition(candidate.lastTerm(), candidate.lastIndex()).compareTo(floor) >= 0;
+    private static List<Vote> listVoters(List<Vote> votes) {
+        return votes.stream().filter(vote -> !vote.reply().isBlank()).toList();
     }
 
-    private static List<FenceReply> listVoters(List<FenceReply> replies) {
-        return replies.stream().filter(reply -> !reply.isBlank()).toList();
+    private static boolean isMostAdvanced(Vote candidate, List<Vote> votes) {
+        return votes.stream().allMatch(candidate::coversVote);
     }
 
-    private static FenceReply predictReply(Heartbeat heartbeat) {
-        return new FenceReply(
-                heartbeat.nodeId(),
-                heartbeat.incarnation(),
-                0,
-                0,
-                heartbeat.lastTerm(),
-                heartbeat.lastIndex(),
-                heartbeat.isVerified() || heartbeat.isLogVerified(),
-                heartbeat.isBlank(),
-                0,
-                heartbeat.excludedPosition());
-    }
-
-    private static boolean isMostAdvanced(FenceReply candidate, List<FenceReply> replies) {
-        return countNotAhead(replies, candidate) == replies.size();
-    }
-
-    private static long countNotAhead(List<FenceReply> replies, FenceReply candidate) {
-        return replies.stream()
-                .filter(reply -> LOG_ORDER.compare(reply, candidate) <= 0)
-                .count();
+    private static long countNotAhead(List<Vote> votes, Vote candidate) {
+        return votes.stream().filter(candidate::coversVote).count();
     }
 }

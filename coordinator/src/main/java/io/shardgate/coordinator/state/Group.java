@@ -1,5 +1,7 @@
 package io.shardgate.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shardgate.coordinator.metadata.GroupRecord;
 import io.shardgate.coordinator.metadata.GroupRecord.Downtime;
 import io.shardgate.coordinator.metadata.MetadataWriter;
@@ -26,6 +28,7 @@ public final class Group {
     private static final long COMMIT_FLOOR_WRITE_INTERVAL_MILLIS = 5_000;
 
     public final int id;
+    public final CompleteLogs completeLogs = new CompleteLogs(this);
 
     /** The shards that the map places in this group. */
     final Set<Integer> shardIds = new TreeSet<>();
@@ -198,6 +201,11 @@ public final class Group {
                 && reported.mergeWith(catalog).equals(reported);
     }
 
+    /** Returns a member that has sent a heartbeat. */
+    public Node getNode(String nodeId) {
+        return requireNonNull(nodes.get(nodeId));
+    }
+
     /** Returns the members that have sent a heartbeat and satisfy {@code filter}. */
     public List<Node> listNodes(Predicate<Node> filter) {
         List<Node> matches = new ArrayList<>(3);
@@ -300,6 +308,9 @@ public final class Group {
                 if (!hasReported(node)) {
                     problems.add(nodeId + " does not have the disk of the listed process");
                 }
+            } else if (node.getHeartbeat().missingLogEnd() instanceof LogPosition(long term, long index)) {
+                problems.add(nodeId + " has started on an old disk, which lacks its log up to term=" + term + " index="
+                        + index);
             } else if (!node.isVerified()) {
                 problems.add(nodeId + (node.getHeartbeat().isBlank() ? " is blank" : " is not verified"));
             } else if (node.isDamaged()) {
@@ -337,7 +348,11 @@ public final class Group {
                 .findFirst()
                 .orElse("each member");
         return "no running member can prove that it has every committed write, so start " + awaitedMember
-                + " on its current disk, or run 'group recover' if that disk is lost";
+                + " on its current disk, or run "
+                + (AppointmentRule.canResume(this)
+                        ? "'group resume --group " + id
+                                + "' if no disk was restored, as after a power loss, and otherwise 'group recover'"
+                        : "'group recover' if that disk is lost");
     }
 
     private boolean isIntactMember(Node node) {

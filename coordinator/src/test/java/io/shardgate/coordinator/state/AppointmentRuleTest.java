@@ -91,6 +91,16 @@ class AppointmentRuleTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"5,10,false,true", "5,11,false,false", "5,11,true,true", "6,11,true,false"})
+    void missingEntryOfAnOldDiskCountsAsItsLogEnd(long term, long index, boolean isComplete, boolean isEligible) {
+        Vote candidate = new Vote(createExcludingC("b", TERM, false), isComplete, null);
+        Vote oldDisk = new Vote(createUnverified("a", TERM - 1), false, new LogPosition(term, index));
+
+        assertThat(AppointmentRule.isEligible(candidate, List.of(candidate, oldDisk), GROUP))
+                .isEqualTo(isEligible);
+    }
+
     /** The appointee's log ended at index 10 of term 3. Index 12 of term 5 is the exclusion, and a later one a readmission. */
     @ParameterizedTest
     @CsvSource({"3,9,false", "3,10,true", "5,11,true", "5,13,false"})
@@ -100,15 +110,22 @@ class AppointmentRuleTest {
         FenceReply candidate =
                 new FenceReply("b", 1, TERM + 1, 1, lastTerm, lastIndex, false, false, 1, Membership.NO_POSITION);
 
-        assertThat(AppointmentRule.isEligible(candidate, List.of(candidate, createUnverified("a", 2)), group))
+        assertThat(isEligible(candidate, List.of(candidate, createUnverified("a", 2)), group))
                 .isEqualTo(isEligible);
-        assertThat(AppointmentRule.isEligible(candidate, List.of(candidate, createUnverified("c", 2)), group))
+        assertThat(isEligible(candidate, List.of(candidate, createUnverified("c", 2)), group))
                 .isFalse();
+    }
+
+    private static boolean isEligible(FenceReply candidate, List<FenceReply> replies, GroupRecord group) {
+        List<Vote> votes = replies.stream()
+                .map(reply -> new Vote(reply, reply.isVerified(), null))
+                .toList();
+        return AppointmentRule.isEligible(votes.get(replies.indexOf(candidate)), votes, group);
     }
 
     private static List<String> listEligibleIds(FenceReply... replies) {
         return Stream.of(replies)
-                .filter(reply -> AppointmentRule.isEligible(reply, List.of(replies), GROUP))
+                .filter(reply -> isEligible(reply, List.of(replies), GROUP))
                 .map(FenceReply::nodeId)
                 .toList();
     }

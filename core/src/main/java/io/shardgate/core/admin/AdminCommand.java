@@ -268,4 +268,13 @@ public sealed interface AdminCommand {
             @Tag(3) long delayNanos,
             @Tag(4) boolean isDropping)
             implements AdminCommand {}
+
+    /**
+     * Asserts that no disk was restored, so that two restarted members suffice for an appointment. Returns {@link AdminResult.Done}
+     * once the groups serve.
+     *
+     * @param groupIds empty for all groups
+     */
+    @Tag(value = 440, level = 4)
+    record ResumeGroups(@Tag(1) List<Integer> groupIds) implements AdminCommand {}
 }

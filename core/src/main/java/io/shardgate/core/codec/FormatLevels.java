@@ -19,6 +19,9 @@ public final class FormatLevels {
     /** The first level with the continuous backup, and with restores from its archive. */
     public static final int BACKUP = 4;
 
+    /** The first level at which a storage node stores each state file twice. An earlier release would update only one copy. */
+    public static final int DUPLICATE_STATE_FILES = 4;
+
     private FormatLevels() {}
 
     /** {@code subject} names what has {@code formatLevel}, for the error message. */

@@ -29,6 +29,18 @@ public interface Disk {
     /** Replaces a small named file atomically. */
     void writeStateFile(String name, byte[] content);
 
+    /** Keeps a second copy of each state file from now on, so that damage to one copy is no corruption. */
+    default void duplicateStateFiles() {}
+
+    /**
+     * Returns what an ended process on this data directory last wrote for {@code diskId}, or null if that is lost. It is kept outside
+     * the data directory, and does not return to an earlier state with it.
+     */
+    byte @Nullable [] readContinuityRecord(long diskId);
+
+    /** Replaces that record atomically. A reboot may erase it, but cannot undo the call otherwise. */
+    void writeContinuityRecord(long diskId, byte[] content);
+
     /** Opens the log and repairs a torn tail. What it contains is then durable. Called once. */
     LogStore openLog();
 

@@ -49,6 +49,10 @@ public sealed interface ControlMessage extends Message {
      * @param pools the member's committed catalog; present once a second
      * @param isLogVerified as {@link FenceReply#isVerified}. {@code isVerified} implies it, and also needs every store
      * @param excludesBlankFollowers false only for an earlier release
+     * @param continuityId equals that of the preceding process on the data directory only if the directory has everything that process
+     *     had made durable; 0 from an earlier release
+     * @param missingLogEnd an entry that an earlier process had made durable, and that the log did not reach at the
+     *     start; absent once the log is verified
      */
     @Tag(70)
     record Heartbeat(
@@ -89,7 +93,9 @@ public sealed interface ControlMessage extends Message {
             @Tag(82) boolean isLagging,
             @Tag(130) @Nullable PoolCatalog pools,
             @Tag(28) boolean isLogVerified,
-            @Tag(29) boolean excludesBlankFollowers)
+            @Tag(29) boolean excludesBlankFollowers,
+            @Tag(66) long continuityId,
+            @Tag(67) @Nullable LogPosition missingLogEnd)
             implements ControlMessage {}
 
     /**

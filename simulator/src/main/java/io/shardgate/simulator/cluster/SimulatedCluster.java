@@ -12,6 +12,7 @@ import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
 import io.shardgate.simulator.archive.SimulatedArchive;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.DiskObserver;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.Network;
@@ -43,6 +44,7 @@ public final class SimulatedCluster {
     private final List<RouterHost> routers = new ArrayList<>();
     private final List<List<StorageHost>> groups = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
+    private RecordLifetime recordLifetime = RecordLifetime.BOOT;
 
     public SimulatedCluster(SimulationContext context, ClusterSettings settings) {
         this.context = context;
@@ -166,6 +168,15 @@ public final class SimulatedCluster {
             }
         }
         return primary;
+    }
+
+    /** Applies to the present storage hosts and to those that are added later. */
+    public void setRecordLifetime(RecordLifetime lifetime) {
+        recordLifetime = lifetime;
+    }
+
+    public RecordLifetime getRecordLifetime() {
+        return recordLifetime;
     }
 
     public void addDiskObserver(DiskObserver observer) {

@@ -10,6 +10,7 @@ import io.shardgate.core.runtime.Peer;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.simulator.disk.DiskHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.storage.StorageNode;
 import io.shardgate.storage.runtime.StorageSettings;
@@ -67,6 +68,11 @@ public final class StorageHost extends DiskHost {
     @Override
     protected void discardCluster() {
         replaceImage(new DiskImage());
+    }
+
+    @Override
+    protected RecordLifetime getRecordLifetime() {
+        return cluster.getRecordLifetime();
     }
 
     public int getGroupId() {

@@ -12,7 +12,9 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulatedProcess;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public abstract class DiskHost extends Host {
 
     final DiskSettings diskSettings;
     final List<DiskObserver> diskObservers;
+    final Map<Long, byte[]> continuityRecordsByDiskId = new HashMap<>();
     DiskImage image = new DiskImage();
     double writeFailureProbability;
     double copyFailureProbability;
@@ -32,6 +35,7 @@ public abstract class DiskHost extends Host {
     boolean isCorrupt;
     IntFunction<List<RowChange>> initialRows = _ -> List.of();
     private @Nullable SimulatedDisk disk;
+
     private int imageVersion;
     private long volumeBytes;
     private int volumeLimitCount;
@@ -50,7 +54,25 @@ public abstract class DiskHost extends Host {
         this.initialRows = initialRows;
     }
 
+    protected abstract RecordLifetime getRecordLifetime();
+
+    /** Stops the process, and erases the continuity records as a reboot does with those on tmpfs. */
+    public final void eraseContinuityRecords() {
+        killProcess();
+        continuityRecordsByDiskId.clear();
+    }
+
+    @Override
+    protected void handlePowerLoss() {
+        if (getRecordLifetime() != RecordLifetime.PERMANENT) {
+            continuityRecordsByDiskId.clear();
+        }
+    }
+
     protected final SimulatedDisk openDisk(SimulatedProcess process) {
+        if (getRecordLifetime() == RecordLifetime.PROCESS) {
+            continuityRecordsByDiskId.clear();
+        }
         disk = new SimulatedDisk(context, this, process);
         return disk;
     }

@@ -3,6 +3,7 @@ package io.shardgate.simulator.disk;
 /** The disk calls that write. */
 public enum DiskOperation {
     WRITE_STATE_FILE,
+    WRITE_CONTINUITY_RECORD,
     APPEND_LOG,
     TRUNCATE_LOG,
     DISCARD_LOG,
@@ -17,6 +18,6 @@ public enum DiskOperation {
     final String coverageName = "disk." + name();
 
     boolean needsSpace() {
-        return this != DISCARD_LOG && this != DELETE_STORE && this != APPLY_BATCH;
+        return this != DISCARD_LOG && this != DELETE_STORE && this != APPLY_BATCH && this != WRITE_CONTINUITY_RECORD;
     }
 }

@@ -94,6 +94,17 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public byte @Nullable [] readContinuityRecord(long diskId) {
+        beginBlockingCall();
+        return host.continuityRecordsByDiskId.get(diskId);
+    }
+
+    @Override
+    public void writeContinuityRecord(long diskId, byte[] content) {
+        performWrite(DiskOperation.WRITE_CONTINUITY_RECORD, () -> host.continuityRecordsByDiskId.put(diskId, content));
+    }
+
+    @Override
     public LogStore openLog() {
         checkUsage(!isLogOpen, "openLog was called twice");
         isLogOpen = true;

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Detects the one double fault after which a group may wait for an operator: one member's disk is missing, and another member has
+ * Detects the one double fault after which a group may wait for an operator: one member's disk is missing or old, and another member has
  * restarted before both others had stored its exclusion. A group that stops for any other reason fails the run.
  */
 final class BlockedGroups implements NetworkObserver {
@@ -157,10 +157,13 @@ final class BlockedGroups implements NetworkObserver {
         cluster.getContext().scheduler().scheduleAction(CHECK_INTERVAL_NANOS, () -> {
             for (StorageHost host : cluster.listStorageHosts()) {
                 if (host.isRunning()
-                        && host.getStatus().isBlank()
+                        && (host.getStatus().isBlank() || host.getStatus().missingLogEnd() != null)
                         && isBlockedWithout(host)
                         && recoveredGroupIds.add(host.getGroupId())) {
-                    AdminCommand command = new AdminCommand.RecoverGroup(host.getGroupId());
+                    AdminCommand command = host.getStatus().isBlank()
+                                    && cluster.getContext().random().nextBoolean()
+                            ? new AdminCommand.ResumeGroups(List.of(host.getGroupId()))
+                            : new AdminCommand.RecoverGroup(host.getGroupId());
                     cluster.getAdmin()
                             .sendCommand(
                                     command,

@@ -1,15 +1,18 @@
 package io.shardgate.simulator.fault;
 
 import static io.shardgate.simulator.runtime.Durations.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminResult;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
 import io.shardgate.core.message.ControlMessage.JoinRefusal;
+import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The faults that lose durable state, kept within the design's limits: a group has at most one member that lost its
- * disk and is not verified again, and no old disk returns during or after a rollback of the coordinator's metadata.
+ * disk undetectably and is not verified again, and no old disk returns during or after a rollback of the coordinator's metadata.
  */
 final class DiskLosses implements NetworkObserver {
     private final SimulatedCluster cluster;
@@ -53,6 +56,8 @@ final class DiskLosses implements NetworkObserver {
     private final Set<StorageHost> replacedHosts = new HashSet<>();
     private final Map<String, List<DiskImage>> oldImagesByNodeId = new HashMap<>();
     private final List<Map<String, byte[]>> oldMetadata = new ArrayList<>();
+    private final Map<DiskImage, DiskImage> lastCopiesByImage = new HashMap<>();
+    private final Set<Host> outdatedHosts = new HashSet<>();
     private boolean isMetadataRolledBack;
 
     /** The hosts that stay down until their spare has joined. */
@@ -76,6 +81,16 @@ final class DiskLosses implements NetworkObserver {
 
     @Override
     public void handleSend(Envelope envelope) {
+        if (envelope.sender() instanceof StorageHost host
+                && outdatedHosts.contains(host)
+                && envelope.message() instanceof ReplicationMessage) {
+            // A follower is verified directly after the acknowledgement that it sends.
+            cluster.getContext().scheduler().scheduleAction(0, () -> {
+                if (host.isRunning() && host.getStatus().isLogVerified()) {
+                    outdatedHosts.remove(host);
+                }
+            });
+        }
         if (envelope.message() instanceof JoinGrant) {
             lastGrantedHostsByNodeId.put(envelope.receiver().getNodeId(), envelope.receiver());
             restartLostHost(envelope.receiver().getNodeId());
@@ -123,6 +138,7 @@ final class DiskLosses implements NetworkObserver {
 
     void saveDiskImage(StorageHost host) {
         getOldImages(host).add(host.getImage().createCopy());
+        lastCopiesByImage.put(host.getImage(), getOldImages(host).getLast());
     }
 
     /** Call it only after the cluster is initialized. */
@@ -141,6 +157,45 @@ final class DiskLosses implements NetworkObserver {
     boolean restoreOldDisk(StorageHost host) {
         DiskImage image = chooseOldImage(host);
         return image != null && replaceImage(host, image);
+    }
+
+    /** Needs records that no power loss erases. */
+    boolean restoreSeveralOldDisks(StorageHost host) {
+        List<StorageHost> members = new ArrayList<>(cluster.getGroupHosts(host.getGroupId()));
+        boolean isAllowed = cluster.getRecordLifetime() == RecordLifetime.PERMANENT
+                && !isMetadataRolledBack
+                && members.size() == 3
+                && members.stream().allMatch(member -> canLoseDisk(member) && hasIntactCopy(member.getImage()));
+        if (isAllowed) {
+            if (random.nextBoolean(0.7)) {
+                members.remove(random.chooseElement(members));
+            }
+            members.forEach(this::mountLastCopy);
+        }
+        return isAllowed;
+    }
+
+    private boolean hasIntactCopy(DiskImage image) {
+        DiskImage copy = lastCopiesByImage.get(image);
+        return copy != null
+                && copy.listDamagedShardIds().isEmpty()
+                && copy.listAlteredStores().isEmpty();
+    }
+
+    /** The operator later mounts the current disk again, unless the log of the copy has been verified. */
+    private void mountLastCopy(StorageHost host) {
+        recoveringNodeIds.add(host.getNodeId());
+        Fault suspension = suspendRecovery(host);
+        DiskImage currentImage = host.getImage();
+        outdatedHosts.add(host);
+        host.replaceImage(requireNonNull(lastCopiesByImage.get(currentImage)).createCopy());
+        host.startProcess();
+        activeFaults.scheduleEnd(() -> {
+            if (outdatedHosts.remove(host)) {
+                host.replaceImage(currentImage);
+            }
+            suspension.endFault();
+        });
     }
 
     @Nullable

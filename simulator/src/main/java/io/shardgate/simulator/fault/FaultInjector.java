@@ -16,6 +16,7 @@ import io.shardgate.simulator.runtime.SimulationContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Decides when faults happen. Each seed enables a random subset of the kinds. A fault starts at a random time, directly
@@ -43,7 +44,10 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
 
     /** {@code faultListener} runs after the start of each fault. */
     public FaultInjector(SimulatedCluster cluster, Runnable faultListener) {
-        this(cluster, faultListener, random -> FaultProfile.createRandom(random, cluster.getSettings()));
+        this(
+                cluster,
+                faultListener,
+                random -> FaultProfile.createRandom(random, cluster.getSettings(), cluster.getRecordLifetime()));
     }
 
     private FaultInjector(
@@ -179,7 +183,8 @@ public final class FaultInjector implements NetworkObserver, DiskObserver {
         if (isStopped) {
             return;
         }
-        if (profile.kinds().contains(FaultKind.OLD_DISK) || profile.kinds().contains(FaultKind.DUPLICATE_ON_OLD_DISK)) {
+        if (Stream.of(FaultKind.OLD_DISK, FaultKind.SEVERAL_OLD_DISKS, FaultKind.DUPLICATE_ON_OLD_DISK)
+                .anyMatch(profile.kinds()::contains)) {
             diskLosses.saveDiskImage(random.chooseElement(cluster.listStorageHosts()));
         }
         if (profile.kinds().contains(FaultKind.ROLL_BACK_METADATA)) {

@@ -6,6 +6,8 @@ public enum FaultKind {
     CUT_POWER,
     /** All members of the faulty host's group lose power. */
     CRASH_GROUP,
+    /** All members of that group exit, and their hosts keep running. */
+    KILL_GROUP,
     CRASH_EVERYTHING,
     PAUSE,
     ISOLATE,
@@ -45,6 +47,8 @@ public enum FaultKind {
     FAIL_COPIES,
     EMPTY_DISK,
     OLD_DISK,
+    /** Two or three members restart on old disks, which their continuity records reveal. The current disks return later. */
+    SEVERAL_OLD_DISKS,
     /** The host restarts on an empty disk, as if its volume failed to mount. Its former disk returns later. */
     UNMOUNT_DISK,
     /** A second process with the faulty host's node ID starts on an empty disk, while the first keeps running. */

@@ -7,6 +7,7 @@ import io.shardgate.core.message.RecoveryMessage;
 import io.shardgate.core.message.RepairMessage;
 import io.shardgate.core.message.ReplicationMessage;
 import io.shardgate.simulator.cluster.ClusterSettings;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.SeededRandom;
 import io.shardgate.storage.log.ControlEntry;
 import java.util.ArrayList;
@@ -44,6 +45,8 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
                     FaultKind.STALL_LANE,
                     FaultKind.OLD_DISK,
                     FaultKind.EMPTY_DISK,
+                    FaultKind.KILL_GROUP,
+                    FaultKind.SEVERAL_OLD_DISKS,
                     FaultKind.SWITCH_PRIMARY,
                     FaultKind.ROLL_BACK_METADATA),
             List.of(
@@ -138,7 +141,7 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
                         : listVariants(ControlMessage.class, RecoveryMessage.class, ReplicationMessage.class));
     }
 
-    static FaultProfile createRandom(SeededRandom random, ClusterSettings settings) {
+    static FaultProfile createRandom(SeededRandom random, ClusterSettings settings, RecordLifetime recordLifetime) {
         FaultProfile base = random.nextBoolean(0.4)
                 ? EVERYTHING
                 : settings.groupCount() == 1 || random.nextBoolean(0.25) ? FAILOVERS : MOVES;
@@ -148,6 +151,9 @@ record FaultProfile(List<FaultKind> kinds, List<Class<?>> messageTypes) {
         List<FaultKind> kinds = new ArrayList<>();
         for (long count = random.nextLogUniform(2, base.kinds.size()); count > 0; count--) {
             kinds.add(random.chooseElement(base.kinds));
+        }
+        if (recordLifetime == RecordLifetime.PERMANENT && random.nextBoolean(0.3)) {
+            kinds.add(FaultKind.SEVERAL_OLD_DISKS);
         }
         if (settings.usesSpares()) {
             kinds.add(FaultKind.REPLACE_MEMBER);

@@ -132,6 +132,7 @@ final class Faults {
     private boolean startStorageFault(FaultKind kind, StorageHost faultyHost) {
         switch (kind) {
             case CRASH_GROUP -> cluster.getGroupHosts(faultyHost.getGroupId()).forEach(Host::cutPower);
+            case KILL_GROUP -> cluster.getGroupHosts(faultyHost.getGroupId()).forEach(Host::killProcess);
             case ISOLATE_GROUP -> {
                 List<StorageHost> members = List.copyOf(cluster.getGroupHosts(faultyHost.getGroupId()));
                 boolean reachesCoordinators = random.nextBoolean();
@@ -175,6 +176,9 @@ final class Faults {
             }
             case OLD_DISK -> {
                 return diskLosses.restoreOldDisk(faultyHost);
+            }
+            case SEVERAL_OLD_DISKS -> {
+                return diskLosses.restoreSeveralOldDisks(faultyHost);
             }
             case UNMOUNT_DISK -> {
                 return diskLosses.unmountDisk(faultyHost);

@@ -45,6 +45,8 @@ public abstract class Host {
     /** Releases what a process held. {@code failure} is the I/O or corruption exception that stopped it, if any. */
     protected void handleExit(@Nullable RuntimeException failure) {}
 
+    protected void handlePowerLoss() {}
+
     protected boolean isExemptFromLinkFaults() {
         return false;
     }
@@ -93,6 +95,7 @@ public abstract class Host {
 
     /** Stops the process; its peers notice only after a timeout. */
     public final void cutPower() {
+        handlePowerLoss();
         stopProcess(context.random().nextLogUniform(100 * MILLISECOND, 3000 * MILLISECOND), null);
     }
 

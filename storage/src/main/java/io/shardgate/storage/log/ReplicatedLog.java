@@ -6,6 +6,7 @@ import io.shardgate.core.disk.LogStore;
 import io.shardgate.core.message.ReplicationMessage.LogEntry;
 import io.shardgate.core.message.ReplicationMessage.TermStart;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.core.topology.LogPosition;
 import io.shardgate.storage.runtime.NodeContext;
 import io.shardgate.storage.runtime.PeakDuration;
 import java.util.ArrayDeque;
@@ -33,6 +34,7 @@ public final class ReplicatedLog {
 
     private final NodeContext context;
     private final LogStore store;
+    private final ContinuityRecorder continuity;
     private final LogPositions positions;
     private final ArrayDeque<Batch> submittedBatches = new ArrayDeque<>();
     private final LongConsumer syncTimer;
@@ -52,9 +54,15 @@ public final class ReplicatedLog {
     private long durableIndex;
 
     /** Continues the durable log after {@code index}; {@link #restoreEntry} adds the entries that follow it. */
-    public ReplicatedLog(NodeContext context, LogStore store, long index, List<TermStart> termStarts) {
+    public ReplicatedLog(
+            NodeContext context,
+            LogStore store,
+            ContinuityRecorder continuity,
+            long index,
+            List<TermStart> termStarts) {
         this.context = context;
         this.store = store;
+        this.continuity = continuity;
         this.syncDelay = new DelayInjector<>(context, Runnable::run);
         this.positions = new LogPositions(Math.clamp(
                 Math.min(
@@ -199,7 +207,12 @@ public final class ReplicatedLog {
         submittedIndex = lastIndex;
         submittedBatches.add(batch);
         long startNanos = context.getNanoTime();
-        runSync(() -> store.appendEntries(entries), () -> {
+        Runnable recordWrite = prepareRecordWrite();
+        Runnable append = () -> {
+            store.appendEntries(entries);
+            recordWrite.run();
+        };
+        runSync(append, () -> {
             syncTimer.accept(context.getNanoTime() - startNanos);
             durableIndex = Math.max(durableIndex, submittedBatches.remove().lastIndex);
             durabilityListener.run();
@@ -238,8 +251,14 @@ public final class ReplicatedLog {
             submittedIndex = index;
             durableIndex = Math.min(durableIndex, index);
             submittedBatches.forEach(batch -> batch.lastIndex = Math.min(batch.lastIndex, index));
+            context.runBlocking(WorkerLane.LOG, prepareRecordWrite(), () -> {});
             context.runBlocking(WorkerLane.LOG, () -> store.truncateAfter(index), () -> {});
         }
+    }
+
+    /** Must precede the write of a snapshot that replaces the log, because a start after that write discards the log. */
+    public void prepareReset() {
+        context.runBlocking(WorkerLane.LOG, continuity.prepareSuspension(), () -> {});
     }
 
     /** Replaces the log by an empty one that continues after a durable snapshot at {@code index}. */
@@ -250,6 +269,7 @@ public final class ReplicatedLog {
         cachedBytes = 0;
         startAfter(index, termStarts);
         context.runBlocking(WorkerLane.LOG, () -> store.resetLog(index + 1), () -> {});
+        context.runBlocking(WorkerLane.LOG, prepareRecordWrite(), () -> {});
     }
 
     /** Returns the first index to keep for a follower that needs the log from {@code neededIndex}. */
@@ -299,6 +319,10 @@ public final class ReplicatedLog {
     private void advanceFirstIndex(long index) {
         firstIndex = index;
         positions.discardBefore(index);
+    }
+
+    private Runnable prepareRecordWrite() {
+        return continuity.prepareLogEndWrite(new LogPosition(terms.getTerm(submittedIndex), submittedIndex));
     }
 
     private void runSync(Runnable task, Runnable callback) {

@@ -204,6 +204,9 @@ final class SnapshotInstaller {
         boolean hasMatchingLog = snapshot.index() <= log.getLastIndex()
                 && log.getTerms().getTerm(snapshot.index()) == snapshot.getTerm();
         log.submitBatch();
+        if (!hasMatchingLog) {
+            log.prepareReset();
+        }
         data.compactor().saveSnapshot(snapshot, WorkerLane.LOG, () -> {});
         if (!hasMatchingLog) {
             log.resetAfter(snapshot.index(), snapshot.termStarts());

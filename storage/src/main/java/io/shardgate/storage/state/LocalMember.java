@@ -10,6 +10,7 @@ import io.shardgate.core.message.ControlMessage.JoinOffer;
 import io.shardgate.core.message.ControlMessage.ListFence;
 import io.shardgate.core.runtime.WorkerLane;
 import io.shardgate.core.topology.Membership;
+import io.shardgate.storage.log.ContinuityRecorder;
 import io.shardgate.storage.runtime.NodeContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class LocalMember {
             @Tag(9) @Nullable ClockOrigin clockOrigin) {}
 
     private final NodeContext context;
+    private final ContinuityRecorder continuity;
     private ClockOrigin clockOrigin;
     private long earlierUptimeMillis;
     private long incarnation;
@@ -86,6 +88,7 @@ public final class LocalMember {
             }
         }
         diskId = savedDiskId != 0 ? savedDiskId : createRandomId();
+        continuity = new ContinuityRecorder(context.disk(), diskId, clusterId, term, incarnation);
         joinListVersion = membership == null ? 0 : membership.version();
         submitted = createSaved();
         stored = submitted;
@@ -107,6 +110,10 @@ public final class LocalMember {
     /** Returns the time from an earlier start of this node to the present one, without a reboot or a step of the wall clock. */
     public long getEarlierUptimeMillis() {
         return earlierUptimeMillis;
+    }
+
+    public ContinuityRecorder getContinuity() {
+        return continuity;
     }
 
     public long getDiskId() {
@@ -260,6 +267,7 @@ public final class LocalMember {
 
     public void markLogVerified() {
         isLogVerified = true;
+        continuity.handleLogVerification();
     }
 
     public void setStoresVerified(boolean areStoresVerified) {
@@ -271,11 +279,13 @@ public final class LocalMember {
         Saved saved = createSaved();
         byte[] content = saved.equals(submitted) ? null : CODEC.encodeRecord(saved);
         submitted = saved;
+        Runnable recordWrite = continuity.prepareMemberWrite(diskId, clusterId, term);
         context.runBlocking(
                 WorkerLane.LOG,
                 () -> {
                     if (content != null) {
                         context.disk().writeStateFile(FILE_NAME, content);
+                        recordWrite.run();
                     }
                 },
                 () -> {

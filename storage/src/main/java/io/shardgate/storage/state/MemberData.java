@@ -44,7 +44,8 @@ public record MemberData(
             throw new CorruptionException(
                     "the member file is missing, and the log has lastIndex=" + store.getLastIndex());
         }
-        ReplicatedLog log = new ReplicatedLog(context, store, saved.index(), saved.termStarts());
+        ReplicatedLog log =
+                new ReplicatedLog(context, store, member.getContinuity(), saved.index(), saved.termStarts());
         if (log.getBudget().isSpaceLow()) {
             // Opening a store writes files. A member that lacks a store must keep its log.
             boolean hasEveryStore = Set.copyOf(context.disk().listStores())
@@ -78,6 +79,7 @@ public record MemberData(
                 new StoreReplay(shard, shard.getReplica()).finishReplay(saved.index() + 1);
             }
         }
+        member.getContinuity().checkRecoveredLog(log);
         int excludedPosition = exclusion != null && exclusion.term() == log.getLastTerm()
                 ? exclusion.position()
                 : Membership.NO_POSITION;
