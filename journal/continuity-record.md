@@ -39,7 +39,15 @@ A prototype took the predecessor from the stored member list, and lost a write b
 | Records of deleted clusters | Deleting each as soon as its directory is absent: that is also the state in the middle of a restore | The newest 128 stay |
 | An unusable directory | Running without a record, which nobody would notice before an outage | The process does not start |
 
-MEASUREMENTS
+One write of the record, in three alternating runs on 4 cores of a busy machine:
+
+| Location | Median | p99 |
+|---|---|---|
+| tmpfs, 100,000 writes a run | 0.47 to 0.56 µs | 3.3 to 5.6 µs |
+| The root volume, 1,500 writes a run | 234 to 418 µs | 2.7 to 11.8 ms |
+| For comparison, a 4 KiB write and `fdatasync` there | 263 to 305 µs | 2.9 to 3.0 ms |
+
+A separate code path for tmpfs would thus save half a microsecond for each batch. The effect of a second volume on commit latency was not measured.
 
 ## Costs
 

@@ -74,6 +74,7 @@ abstract class BackupFixture {
     /** Without {@link #declareRestore}, this is an unsupported restore that keeps the cluster ID. */
     void copyFilesBack(Backup restored) {
         restored.imagesByHost().forEach((host, image) -> host.replaceImage(image.createCopy()));
+        restored.imagesByHost().keySet().forEach(StorageHost::eraseContinuityRecords);
         cluster.getMetadata().restoreContents(restored.metadata());
     }
 

@@ -7,7 +7,6 @@ import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -21,9 +20,8 @@ class OldMetadataWitnessTest {
         assertGroupWaitsForPrimary(() -> {});
     }
 
-    /** No running process or disk knows the last term. */
+    /** Only the continuity record of the old disk knows the last term. */
     @Test
-    @ExpectedFailure("SinglePrimaryPerTerm")
     void groupWaitsForItsPrimaryWithoutAnyRouter() {
         assertGroupWaitsForPrimary(() -> scenario.cluster.getRouters().forEach(Host::killProcess));
     }

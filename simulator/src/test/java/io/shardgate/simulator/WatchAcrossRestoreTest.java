@@ -53,6 +53,7 @@ class WatchAcrossRestoreTest {
 
         stopServers();
         backupImages.forEach(StorageHost::replaceImage);
+        backupImages.keySet().forEach(StorageHost::eraseContinuityRecords);
         cluster.getMetadata().restoreContents(backupMetadata);
         startServers();
         writeValue("gold", "5100", 1);

@@ -67,8 +67,10 @@ class RestoreTest {
     }
 
     @Test
-    void runningRouterServesAfterARestoreThatUndoesSwitchoversAndAMove(@TempDir Path backupDirectory) {
-        try (ClusterFixture cluster = ClusterFixture.startCluster(2, 1, 1)) {
+    void runningRouterServesAfterARestoreThatUndoesSwitchoversAndAMove(
+            @TempDir Path backupDirectory, @TempDir Path continuityDirectory) {
+        try (ClusterFixture cluster =
+                ClusterFixture.startCluster(2, 1, 1, "--continuity-directory", continuityDirectory.toString())) {
             Path dataDirectory = cluster.getDirectory().resolve("data");
             writeValue(cluster, "saved");
             killServers(cluster);
@@ -85,7 +87,8 @@ class RestoreTest {
             await().atMost(WAIT_TIMEOUT)
                     .untilAsserted(() -> assertThatThrownBy(() -> cluster.readPage("router-0", "/ready"))
                             .hasMessageContaining("503"));
-            runProgram("rm", "-r", dataDirectory).assertSuccess();
+            // Without their continuity records, as on rebooted hosts, the nodes cannot detect the restore.
+            runProgram("rm", "-r", dataDirectory, continuityDirectory).assertSuccess();
             runProgram("mv", backupDirectory.resolve("data"), dataDirectory).assertSuccess();
             cluster.startAllNodes();
 

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -73,14 +72,14 @@ public final class StateFiles {
     public static byte @Nullable [] inspectFile(Path directory, String name) throws IOException {
         Path path = directory.resolve(name);
         Path copyPath = directory.resolve(name + COPY_SUFFIX);
-if (DurableFiles.isPresent(copyPath)) {
-byte[] content = readIntactCopy(path);
-return content != null ? content : ENVELOPE.readFile(copyPath);
-}
-return FORMAT_1_ENVELOPE.hasVersion(path)
+        if (DurableFiles.isPresent(copyPath)) {
+            byte[] content = readIntactCopy(path);
+            return content != null ? content : ENVELOPE.readFile(copyPath);
+        }
+        return FORMAT_1_ENVELOPE.hasVersion(path)
                 ? Format1Migration.convertStateFile(name, requireNonNull(FORMAT_1_ENVELOPE.readFile(path)))
                 : ENVELOPE.readFile(path);
-}
+    }
 
     /** Adds the second copy to each file that has been read or written, and to each that is written later. */
     public void duplicateFiles() throws IOException {
@@ -96,9 +95,9 @@ return FORMAT_1_ENVELOPE.hasVersion(path)
     }
 
     private byte[] readAndRepairFile(String name) throws IOException {
-Path path = directory.resolve(name);
-byte[] content = requireNonNull(inspectFile(directory, name));
-if (!DurableFiles.isPresent(path) || Files.mismatch(path, getCopyPath(name)) != -1) {
+        Path path = directory.resolve(name);
+        byte[] content = requireNonNull(inspectFile(directory, name));
+        if (!DurableFiles.isPresent(path) || Files.mismatch(path, getCopyPath(name)) != -1) {
             writeBothCopies(name, content);
         }
         return content;

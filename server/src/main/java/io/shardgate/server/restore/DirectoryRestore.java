@@ -106,7 +106,7 @@ public final class DirectoryRestore {
                     DurableFiles.syncFile(file);
                 }
                 RecordedCoordinators.forgetAddresses(path);
-                StateFiles state = new StateFiles(path.resolve(BackupInspector.STATE_DIRECTORY));
+                StateFiles state = new StateFiles(path.resolve(BackupInspector.STATE_DIRECTORY), _ -> {});
                 byte[] content = requireNonNull(
                         StateFiles.inspectFile(path.resolve(BackupInspector.STATE_DIRECTORY), LocalMember.FILE_NAME));
                 state.writeFile(LocalMember.FILE_NAME, MemberIdentity.replaceClusterId(content, clusterId));
