@@ -29,6 +29,10 @@ position back keeps its ID, which closes `failure-as-a-replacement-begins.md` to
 A prototype took the predecessor from the stored member list, and lost a write beside old metadata
 (`ContinuityRecordTest.recordOfASupersededProcessProvesNothing`).
 
+Proofs in the coordinator's memory alone passed that test, but needed an operator whenever the coordinators restarted with the members, which
+is what a power loss does. They are now stored with the [metadata epoch](metadata-epoch.md), and a coordinator's own record continues that
+epoch. That waits for format level 4: a coordinator of 0.2.0 would leave its record outdated, and a copy from before that rollback would match it.
+
 ## The file
 
 | Question | Rejected | Chosen |
@@ -48,6 +52,14 @@ One write of the record, in three alternating runs on 4 cores of a busy machine:
 | For comparison, a 4 KiB write and `fdatasync` there | 263 to 305 µs | 2.9 to 3.0 ms |
 
 A separate code path for tmpfs would thus save half a microsecond for each batch. The effect of a second volume on commit latency was not measured.
+
+## Results
+
+On real processes, a zone with the primary and the elected coordinator was stopped or killed, and the new primary was restarted 0 to 1.5 s after its
+appointment. Writes resumed 1.9 to 2.5 s after that restart in 4 of 4 runs; 0.2.0 waited for the zone.
+
+The mutant that ignores a missing entry at a start survived the first tests, because the reported entry alone stops two members without an
+exclusion. `oldDiskIsNotAppointedThroughItsExclusion` covers the other case.
 
 ## Costs
 

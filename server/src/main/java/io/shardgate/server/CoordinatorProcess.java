@@ -82,7 +82,8 @@ public final class CoordinatorProcess extends ServerProcess {
                 process.coordinatorAddresses(),
                 settings.zooKeeperConnectString(),
                 clusterSecret == null ? null : clusterSecret.getText(),
-                readTlsKeys(process.security().tls()));
+                readTlsKeys(process.security().tls()),
+                process.continuityDirectory());
     }
 
     private static ZooKeeperSettings.@Nullable TlsKeys readTlsKeys(@Nullable TlsContext context) {

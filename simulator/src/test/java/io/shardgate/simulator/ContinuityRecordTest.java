@@ -46,7 +46,9 @@ class ContinuityRecordTest {
     void anyTwoRestartedMembersResume(int deadMemberIndex) {
         commitWriteAndKill(follower);
         staleFollower.killProcess();
+        scenario.cluster.getCoordinators().forEach(Host::killProcess);
 
+        scenario.cluster.getCoordinators().forEach(Host::startProcess);
         members.stream()
                 .filter(host -> members.indexOf(host) != deadMemberIndex)
                 .forEach(Host::startProcess);
@@ -118,6 +120,19 @@ class ContinuityRecordTest {
 
         primary.startProcess();
         assertWriteIsKept();
+    }
+
+    @Test
+    void oldDiskIsNotAppointedThroughItsExclusion() {
+        staleFollower.killProcess();
+        scenario.runForMillis(3_000);
+        DiskImage oldImage = follower.getImage().createCopy();
+        commitWriteAndKill(follower);
+        follower.replaceImage(oldImage);
+
+        List.of(follower, staleFollower).forEach(Host::startProcess);
+
+        assertGroupIsStopped();
     }
 
     @Test
@@ -266,8 +281,10 @@ class ContinuityRecordTest {
 
     private void rebootFollowersAfterWrite() {
         commitWriteAndKill(follower);
-        members.forEach(Host::cutPower);
-        List.of(follower, staleFollower).forEach(Host::startProcess);
+        scenario.cluster.getHosts().forEach(Host::cutPower);
+        scenario.cluster.getHosts().stream()
+                .filter(host -> !host.equals(primary))
+                .forEach(Host::startProcess);
     }
 
     private String runRefusedResume() {

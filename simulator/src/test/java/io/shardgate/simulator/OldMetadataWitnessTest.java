@@ -54,6 +54,7 @@ class OldMetadataWitnessTest {
         assertThat(scenario.cluster.findPrimary(0)).isNull();
         primary.startProcess();
         scenario.cluster.waitUntilHealthy();
+        scenario.cluster.getRouters().forEach(Host::startProcess);
         assertThat(scenario.readGold(scenario.player)).isEqualTo(100);
         scenario.checkRecovery();
     }

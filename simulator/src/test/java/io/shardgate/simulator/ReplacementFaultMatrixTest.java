@@ -21,12 +21,10 @@ import io.shardgate.simulator.runtime.Host;
 import io.shardgate.storage.log.ControlEntry.CommitSetChange;
 import io.shardgate.storage.log.ControlEntry.TermBegin;
 import io.shardgate.storage.runtime.ScrubSettings;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -62,24 +60,7 @@ class ReplacementFaultMatrixTest {
         return Stream.of(Step.values())
                 .flatMap(step -> Stream.of(Failure.values())
                         .flatMap(failure -> Stream.of(false, true)
-                                .filter(isPrimaryReplaced -> !isKnownOutage(step, failure, isPrimaryReplaced))
                                 .map(isPrimaryReplaced -> Arguments.of(step, failure, isPrimaryReplaced))));
-    }
-
-    /** See journal/host-crash-during-a-rebuild.md and journal/failure-as-a-replacement-begins.md. */
-    private static boolean isKnownOutage(Step step, Failure failure, boolean isPrimaryReplaced) {
-        return switch (failure) {
-            case FIRST_MEMBER_AND_COORDINATOR -> step.compareTo(Step.APPOINTMENT) < 0;
-            case FIRST_MEMBER, SECOND_MEMBER -> false;
-            case SECOND_MEMBER_AND_COORDINATOR -> step.compareTo(Step.LISTING) < 0;
-            case SPARE_AND_COORDINATOR, POWER_LOSS -> false;
-        };
-    }
-
-    @Test
-    @ExpectedFailure("the write after")
-    void groupTakesWritesIfThePrimaryAndTheCoordinatorFailBeforeTheAppointment() {
-        groupTakesWritesAgain(Step.FENCE, Failure.FIRST_MEMBER_AND_COORDINATOR, false);
     }
 
     @ParameterizedTest

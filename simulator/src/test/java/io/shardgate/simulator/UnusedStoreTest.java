@@ -39,8 +39,10 @@ class UnusedStoreTest {
 
     @Test
     void grantFromBeforeTheLossDeletesNothing() {
+        Fault grantDelay = scenario.network.holdMessages(hasType(DeletionGrant.class));
         scenario.runUntilSent(hasType(DeletionGrant.class));
         sourceHosts.forEach(host -> host.setPaused(true));
+        grantDelay.endFault();
         deleteTargetStores();
         scenario.runForMillis(2_000);
         sourceHosts.forEach(host -> host.setPaused(false));

@@ -42,6 +42,16 @@ class ContinuityTest {
                 load.waitForAnswers();
                 cluster.startNode(killedIds.getFirst());
             }
+            load.waitForRecovery();
+            String deadId = cluster.getMemberId(0, "primary");
+            List<String> nodeIds = cluster.listProcesses().stream()
+                    .map(process -> process.get("id").asString())
+                    .toList();
+            killTogether(cluster, nodeIds);
+
+            nodeIds.stream().filter(nodeId -> !nodeId.equals(deadId)).forEach(cluster::startNode);
+
+            load.waitForAnswers();
             load.stopAndVerify();
         }
     }

@@ -3,7 +3,9 @@ package io.shardgate.coordinator.metadata;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.topology.GroupRoute;
 import io.shardgate.core.topology.LogPosition;
+import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,8 @@ public record GroupRecord(
         @Tag(22) boolean excludesBlankFollowers,
         @Tag(23) @Nullable InitialExclusion initialExclusion,
         @Tag(26) @Nullable Downtime downtime,
-        @Tag(72) @Nullable Confirmation confirmation)
+        @Tag(72) @Nullable Confirmation confirmation,
+        @Tag(66) List<CompleteLog> completeLogs)
         implements StoredMetadata.Entry {
     /** The appointee, whose log ended at {@code logEnd}, logs the exclusion of {@code position} as the second entry of its term. */
     public record InitialExclusion(
@@ -51,11 +54,37 @@ public record GroupRecord(
     public record Confirmation(
             @Tag(1) long metadataEpoch, @Tag(2) LogPosition logEnd) {}
 
+    /**
+     * In {@code metadataEpoch}, and while the member list has the entry {@code member}, its disk holds every log entry that its position has acknowledged.
+     *
+     * @param continuityId that of the last process on the disk, or 0 if no restart can continue it
+     */
+    public record CompleteLog(
+            @Tag(1) long metadataEpoch,
+            @Tag(2) Member member,
+            @Tag(3) long continuityId) {}
+
     public record Downtime(@Tag(1) String nodeId, @Tag(2) long downMillis) {}
 
     public static GroupRecord createInitial(int groupId, Membership membership) {
         return new GroupRecord(
-                groupId, membership, 0, null, false, false, false, 0, 0, false, null, 0, false, null, null, null);
+                groupId,
+                membership,
+                0,
+                null,
+                false,
+                false,
+                false,
+                0,
+                0,
+                false,
+                null,
+                0,
+                false,
+                null,
+                null,
+                null,
+                List.of());
     }
 
     @Override
@@ -80,7 +109,8 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 initialExclusion,
                 downtime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withAllocatedTerm(long newAllocatedTerm) {
@@ -100,7 +130,8 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 initialExclusion,
                 downtime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withRoute(GroupRoute newRoute) {
@@ -120,7 +151,8 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 initialExclusion,
                 downtime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withCreated(boolean isNowCreated) {
@@ -140,7 +172,8 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 initialExclusion,
                 downtime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withDraining(boolean isNowDraining) {
@@ -160,7 +193,8 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 initialExclusion,
                 downtime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withRecovering(boolean isNowRecovering) {
@@ -180,7 +214,8 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 initialExclusion,
                 downtime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withAppointedTerm(
@@ -201,7 +236,8 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 newInitialExclusion,
                 downtime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withCommitFloor(LogPosition newCommitFloor) {
@@ -221,7 +257,8 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 initialExclusion,
                 downtime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withBlankFollowerExclusion(boolean isSupported) {
@@ -241,7 +278,8 @@ public record GroupRecord(
                 isSupported,
                 initialExclusion,
                 downtime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withRebuilding(boolean isNowRebuilding) {
@@ -261,7 +299,8 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 initialExclusion,
                 downtime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withDowntime(@Nullable Downtime newDowntime) {
@@ -281,7 +320,8 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 initialExclusion,
                 newDowntime,
-                confirmation);
+                confirmation,
+                completeLogs);
     }
 
     public GroupRecord withConfirmation(Confirmation newConfirmation) {
@@ -301,6 +341,28 @@ public record GroupRecord(
                 excludesBlankFollowers,
                 initialExclusion,
                 downtime,
-                newConfirmation);
+                newConfirmation,
+                completeLogs);
+    }
+
+    public GroupRecord withCompleteLogs(List<CompleteLog> newCompleteLogs) {
+        return new GroupRecord(
+                groupId,
+                membership,
+                allocatedTerm,
+                route,
+                isCreated,
+                isDraining,
+                isRecovering,
+                lastRequestId,
+                appointedTerm,
+                isRebuilding,
+                commitFloor,
+                appointeeIncarnation,
+                excludesBlankFollowers,
+                initialExclusion,
+                downtime,
+                confirmation,
+                newCompleteLogs);
     }
 }

@@ -1,41 +1,68 @@
 package io.shardgate.coordinator.metadata;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
+import io.shardgate.core.codec.Tag;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
- * The witness ID of a coordinator stays the same only while its process runs and answers no probe of a process that is new to it. A starting member
- * votes only after such an answer, so no member has restarted and voted while a quorum has kept its IDs. Thread-safe.
+ * The witness ID of a coordinator stays the same only while its incarnation does, and it answers no probe of an incarnation that is new to it. A
+ * member whose disk may be old starts with a new incarnation, and votes only after such an answer. No such member has therefore voted while a quorum
+ * has kept its IDs. Thread-safe.
  */
 public final class RestartWitness {
-    private final LongSupplier idSupplier;
-    private final long incarnation;
-    private final Map<String, Long> incarnationsByAddress = new HashMap<>();
-
-    private long witnessId;
-
-    /** {@code idSupplier} returns numbers that are not 0, and that no process has used before. */
-    public RestartWitness(LongSupplier idSupplier) {
-        this.idSupplier = idSupplier;
-        this.incarnation = idSupplier.getAsLong();
-        this.witnessId = idSupplier.getAsLong();
+    /** A later process may continue with the last state if its disk is current. */
+    public record State(
+            @Tag(1) long incarnation,
+            @Tag(2) long witnessId,
+            @Tag(3) List<Caller> callers) {
+        public static State createInitial(LongSupplier idSupplier) {
+            return new State(idSupplier.getAsLong(), idSupplier.getAsLong(), List.of());
+        }
     }
 
-    /** Returns the number that identifies this process in its probes. */
-    public long getIncarnation() {
-        return incarnation;
+    /** The last incarnation that has probed from an address. */
+    public record Caller(@Tag(1) int addressHash, @Tag(2) long incarnation) {}
+
+    /** Bounds the state, as the hashes do. A forgotten caller costs only the witness ID. */
+    private static final int MAX_CALLER_COUNT = 32;
+
+    private final LongSupplier idSupplier;
+    private final Consumer<State> stateWriter;
+
+    private State state;
+
+    /** {@code idSupplier} returns numbers that are not 0, and that no process has used before. */
+    public RestartWitness(LongSupplier idSupplier, State state, Consumer<State> stateWriter) {
+        this.idSupplier = idSupplier;
+        this.state = state;
+        this.stateWriter = stateWriter;
+    }
+
+    /** Returns the number that identifies this member in its probes. */
+    public synchronized long getIncarnation() {
+        return state.incarnation();
     }
 
     public synchronized long getWitnessId() {
-        return witnessId;
+        return state.witnessId();
     }
 
     /** Call it before the probe is answered. */
     public synchronized void recordProbe(String callerAddress, long callerIncarnation) {
-        if (!Objects.equals(incarnationsByAddress.put(callerAddress, callerIncarnation), callerIncarnation)) {
-            witnessId = idSupplier.getAsLong();
+        Caller caller = new Caller(callerAddress.hashCode(), callerIncarnation);
+        if (!state.callers().contains(caller)) {
+            Stream<Caller> others =
+                    state.callers().stream().filter(other -> other.addressHash() != caller.addressHash());
+            State changed = new State(
+                    state.incarnation(),
+                    idSupplier.getAsLong(),
+                    Stream.concat(Stream.of(caller), others)
+                            .limit(MAX_CALLER_COUNT)
+                            .toList());
+            stateWriter.accept(changed);
+            state = changed;
         }
     }
 }

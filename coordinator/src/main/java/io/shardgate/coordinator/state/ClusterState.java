@@ -64,7 +64,7 @@ public final class ClusterState {
         this.unfitNodes = new UnfitNodes(context);
         for (GroupRecord group : stored.groups()) {
             if (!isRemoved(group.groupId())) {
-                indexGroup(new Group(group, nodes, context.writer));
+                indexGroup(new Group(group, nodes, context.writer, context.getMetadataEpoch()));
             }
             if (group.route() != null) {
                 publisher.publishGroup(group.route());
@@ -220,7 +220,7 @@ public final class ClusterState {
     }
 
     public Group addGroup(GroupRecord initial) {
-        Group group = new Group(initial, nodes, context.writer);
+        Group group = new Group(initial, nodes, context.writer, context.getMetadataEpoch());
         indexGroup(group);
         shards.stream()
                 .filter(shard -> shard.getRoute().groupId() == group.id)

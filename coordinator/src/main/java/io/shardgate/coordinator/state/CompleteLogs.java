@@ -1,10 +1,11 @@
 package io.shardgate.coordinator.state;
 
+import io.shardgate.coordinator.metadata.GroupRecord.CompleteLog;
 import io.shardgate.core.message.ControlMessage.Heartbeat;
 import io.shardgate.core.topology.Member;
 import io.shardgate.core.topology.Membership;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,22 +13,20 @@ import org.jspecify.annotations.Nullable;
  * of the member list, so any change of that entry voids it, unless this class is told of the change and finds it harmless.
  */
 public final class CompleteLogs {
-    /** @param continuityId that of the last process on the disk of {@code member}, or 0 if no restart can continue it */
-    private record Proof(Member member, long continuityId) {}
-
     private final Group group;
-    private final Map<Integer, Proof> proofsByPosition = new HashMap<>();
+    private final long metadataEpoch;
 
-    CompleteLogs(Group group) {
+    CompleteLogs(Group group, long metadataEpoch) {
         this.group = group;
+        this.metadataEpoch = metadataEpoch;
     }
 
     /** Takes a heartbeat that the member list reflects. The sender's position had the entry {@code previous} before it. */
     public void handleHeartbeat(Member previous, Heartbeat heartbeat) {
         Member listed = group.getMembership().getMember(heartbeat.nodeId());
-        Proof proof = findProof(previous);
+        CompleteLog proof = findProof(previous);
         if (group.isRecovering()) {
-            proofsByPosition.clear();
+            group.updateRecord(stored -> stored.withCompleteLogs(List.of()));
         } else if (isListed(heartbeat) && isLogVerified(heartbeat)) {
             recordProof(listed, heartbeat.continuityId());
         } else if (proof != null && listed.diskId() == previous.diskId()) {
@@ -41,7 +40,7 @@ public final class CompleteLogs {
 
     /** The position of {@code previous} has passed to the node of {@code replacement}, with the same listed disk. */
     public void handleReplacement(Member previous, Member replacement) {
-        Proof proof = findProof(previous);
+        CompleteLog proof = findProof(previous);
         if (proof != null) {
             recordProof(replacement, proof.continuityId());
         }
@@ -74,14 +73,22 @@ public final class CompleteLogs {
                 && membership.hasDisk(heartbeat.nodeId(), heartbeat.diskId());
     }
 
-    private @Nullable Proof findProof(Member member) {
-        return proofsByPosition.values().stream()
-                .filter(proof -> proof.member().equals(member))
-                .findAny()
-                .orElse(null);
+    private @Nullable CompleteLog findProof(Member member) {
+        for (CompleteLog proof : group.getRecord().completeLogs()) {
+            if (proof.metadataEpoch() == metadataEpoch && proof.member().equals(member)) {
+                return proof;
+            }
+        }
+        return null;
     }
 
     private void recordProof(Member member, long continuityId) {
-        proofsByPosition.put(group.getMembership().findPosition(member.nodeId()), new Proof(member, continuityId));
+        CompleteLog proof = new CompleteLog(metadataEpoch, member, continuityId);
+        if (!proof.equals(findProof(member))) {
+            List<CompleteLog> proofs = group.getMembership().members().stream()
+                    .flatMap(listed -> Stream.ofNullable(listed.equals(member) ? proof : findProof(listed)))
+                    .toList();
+            group.updateRecord(stored -> stored.withCompleteLogs(proofs));
+        }
     }
 }

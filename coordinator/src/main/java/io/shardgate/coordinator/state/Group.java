@@ -28,7 +28,7 @@ public final class Group {
     private static final long COMMIT_FLOOR_WRITE_INTERVAL_MILLIS = 5_000;
 
     public final int id;
-    public final CompleteLogs completeLogs = new CompleteLogs(this);
+    public final CompleteLogs completeLogs;
 
     /** The shards that the map places in this group. */
     final Set<Integer> shardIds = new TreeSet<>();
@@ -44,11 +44,12 @@ public final class Group {
     private boolean hasUnwrittenCommitFloor;
     private long nextCommitFloorWriteMillis = COMMIT_FLOOR_WRITE_INTERVAL_MILLIS;
 
-    Group(GroupRecord stored, Map<String, Node> nodes, MetadataWriter writer) {
+    Group(GroupRecord stored, Map<String, Node> nodes, MetadataWriter writer, long metadataEpoch) {
         this.id = stored.groupId();
         this.stored = stored;
         this.nodes = nodes;
         this.writer = writer;
+        this.completeLogs = new CompleteLogs(this, metadataEpoch);
     }
 
     public Set<Integer> getShardIds() {

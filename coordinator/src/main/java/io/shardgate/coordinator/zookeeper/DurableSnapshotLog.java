@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.Request;
@@ -27,14 +28,17 @@ import org.apache.zookeeper.server.persistence.Util;
 final class DurableSnapshotLog extends FileTxnSnapLog {
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
+    private final Consumer<DurableProgress> progressListener;
     private boolean isClosed;
 
     /** Includes the appended transactions, so it is written only after they are synced. */
     private DurableProgress progress;
 
-    DurableSnapshotLog(Path directory, DurableProgress progress) throws IOException {
+    DurableSnapshotLog(Path directory, DurableProgress progress, Consumer<DurableProgress> progressListener)
+            throws IOException {
         super(directory.toFile(), directory.toFile());
         this.progress = progress;
+        this.progressListener = progressListener;
     }
 
     /**
@@ -168,6 +172,7 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
             throw new IOException("cannot sync the files in " + directory + ": " + e.getCause(), e.getCause());
         }
         Files.move(replacement.join(), progressFile, StandardCopyOption.ATOMIC_MOVE);
+        progressListener.accept(progress);
     }
 
     /** Returns once no write is in progress. */

@@ -9,6 +9,7 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.ClientCnxn;
 import org.apache.zookeeper.common.Time;
@@ -57,12 +58,17 @@ final class EmbeddedZooKeeper implements AutoCloseable {
     private final UnauthenticatedClients unauthenticatedClients;
     private long electionStartNanos = System.nanoTime();
 
-    EmbeddedZooKeeper(ZooKeeperSettings settings, Ensemble ensemble, DurableProgress progress) throws IOException {
+    EmbeddedZooKeeper(
+            ZooKeeperSettings settings,
+            Ensemble ensemble,
+            DurableProgress progress,
+            Consumer<DurableProgress> progressListener)
+            throws IOException {
         this.settings = settings;
         this.directory = EnsembleFile.getDirectory(settings.dataDirectory());
         QuorumPeerConfig config = createConfig(ensemble);
         ZooKeeperSecurity.configureSasl(settings);
-        files = new DurableSnapshotLog(directory, progress);
+        files = new DurableSnapshotLog(directory, progress, progressListener);
         try {
             peer = new Launcher(files).launchPeer(config);
         } catch (CompletionException e) {

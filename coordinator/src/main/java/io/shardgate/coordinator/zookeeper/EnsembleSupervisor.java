@@ -2,7 +2,6 @@ package io.shardgate.coordinator.zookeeper;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shardgate.coordinator.metadata.RestartWitness;
 import io.shardgate.core.disk.CorruptionException;
 import io.shardgate.core.topology.CoordinatorAddresses;
 import java.io.IOException;
@@ -35,13 +34,14 @@ final class EnsembleSupervisor implements AutoCloseable {
     private final Consumer<CoordinatorAddresses> addressListener;
     private final DiskWatchdog watchdog;
     private final long joinId = new SecureRandom().nextLong() | 1;
-    private final RestartWitness witness = new RestartWitness(EpochWitnesses::createRandomId);
+
     private final CountDownLatch firstStart = new CountDownLatch(1);
     private final Thread thread;
 
     private volatile Ensemble ensemble;
     private volatile @Nullable Ensemble committedEnsemble;
     private volatile boolean hasPosition;
+    private volatile @Nullable MemberContinuity continuity;
     private volatile @Nullable MemberReports peers;
     private volatile @Nullable EmbeddedZooKeeper server;
     private MemberHistory history = MemberHistory.EMPTY;
@@ -106,9 +106,14 @@ final class EnsembleSupervisor implements AutoCloseable {
                 .collect(Collectors.toMap(MemberReport::address, MemberReport::witnessId));
     }
 
+    private long getWitnessId() {
+        MemberContinuity opened = continuity;
+        return opened == null ? 0 : opened.witness.getWitnessId();
+    }
+
     private void queryWitnessId(String address, LongConsumer callback) {
         if (address.equals(settings.advertisedAddress())) {
-            callback.accept(witness.getWitnessId());
+            callback.accept(getWitnessId());
         } else {
             requireNonNull(peers).queryWitnessId(address, callback);
         }
@@ -146,7 +151,9 @@ final class EnsembleSupervisor implements AutoCloseable {
         DatabaseRecovery.Database database = recoverDatabase(recovery);
         hasPosition = hasPosition || database.tree() != null;
         try (watchdog;
-                MemberReports startedPeers = new MemberReports(settings, witness, this::getReport)) {
+                MemberContinuity opened = new MemberContinuity(settings, database);
+                MemberReports startedPeers = new MemberReports(settings, opened.witness, this::getReport)) {
+            continuity = opened;
             peers = startedPeers;
             watchdog.startChecks();
             while (true) {
@@ -238,7 +245,8 @@ final class EnsembleSupervisor implements AutoCloseable {
 
     /** Returns when the server has stopped, which takes until a blocked disk works again. */
     private void runServer(DurableProgress progress) throws IOException, InterruptedException {
-        try (EmbeddedZooKeeper started = new EmbeddedZooKeeper(settings, ensemble, progress)) {
+        try (EmbeddedZooKeeper started =
+                new EmbeddedZooKeeper(settings, ensemble, progress, requireNonNull(continuity)::recordProgress)) {
             server = started;
             firstStart.countDown();
             while (findLaterEnsemble() == null) {
@@ -317,7 +325,7 @@ final class EnsembleSupervisor implements AutoCloseable {
                 watchdog.getDelayMillis(),
                 committed != null && committed.isLaterVersionOf(ensemble) ? committed : ensemble,
                 startedPeers == null ? List.of() : startedPeers.listCallerAddresses(),
-                witness.getWitnessId());
+                getWitnessId());
     }
 
     private void awaitCurrentWrite() {

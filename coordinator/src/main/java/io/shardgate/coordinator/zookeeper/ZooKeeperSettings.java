@@ -1,5 +1,6 @@
 package io.shardgate.coordinator.zookeeper;
 
+import io.shardgate.core.file.ContinuityDirectory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
@@ -21,7 +22,8 @@ public record ZooKeeperSettings(
         List<String> coordinatorAddresses,
         @Nullable String externalConnectString,
         @Nullable String clusterSecret,
-        @Nullable TlsKeys tls) {
+        @Nullable TlsKeys tls,
+        ContinuityDirectory continuityDirectory) {
     /** PEM text; the key is unencrypted PKCS #8. */
     public record TlsKeys(String certificateChain, String privateKey, String trustedCertificates) {
         @Override
@@ -39,6 +41,28 @@ public record ZooKeeperSettings(
             throw new IllegalArgumentException(
                     "the number of coordinators must be odd, such as 1 or 3, but is " + coordinatorAddresses.size());
         }
+    }
+
+    /** Uses the default continuity directory. */
+    public ZooKeeperSettings(
+            Path dataDirectory,
+            String listenHost,
+            int listenPort,
+            String advertisedAddress,
+            List<String> coordinatorAddresses,
+            @Nullable String externalConnectString,
+            @Nullable String clusterSecret,
+            @Nullable TlsKeys tls) {
+        this(
+                dataDirectory,
+                listenHost,
+                listenPort,
+                advertisedAddress,
+                coordinatorAddresses,
+                externalConnectString,
+                clusterSecret,
+                tls,
+                ContinuityDirectory.DEFAULT);
     }
 
     /** Omits the secret. */

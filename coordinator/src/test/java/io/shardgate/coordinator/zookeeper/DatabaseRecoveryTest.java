@@ -39,7 +39,7 @@ class DatabaseRecoveryTest {
 
     @BeforeEach
     void writeDatabase() throws IOException {
-        DurableSnapshotLog files = new DurableSnapshotLog(directory, DurableProgress.EMPTY);
+        DurableSnapshotLog files = new DurableSnapshotLog(directory, DurableProgress.EMPTY, _ -> {});
         DataTree tree = new DataTree();
         for (int epoch = 1; epoch <= EPOCH_COUNT; epoch++) {
             if (epoch <= 2) {
@@ -119,7 +119,7 @@ class DatabaseRecoveryTest {
     @Test
     void truncationAlsoRemovesTransactionsFromASnapshot() throws IOException {
         Database database = new DatabaseRecovery(directory).recoverDatabase();
-        DurableSnapshotLog files = new DurableSnapshotLog(directory, database.progress());
+        DurableSnapshotLog files = new DurableSnapshotLog(directory, database.progress(), _ -> {});
         // A server that wins an election writes a snapshot before its last transactions have committed.
         files.save(database.tree(), new ConcurrentHashMap<>(), true);
         assertThat(files.truncateLog(ZxidUtils.makeZxid(3, 2))).isTrue();

@@ -5,15 +5,18 @@ import io.shardgate.coordinator.runtime.CoordinatorSettings;
 import io.shardgate.coordinator.runtime.PlacementSettings;
 import io.shardgate.core.runtime.StateMachine;
 import io.shardgate.simulator.archive.SimulatedArchive;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.Network;
 import io.shardgate.simulator.runtime.SimulatedProcess;
+import java.util.function.Supplier;
 
 /** A machine that runs a Coordinator. */
 public final class CoordinatorHost extends Host {
     private final MetadataEnsemble ensemble;
     private final SimulatedArchive archive;
     private final CoordinatorSettings settings;
+    private final Supplier<RecordLifetime> recordLifetime;
 
     CoordinatorHost(
             Network network,
@@ -21,9 +24,11 @@ public final class CoordinatorHost extends Host {
             MetadataEnsemble ensemble,
             SimulatedArchive archive,
             long primarySilenceMillis,
-            PlacementSettings placement) {
+            PlacementSettings placement,
+            Supplier<RecordLifetime> recordLifetime) {
         super(network, "coordinator-" + index);
         this.ensemble = ensemble;
+        this.recordLifetime = recordLifetime;
         this.archive = archive;
         CoordinatorSettings defaults = CoordinatorSettings.createDefault(getNodeId());
         this.settings = new CoordinatorSettings(
@@ -38,7 +43,17 @@ public final class CoordinatorHost extends Host {
     }
 
     @Override
+    protected void handlePowerLoss() {
+        if (recordLifetime.get() != RecordLifetime.PERMANENT) {
+            ensemble.eraseRecord(this);
+        }
+    }
+
+    @Override
     protected StateMachine createStateMachine(SimulatedProcess newProcess) {
+        if (recordLifetime.get() == RecordLifetime.PROCESS) {
+            ensemble.eraseRecord(this);
+        }
         return new Coordinator(
                 newProcess, ensemble.createStore(newProcess), settings, archive.createFactory(newProcess));
     }

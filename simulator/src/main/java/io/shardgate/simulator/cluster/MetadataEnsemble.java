@@ -78,10 +78,15 @@ public final class MetadataEnsemble {
     /** Stops {@code host}, whose next process votes with an old disk beside a lagging member, and stops too. The other processes keep running. */
     public void restoreContentsThrough(Host host, Map<String, byte[]> oldContents) {
         host.cutPower();
+        eraseRecord(host);
         if (!epochs.admitProcess(host.getAddress())) {
             epochs.restartWitnesses();
         }
         replaceContents(oldContents);
+    }
+
+    void eraseRecord(Host host) {
+        epochs.eraseRecord(host.getAddress());
     }
 
     private void replaceContents(Map<String, byte[]> oldContents) {

@@ -7,6 +7,7 @@ import io.shardgate.coordinator.metadata.RestartWitness;
 import io.shardgate.simulator.runtime.InvariantViolation;
 import io.shardgate.simulator.runtime.SimulatedProcess;
 import io.shardgate.simulator.runtime.SimulationContext;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ final class MetadataEpochs {
 
     private final SimulationContext context;
     private final Map<SimulatedProcess, RestartWitness> witnessesByProcess = new LinkedHashMap<>();
+    private final Map<String, RestartWitness.State> recordedStatesByAddress = new HashMap<>();
     private final Set<Long> lossyEpochIds = new HashSet<>();
 
     private Version version = Version.NONE;
@@ -35,7 +37,17 @@ final class MetadataEpochs {
     }
 
     void addProcess(SimulatedProcess process) {
-        witnessesByProcess.put(process, new RestartWitness(this::createId));
+        String address = process.getAddress();
+        RestartWitness.State state = recordedStatesByAddress.computeIfAbsent(
+                address, _ -> RestartWitness.State.createInitial(this::createId));
+        witnessesByProcess.put(
+                process,
+                new RestartWitness(this::createId, state, changed -> recordedStatesByAddress.put(address, changed)));
+    }
+
+    /** The next process at {@code address} has no continuity record, or a disk that does not match it. */
+    void eraseRecord(String address) {
+        recordedStatesByAddress.remove(address);
     }
 
     /** Lets one process answer the others, so that the processes learn of a restart at different times. */
@@ -62,6 +74,7 @@ final class MetadataEpochs {
     }
 
     void restartWitnesses() {
+        recordedStatesByAddress.clear();
         List.copyOf(witnessesByProcess.keySet()).forEach(this::addProcess);
     }
 

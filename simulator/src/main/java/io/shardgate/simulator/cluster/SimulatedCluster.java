@@ -54,7 +54,13 @@ public final class SimulatedCluster {
         archive = new SimulatedArchive(context);
         for (int index = 0; index < COORDINATOR_COUNT; index++) {
             coordinators.add(new CoordinatorHost(
-                    network, index, metadata, archive, settings.primarySilenceMillis(), settings.placement()));
+                    network,
+                    index,
+                    metadata,
+                    archive,
+                    settings.primarySilenceMillis(),
+                    settings.placement(),
+                    this::getRecordLifetime));
         }
         hosts.addAll(coordinators);
         coordinatorAddresses = coordinators.stream().map(Host::getAddress).toList();

@@ -14,6 +14,7 @@ import io.shardgate.core.message.ReplicationMessage.Append;
 import io.shardgate.core.topology.Membership;
 import io.shardgate.simulator.cluster.SimulatedCluster;
 import io.shardgate.simulator.cluster.StorageHost;
+import io.shardgate.simulator.disk.RecordLifetime;
 import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Host;
 import io.shardgate.simulator.runtime.InvariantViolation;
@@ -160,10 +161,10 @@ final class BlockedGroups implements NetworkObserver {
                         && (host.getStatus().isBlank() || host.getStatus().missingLogEnd() != null)
                         && isBlockedWithout(host)
                         && recoveredGroupIds.add(host.getGroupId())) {
-                    AdminCommand command = host.getStatus().isBlank()
-                                    && cluster.getContext().random().nextBoolean()
-                            ? new AdminCommand.ResumeGroups(List.of(host.getGroupId()))
-                            : new AdminCommand.RecoverGroup(host.getGroupId());
+                    AdminCommand command =
+                            host.getStatus().isBlank() && cluster.getRecordLifetime() == RecordLifetime.PROCESS
+                                    ? new AdminCommand.ResumeGroups(List.of(host.getGroupId()))
+                                    : new AdminCommand.RecoverGroup(host.getGroupId());
                     cluster.getAdmin()
                             .sendCommand(
                                     command,

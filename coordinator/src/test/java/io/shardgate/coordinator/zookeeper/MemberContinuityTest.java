@@ -1,0 +1,51 @@
+package io.shardgate.coordinator.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.coordinator.metadata.FormatRecord;
+import io.shardgate.coordinator.metadata.MetadataStore;
+import io.shardgate.coordinator.metadata.StoredMetadata;
+import io.shardgate.core.file.DurableFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.curator.framework.CuratorFramework;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MemberContinuityTest extends EnsembleTestBase {
+    @ParameterizedTest
+    @CsvSource({"4,false,true", "4,true,false", "3,false,false"})
+    void restartContinuesTheEpochOnlyOnAProvenDisk(int formatLevel, boolean isDiskOld, boolean isContinued)
+            throws Exception {
+        ZooKeeperSettings settings = startMember(0, 1, null, null).settings;
+        awaitElected(1);
+        try (CuratorFramework client = ZooKeeperClients.createClient(settings)) {
+            client.start();
+            client.create()
+                    .forPath(
+                            FencedSession.METADATA_PATH + "/" + MetadataStore.FORMAT_KEY,
+                            StoredMetadata.encodeEntry(new FormatRecord(formatLevel), formatLevel));
+        }
+        Map<Path, byte[]> oldContentsByFile = new HashMap<>();
+        for (Path file : DurableFiles.listDirectory(
+                EnsembleFile.getDirectory(settings.dataDirectory()).resolve("version-2"))) {
+            if (!file.toString().endsWith(".tmp")) {
+                oldContentsByFile.put(file, Files.readAllBytes(file));
+            }
+        }
+        writeEntries(1, Map.of("key", "value"));
+        TestCandidate former = awaitElected(1);
+        stopCandidate(former);
+        if (isDiskOld) {
+            for (Map.Entry<Path, byte[]> file : oldContentsByFile.entrySet()) {
+                Files.write(file.getKey(), file.getValue());
+            }
+        }
+
+        startCandidate(settings);
+
+        assertThat(awaitElected(1).metadataEpoch == former.metadataEpoch).isEqualTo(isContinued);
+    }
+}
