@@ -25,6 +25,7 @@ public final class MetadataEnsemble {
     private final IdentityHashMap<Map<String, byte[]>, MetadataEpochs.Version> versionsByCopy = new IdentityHashMap<>();
     private Map<String, byte[]> contents = new TreeMap<>();
     private @Nullable Client leader;
+    private @Nullable Client resignedClient;
     private long electionNumber;
 
     private long writtenBytes;
@@ -114,7 +115,10 @@ public final class MetadataEnsemble {
             return;
         }
         Client elected = context.random().chooseElement(candidates);
-        if (elected.isResponsive()) {
+        // In ZooKeeper, a coordinator that has resigned queues behind the other candidates.
+        boolean isQueued = elected.equals(resignedClient) && candidates.size() > 1;
+        if (elected.isResponsive() && !isQueued) {
+            resignedClient = null;
             candidates.remove(elected);
             leader = elected;
             long number = ++electionNumber;
@@ -190,6 +194,7 @@ public final class MetadataEnsemble {
         @Override
         public void resignElection() {
             if (equals(leader)) {
+                resignedClient = this;
                 deposeLeader(0);
             }
         }
