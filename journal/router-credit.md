@@ -46,3 +46,20 @@ The machine was shared and busy, so differences below about a third are noise. T
 | 690,000 with deadlines of 1 s, which saturated the load generator | 89,000 | 2.16 s |
 
 A cluster whose code is not compiled yet completed 3,000 of 100,000 calls/s in its first burst, and answered within 2.5 s.
+
+One group and one router on 4 cores, with one cluster for each release, so these are not alternating runs:
+
+| Load | 0.2.0 | With credit |
+|---|---|---|
+| `valkey-benchmark -c 50 -P 1000`, thousands of `SET`/s in three rounds | 32, 55, 63 | 36, 65, 58 |
+| The same with `GET` | 144, 201, 155; p99 47 to 99 ms | 138, 150, 133; p99 206 to 260 ms |
+| 1,000 connections that each save 300 KB | `TRYAGAIN` | 225/s without an error |
+| Java client with 1,000 such saves in flight | 191/s | 160/s; a refused save is sent again |
+
+The slower `GET` is unexplained. One run of `bench login-burst` kept 91% of its capacity.
+
+## What it did not achieve
+
+- **Less code.** The main sources grew by about 500 lines. Waiting, eviction and the age of input need more than refusing did.
+- **A router within any `--memory`.** Reservations that can wait get their shares of a quarter of `--memory`, but the heap limit stays 320 MiB for the largest
+  reply. With 1,000 connections that save and read 300 KB, a router of 512 MiB peaked at 498 MiB, and one of 256 MiB at 482 MiB.
