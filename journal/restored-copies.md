@@ -23,6 +23,10 @@ The cost is one case of availability. A process that has been cut off from the c
 connect to a storage node that also restarted since then. Each process remembers 16 incarnations for each coordinator address, so a
 restart of the coordinators alone separates nobody.
 
+Since [a restore creates a new cluster ID](restore-as-a-new-cluster.md), a majority of equal coordinator addresses suffices too, which ends that case. Deleting the
+comparison would be simpler, but `--adopt-coordinators` must still start a cluster whose coordinators have all moved, and cannot tell it from a copy. Such a copy has other addresses.
+A copy in another DNS scope that is started without a restore is no longer separated.
+
 At first a process dialed only the coordinators of its command line, because a retired address may later belong to a copy's coordinator.
 [coordinator-replacement.md](coordinator-replacement.md) has the rules under which it now dials learned ones.
 

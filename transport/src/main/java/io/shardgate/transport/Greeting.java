@@ -27,10 +27,12 @@ record Greeting(
      * @param nodeId empty for a coordinator
      * @param clusterId 0 if unknown
      * @param coordinatorIncarnations see {@link ProcessIdentity}
+     * @param coordinatorAddresses those of the connecting process; release 0.2.0 sends none
      */
     record ServerName(
             @Tag(1) Service service,
             @Tag(2) String nodeId,
             @Tag(3) long clusterId,
-            @Tag(4) List<Long> coordinatorIncarnations) {}
+            @Tag(4) List<Long> coordinatorIncarnations,
+            @Tag(60) List<String> coordinatorAddresses) {}
 }

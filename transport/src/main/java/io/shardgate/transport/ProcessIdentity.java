@@ -16,10 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the event loops of one process claim and check in their handshakes. Thread-safe.
  *
- * <p>A restored copy of a cluster has the cluster ID, node IDs and secrets of the original, and stores the original's
- * addresses. Only its running processes differ. Each coordinator process therefore announces a random incarnation, and a
- * storage node accepts only a client that has connected to one of the same coordinator processes as itself. The
- * {@link CoordinatorDirectory} decides which coordinators count. See journal/restored-copies.md.
+ * <p>The cluster ID separates a restored cluster from its original. A copy that was started without a restore has the original's IDs, secrets
+ * and stored addresses, so a storage node also requires a coordinator in common with its client: the same process, which announces a random
+ * incarnation, or most of the same announced addresses. The {@link CoordinatorDirectory} decides which coordinators count.
  */
 public final class ProcessIdentity {
     /** The former incarnations keep a process connected that has been cut off while the coordinators restarted. */
@@ -103,12 +102,18 @@ public final class ProcessIdentity {
 
     /** Returns the server that a connection to {@code target} must reach. */
     synchronized ServerName getExpectedServer(OutboundPeer.Target target) {
-        return new ServerName(target.service(), target.nodeId(), clusterId, listCoordinatorIncarnations());
+        return new ServerName(
+                target.service(),
+                target.nodeId(),
+                clusterId,
+                listCoordinatorIncarnations(),
+                listCoordinatorAddresses());
     }
 
     /** Returns what a client learns before it has authenticated, which excludes the node ID and the cluster ID. */
     ServerName announceServer(Service service) {
-        return new ServerName(service, "", 0, service == Service.COORDINATOR ? List.of(incarnation) : List.of());
+        return new ServerName(
+                service, "", 0, service == Service.COORDINATOR ? List.of(incarnation) : List.of(), List.of());
     }
 
     /** Returns whether the port of {@code service} is the {@code expected} server, or else the difference. */
@@ -124,8 +129,14 @@ public final class ProcessIdentity {
             return Status.OTHER_CLUSTER;
         }
         List<Long> incarnations = listCoordinatorIncarnations();
+        List<String> addresses = listCoordinatorAddresses();
         boolean hasSameCoordinators = incarnations.equals(expected.coordinatorIncarnations())
-                || !Collections.disjoint(incarnations, expected.coordinatorIncarnations());
+                || !Collections.disjoint(incarnations, expected.coordinatorIncarnations())
+                || 2
+                                * addresses.stream()
+                                        .filter(expected.coordinatorAddresses()::contains)
+                                        .count()
+                        > addresses.size();
         return hasSameCoordinators ? Status.ACCEPTED : Status.OTHER_COORDINATORS;
     }
 
@@ -133,5 +144,9 @@ public final class ProcessIdentity {
         return coordinatorIncarnationsByAddress.values().stream()
                 .flatMap(Collection::stream)
                 .toList();
+    }
+
+    private List<String> listCoordinatorAddresses() {
+        return directory == null ? List.of() : directory.getMemberAddresses();
     }
 }

@@ -6,7 +6,6 @@ import static io.shardgate.transport.TestNode.takeElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shardgate.core.topology.CoordinatorAddresses;
-import io.shardgate.testing.ExpectedFailure;
 import io.shardgate.transport.Greeting.ServerName;
 import io.shardgate.transport.Handshake.Status;
 import io.shardgate.transport.security.Secret;
@@ -83,16 +82,22 @@ class ServerIdentityTest {
                 .containsExactly(Status.ACCEPTED, Status.OTHER_COORDINATORS, Status.ACCEPTED, Status.ACCEPTED);
     }
 
-    /** The node cannot be told from one of a restored copy of the cluster. */
-    @Test
-    @ExpectedFailure("the handshake of the isolated router")
-    void restartedNodeAcceptsARouterThatKnowsOnlyFormerCoordinatorProcesses() {
-        ProcessIdentity restartedNode = new ProcessIdentity(NODE_ID);
+    /** The router may have missed a replacement, and a copy may have a retired address of its original. */
+    @ParameterizedTest
+    @CsvSource({"c0:1, c1:1, c2:1, ACCEPTED", "c0:1, c1:1, x2:1, ACCEPTED", "c0:1, x1:1, x2:1, OTHER_COORDINATORS"})
+    void restartedNodeAcceptsARouterThatKnowsOnlyFormerCoordinatorProcesses(
+            String firstAddress, String secondAddress, String thirdAddress, Status expectedStatus) {
+        ProcessIdentity restartedNode =
+                new ProcessIdentity(NODE_ID, CoordinatorDirectory.createInMemory(List.of("c0:1", "c1:1", "c2:1")));
+        ProcessIdentity router = new ProcessIdentity(
+                "router-0", CoordinatorDirectory.createInMemory(List.of(firstAddress, secondAddress, thirdAddress)));
+        router.recordCoordinator("c0:1", createName(1));
         restartedNode.recordCoordinator("c0:1", createName(2));
 
-        assertThat(restartedNode.compareServer(Service.STORAGE, createName(1)))
-                .as("the handshake of the isolated router")
-                .isEqualTo(Status.ACCEPTED);
+        assertThat(restartedNode.compareServer(
+                        Service.STORAGE,
+                        router.getExpectedServer(new OutboundPeer.Target(Service.STORAGE, NODE_ID, "s0:1"))))
+                .isEqualTo(expectedStatus);
     }
 
     @Test
@@ -121,7 +126,7 @@ class ServerIdentityTest {
     }
 
     private static ServerName createName(long coordinatorIncarnation) {
-        return new ServerName(Service.STORAGE, NODE_ID, 0, List.of(coordinatorIncarnation));
+        return new ServerName(Service.STORAGE, NODE_ID, 0, List.of(coordinatorIncarnation), List.of());
     }
 
     private Throwable awaitFailure(byte[] serverGreeting) throws Exception {
