@@ -21,6 +21,7 @@ from .history import load_history
 from .identity import IdentityDriver
 from .recovery import RecoveryDriver, RecoveryWorkload
 from .recovery_checker import check_recovery_history
+from .restore import RestoreDriver
 from .upgrade import UpgradeDriver
 from .workload import LoadSettings, Workload, record_load
 
@@ -30,6 +31,7 @@ DRIVERS = {
     "random": FaultDriver,
     "handoffs": HandoffDriver,
     "recovery": RecoveryDriver,
+    "restore": RestoreDriver,
     "identity": IdentityDriver,
     "damage": DamageDriver,
 }

@@ -24,6 +24,7 @@ Kind = Literal[
     "merge",
     "tag_pipeline",
     "data_loss",
+    "restore",
     "full_group",
     "inventory_write",
     "inventory_read",

@@ -18,7 +18,10 @@ def is_concurrent(write: Attempt, loss: Attempt) -> bool:
 class RecoveryChecker:
     """The rules about one player's keys. Each read with a session carries the token of the write of that name."""
 
-    def __init__(self, player: PlayerChecker, ledger: dict[str, int], losses: list[Attempt]) -> None:
+    def __init__(
+        self, player: PlayerChecker, ledger: dict[str, int], losses: list[Attempt], restores: list[Attempt]
+    ) -> None:
+        self.restores = restores
         self.attempts = player.attempts
         self.losses = losses
         self.writes = {attempt.write_id: attempt for attempt in player.observations if attempt.write_id}
@@ -34,12 +37,16 @@ class RecoveryChecker:
         for read in self.token_reads:
             status, write = read.get_status(), self.writes[read.session]
             loss = self.losses_by_lost_write_id.get(read.session)
+            # CALL sends a sequence without a cluster ID, which its client must compare in the reply to MULTIPLEX.
+            is_from_other_cluster = not read.is_multiplexed and any(
+                write.end_time < item.end_time < read.end_time for item in self.restores
+            )
             if status not in ("OK", "BADTOKEN", "TRYAGAIN", "CLUSTERDOWN", "DISCONNECTED"):
                 yield Violation("unexpected reply", [read])
-            elif status == "BADTOKEN" and not loss:
+            elif status == "BADTOKEN" and not loss and not is_from_other_cluster:
                 yield Violation("valid token refused", [write, read])
-            elif status == "OK" and loss and read.start_time > loss.end_time:
-                yield Violation("invalid token accepted", [write, loss, read])
+            elif status == "OK" and (is_from_other_cluster or (loss and read.start_time > loss.end_time)):
+                yield Violation("invalid token accepted", [write, read, *([loss] if loss else self.restores)])
             elif status == "OK" and get_position(read) < get_position(write):
                 yield Violation("read older than its token", [write, read])
 
@@ -62,13 +69,14 @@ class RecoveryChecker:
 
 def check_recovery_history(attempts: list[Attempt]) -> list[Violation]:
     losses = [attempt for attempt in attempts if attempt.kind == "data_loss"]
+    restores = [attempt for attempt in attempts if attempt.kind == "restore"]
     violations: list[Violation] = []
     for player_attempts in group_attempts(attempts, lambda attempt: attempt.player).values():
         player = PlayerChecker(player_attempts)
         if player.ledger is None:
             violations.append(Violation("final state unreadable", player_attempts[-1:]))
             continue
-        checker = RecoveryChecker(player, player.ledger, losses)
+        checker = RecoveryChecker(player, player.ledger, losses, restores)
         violations += [*checker.check_token_reads(), *checker.check_sequences(), *checker.check_kept_history()]
     if not any(attempt.get_status() == "BADTOKEN" for attempt in attempts):
         violations.append(Violation("no token was refused", losses))

@@ -53,6 +53,13 @@ class RecoveryCheckerTest(unittest.TestCase):
         read = create_attempt("read", 7, session="w1", outcome="BADTOKEN")
         self.assertEqual({"valid token refused"}, list_violated_rules([*create_valid_history().values(), read]))
 
+    def test_requires_the_refusal_of_every_token_from_before_a_restore(self) -> None:
+        attempts = [*create_valid_history().values(), create_attempt("restore", 5, player="", end_time=5)]
+        refused_read = create_attempt("read", 7, session="w1", outcome="BADTOKEN")
+        accepted_read = create_attempt("read", 7, 2, session="w1")
+        self.assertEqual(set(), list_violated_rules([*attempts, refused_read]))
+        self.assertEqual({"invalid token accepted"}, list_violated_rules([*attempts, accepted_read]))
+
     def test_detects_a_kept_execution_that_differs_from_the_acknowledged_one(self) -> None:
         history = create_valid_history()
         history["ledger"].entries["lost"] = 1

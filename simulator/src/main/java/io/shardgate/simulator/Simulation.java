@@ -101,8 +101,10 @@ public final class Simulation {
         backup.ifPresent(RandomBackup::scheduleSteps);
         if (hasForcedRecoveries(seed)) {
             RandomPools.scheduleCommands(cluster, regions);
-            new RecoverySimulation(cluster).runPhases();
+            RecoverySimulation recovery = new RecoverySimulation(cluster);
+            recovery.runPhases();
             backup.ifPresent(RandomBackup::checkRecovery);
+            recovery.runRestore();
             return;
         }
         Players players = new Players(cluster, random.nextInt(1, 4));

@@ -1,6 +1,7 @@
 package io.shardgate.simulator.check;
 
 import io.shardgate.core.admin.AdminCommand.RecoverGroup;
+import io.shardgate.core.admin.AdminCommand.RestoreCluster;
 import io.shardgate.core.message.AdminMessage.AdminRequest;
 import io.shardgate.core.message.BackupMessage.DownloadRequest;
 import io.shardgate.core.message.ControlMessage.Appoint;
@@ -101,6 +102,8 @@ public final class ReplicationChecker implements NetworkObserver {
                 isClusterReplaced = false;
                 historiesByGroupId.clear();
             }
+            case AdminRequest request
+            when request.command() instanceof RestoreCluster -> recoverableGroupIds.addAll(historiesByGroupId.keySet());
             case JoinGrant grant -> recordList(grant.membership());
             case MembershipUpdate update -> recordList(update.membership());
             case Fence fence -> recordList(fence.membership());

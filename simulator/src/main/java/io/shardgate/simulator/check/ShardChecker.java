@@ -66,6 +66,11 @@ public final class ShardChecker implements NetworkObserver, DiskObserver {
         getHistory(shardId).digestsBySequence.remove(sequence);
     }
 
+    /** Allows a new sequence for a write that a forced recovery has kept without proof of its commit. */
+    public void forgetSequence(int shardId, String requestId) {
+        getHistory(shardId).sequencesByRequestId.remove(requestId);
+    }
+
     @Override
     public void handleDelivery(Envelope envelope) {
         if (envelope.message() instanceof DataRequest request && request.callId() != PROBE_CALL_ID) {

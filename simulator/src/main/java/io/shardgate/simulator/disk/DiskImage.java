@@ -139,7 +139,10 @@ public final class DiskImage {
     /** Changes the member file as {@code cluster restore} does. */
     public void assignClusterId(long clusterId) {
         stateFiles.computeIfPresent(
-                LocalMember.FILE_NAME, (_, content) -> MemberIdentity.replaceClusterId(content, clusterId));
+                LocalMember.FILE_NAME,
+                (_, content) -> MemberIdentity.decodeFile(content).clusterId() == 0
+                        ? content
+                        : MemberIdentity.replaceClusterId(content, clusterId));
     }
 
     public long getStoreSequence(StoreId storeId) {

@@ -70,7 +70,8 @@ final class LedgerWorkload {
 
         /** The reply to a request that the router had to repeat adds no entry to the token. */
         boolean isInToken() {
-            return SessionToken.parseToken(token.getBytes(UTF_8)).getSequence(player.getShardId()) == version;
+            return !token.equals(SessionToken.NEW)
+                    && SessionToken.parseToken(token.getBytes(UTF_8)).getSequence(player.getShardId()) == version;
         }
 
         @Override
@@ -105,6 +106,11 @@ final class LedgerWorkload {
                 startLoad();
             }
         });
+    }
+
+    void resumeLoad() {
+        isStopped = false;
+        startLoad();
     }
 
     void stopLoad() {
@@ -143,6 +149,18 @@ final class LedgerWorkload {
     /** Allows the loss of the acknowledged writes that follow {@code heldSequences}, which are by shard ID. */
     void acceptLossAfter(Map<Integer, Long> heldSequences) {
         acknowledgedWrites.forEach(write -> write.mayBeLost = write.isLost || !isHeld(write, heldSequences));
+    }
+
+    /** Requires a restored cluster to refuse the last tokens of its original, and continues with new sessions. */
+    void replaceTokens() {
+        for (Write write : acknowledgedWrites.reversed().stream()
+                .limit(CHECKED_KEPT_WRITE_COUNT)
+                .toList()) {
+            checkInvariant(runUntilAnswered(write.createTokenRead()).isError(), "OriginalTokenIsRefused", write);
+        }
+        for (Write write : acknowledgedWrites) {
+            write.token = SessionToken.NEW;
+        }
     }
 
     /** Returns a test of whether a write that {@code heldSequences} now include has been lost since. */

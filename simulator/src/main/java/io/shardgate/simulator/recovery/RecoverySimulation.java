@@ -97,6 +97,11 @@ public final class RecoverySimulation {
         ConvergenceChecker.waitUntilConverged(cluster);
     }
 
+    /** Follows {@link #runPhases}, so that the backup has the traces of forced recoveries. */
+    public void runRestore() {
+        new RestoreSimulation(cluster).runPhases(workload);
+    }
+
     private void runRound() {
         List<StorageHost> survivors = chooseSurvivors();
         List<StorageHost> absentHosts = runUntilDisksAreLost(survivors);
@@ -147,7 +152,7 @@ public final class RecoverySimulation {
         List<Fault> partitions = survivors.stream().map(this::partitionSurvivor).toList();
         context.scheduler().runFor(random.nextBoolean() ? 0 : random.nextLong(3 * SECOND));
         workload.watchLedgers();
-        runUntilMoveStep();
+        runUntilMoveStep(cluster);
 
         List<StorageHost> absentHosts = new ArrayList<>();
         if (losesStores) {
@@ -163,7 +168,7 @@ public final class RecoverySimulation {
     }
 
     private Fault partitionSurvivor(StorageHost survivor) {
-        runUntilMoveStep();
+        runUntilMoveStep(cluster);
         return switch (random.nextInt(4)) {
             case 0 -> () -> {};
             case 1 -> cluster.getNetwork().isolateHosts(List.of(survivor, random.chooseElement(cluster.getRouters())));
@@ -174,7 +179,9 @@ public final class RecoverySimulation {
         };
     }
 
-    private void runUntilMoveStep() {
+    static void runUntilMoveStep(SimulatedCluster cluster) {
+        SimulationContext context = cluster.getContext();
+        SeededRandom random = context.random();
         Class<?> step = random.chooseElement(MOVE_STEPS);
         boolean[] isReached = {false};
         cluster.getNetwork().addObserver(envelope -> isReached[0] = isReached[0] || envelope.hasContent(step));
