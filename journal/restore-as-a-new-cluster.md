@@ -42,3 +42,11 @@ because routers learn routes from the nodes. The coordinator therefore names the
 - Deleting the rule that admits an unknown group with a lower number looked safe. After a rebuild of the coordinators, the valid owner was then refused as unknown, and its
   claim was never compared, so the undone data was served. The rule is back, without its comparison of histories.
 - A new ID does not keep leftover directories from forming the original cluster with empty coordinators. They also make those coordinators refuse a restore.
+  Empty coordinators now adopt no cluster while two report. Waiting 1.2 s for all reports delayed every rebuild and failed two tests of that, so two members that had joined are
+  still adopted at once: a leftover never has. Leftovers that run alone beside empty coordinators equal the original cluster after the loss of its metadata, and are adopted.
+
+## Random restores
+
+Each simulation with forced recoveries now ends with a power loss at a random step of a move, and a restore from two or three directories of each group. Of the first 100, none lost a write, and two stalled: a
+primary restarted after the restore, before it had excluded the blank member. That is the documented wait of any group with a blank member, so the simulated operator now handles it in the runs with faults.
+`bin/check-promises local --faults restore` does the same on real processes.

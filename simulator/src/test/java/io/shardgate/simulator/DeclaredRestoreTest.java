@@ -95,6 +95,22 @@ class DeclaredRestoreTest extends AbandonedHistoryFixture {
     }
 
     @Test
+    void emptyCoordinatorsAdoptNeitherClusterWhileBothReport() {
+        List<StorageHost> laterHosts = addGroup();
+        moveShard(3);
+        runDeclaredRestore(backup);
+        writeValue("new");
+        router.killProcess();
+
+        rebuildCoordinatorsWithout(List.of());
+
+        assertThat(cluster.fetchStatus().clusterId()).isZero();
+        laterHosts.forEach(Host::killProcess);
+        runForSeconds(10);
+        assertThat(runCommand("GET", KEY)).isEqualTo("new");
+    }
+
+    @Test
     void routerOfTheOriginalClusterServesNothing() {
         copyFilesBackExcept(backup, List.of());
         long clusterId =

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeAdmission {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeAdmission.class);
 
+    /** The time after an election in which every reachable node reports. */
+    private static final long DISCOVERY_MILLIS = 1_200;
+
     private final ClusterState state;
     private final NodeRegistry registry;
     private final GroupSupervisors supervisors;
@@ -76,7 +79,7 @@ public final class NodeAdmission {
     public @Nullable Group admitNode(Node node) {
         Heartbeat heartbeat = node.getHeartbeat();
         if (heartbeat.clusterId() != 0 && heartbeat.clusterId() != state.getClusterId()) {
-            repairClusterId(heartbeat);
+            repairClusterId(node);
         }
         if (state.findGroupOfDisk(heartbeat) == null) {
             discovery.discoverGroup(heartbeat);
@@ -89,9 +92,11 @@ public final class NodeAdmission {
 
     /**
      * Metadata that has never allocated a term adopts the cluster of two members that agree. One node is not enough: it
-     * may be a disk from another cluster.
+     * may be a disk from another cluster. Processes that no coordinator has admitted may be leftovers of a restored cluster's
+     * original, so they count only if no other cluster reports.
      */
-    private void repairClusterId(Heartbeat heartbeat) {
+    private void repairClusterId(Node node) {
+        Heartbeat heartbeat = node.getHeartbeat();
         Membership membership = heartbeat.membership();
         int shardCount = ClusterIds.getDefaultShardCount(heartbeat.clusterId());
         if (membership == null || shardCount < 1 || shardCount > Slots.SLOT_COUNT) {
@@ -100,14 +105,28 @@ public final class NodeAdmission {
         Group group = state.findGroupOf(heartbeat.nodeId());
         boolean isPlausible = state.getGroups().isEmpty()
                 || (!state.isInitialized() && group != null && group.id == heartbeat.groupId());
-        long agreeingCount = membership.members().stream()
-                .flatMap(member -> Stream.ofNullable(state.getNodes().get(member.nodeId())))
-                .filter(node -> node.getHeartbeat().clusterId() == heartbeat.clusterId())
-                .count();
-        if (isPlausible && agreeingCount >= 2) {
+        if (isPlausible && hasAgreeingMembers(heartbeat) && (heartbeat.hasJoined() || isOnlyCluster(node))) {
             LOGGER.warn("restored clusterId={} and shardCount={} from heartbeats", heartbeat.clusterId(), shardCount);
             state.adoptClusterId(heartbeat.clusterId());
         }
+    }
+
+    private boolean isOnlyCluster(Node node) {
+        return node.getLastHeartbeatMillis() >= DISCOVERY_MILLIS
+                && state.getNodes().values().stream()
+                        .filter(Node::isRunning)
+                        .map(Node::getHeartbeat)
+                        .noneMatch(other ->
+                                other.clusterId() != node.getHeartbeat().clusterId() && hasAgreeingMembers(other));
+    }
+
+    private boolean hasAgreeingMembers(Heartbeat heartbeat) {
+        return Stream.ofNullable(heartbeat.membership())
+                        .flatMap(membership -> membership.members().stream())
+                        .flatMap(member -> Stream.ofNullable(state.getNodes().get(member.nodeId())))
+                        .filter(node -> node.getHeartbeat().clusterId() == heartbeat.clusterId())
+                        .count()
+                >= 2;
     }
 
     private String findRefusalReason(Node node, @Nullable Group group) {
