@@ -14,5 +14,4 @@ The copy lacked the writes in its holder's log, which left a gap; a certain log 
 **Cost.** One pass over that node's log and one copy, only in this case. If the log has a gap, up to three members copy the store in vain.
 
 **Tests.** `RecoveryDuringMoveTest.logOfAnAbortedMoveContinuesAnEarlierStoreOfItsTarget` and `logOfAnAbortedMoveContinuesAStoreOfAThirdGroup`.
-`FormerOwnerLogTest.logContinuesACopyWhoseOwnLogIsUncertain` is expected to fail: the recovery drops a write that the former owner's log has. It passes without the rebuild of the
-coordinators, without the later term, or if the old disk's store has the writes of its log.
+[unproven-log-tail.md](unproven-log-tail.md) continues with the uncertain log.

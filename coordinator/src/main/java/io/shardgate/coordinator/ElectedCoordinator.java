@@ -55,6 +55,7 @@ import io.shardgate.core.message.MapMessage.MapSubscribe;
 import io.shardgate.core.message.MapMessage.TrafficReport;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.message.MoveMessage.HandoffNotice;
+import io.shardgate.core.message.RecoveryMessage;
 import io.shardgate.core.message.RecoveryMessage.Holdings;
 import io.shardgate.core.message.SurveyMessage.ObservedCommit;
 import io.shardgate.core.message.SurveyMessage.PrimaryAlert;
@@ -184,6 +185,7 @@ final class ElectedCoordinator {
                 restore.handleMessage(reply);
             }
             case Holdings holdings -> recoveries.handleHoldings(holdings);
+            case RecoveryMessage.TermHistoryReply reply -> recoveries.appointmentRepair.handleReply(reply);
             case FaultReply reply -> handleFaultReply(sender, reply);
             case LinkFaultReport report -> linkFaults.handleReport(sender, report);
             case MapSubscribe request
@@ -284,6 +286,7 @@ final class ElectedCoordinator {
             supervisors.getSupervisor(group).handleHeartbeat(node);
             if (heartbeat.isServing() && node.isPrimaryOf(group.getAllocatedTerm())) {
                 needsShardReports = tracker.handlePrimaryHeartbeat(group, heartbeat);
+                recoveries.appointmentRepair.handlePrimaryHeartbeat(group, node);
             }
         }
         registry.acknowledgeHeartbeat(node, needsShardReports, tracker.conflicts.findContestedShardIds());

@@ -10,7 +10,6 @@ import io.shardgate.core.message.RepairMessage.StoreRequest;
 import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,31 +56,47 @@ class FormerOwnerLogTest extends RecoveryFixture {
         assertThat(scenario.runCommand("MGET", key, secondKey)).hasToString("[200, 200]");
     }
 
-    /** Only the old disk's log has the first write. Rebuilt coordinators cannot prove a log of an earlier term. */
     @Test
-    @ExpectedFailure("the write in the former owner's log")
-    void logContinuesACopyWhoseOwnLogIsUncertain() {
+    void logContinuesTheCopyOfAnEarlierTermAfterARebuildOfTheCoordinators() {
+        String token = recoverFromOldDisk(this::rebuildCoordinators, () -> {});
+
+        assertThat(scenario.runCommand("GET", key))
+                .as("the write in the former owner's log")
+                .hasToString("200");
+        assertThat(readValue(token)).isEqualTo("200");
+    }
+
+    /** Nothing then shows that the first write committed, and the second one cannot be applied to other rows. */
+    @Test
+    void tokenOfTheDroppedWriteIsRefusedIfTheAppointmentsAreLostWithTheDisks() {
+        String token = recoverFromOldDisk(() -> {}, this::deleteAppointments);
+
+        assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
+        assertThat(scenario.runCommand("GET", key)).hasToString("100");
+    }
+
+    /** Only the old disk's log has the first write, and only the former owner's log the second, whose token is returned. */
+    private String recoverFromOldDisk(Runnable faultBeforeDiskLoss, Runnable faultAfterDiskLoss) {
         StorageHost holder = scenario.getAsyncFollower(0);
         scenario.runForMillis(1_000);
         scenario.runCommand("SET", key, "100");
         scenario.runForMillis(100);
         DiskImage oldImage = holder.getImage().createCopy();
         scenario.completeMove(0, 2);
-        assertThat(scenario.runCommand("SET", key, "200").getText()).isEqualTo("OK");
+        String token = scenario.runCommand("SESSION", "NEW", "REQID", "second", "SET", key, "200")
+                .getElement(0)
+                .getText();
         scenario.completeMove(0, 0);
         scenario.runForMillis(5_000);
         scenario.cluster.runCommand(new SwitchPrimary(0, ""), AdminResult.Done.class);
-        rebuildCoordinators();
+        faultBeforeDiskLoss.run();
         List<StorageHost> members = scenario.cluster.getGroupHosts(0);
         members.forEach(host -> host.replaceImage(host.equals(holder) ? oldImage : new DiskImage()));
+        faultAfterDiskLoss.run();
         members.forEach(Host::startProcess);
         scenario.runForMillis(5_000);
-
         runRecovery(new RecoverGroup(0));
-
-        assertThat(scenario.runCommand("GET", key))
-                .as("the write in the former owner's log")
-                .hasToString("200");
+        return token;
     }
 
     private void delayEachFetch() {

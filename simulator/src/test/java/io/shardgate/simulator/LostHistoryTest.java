@@ -12,7 +12,6 @@ import io.shardgate.simulator.cluster.StorageHost;
 import io.shardgate.simulator.disk.DiskImage;
 import io.shardgate.simulator.runtime.Fault;
 import io.shardgate.simulator.runtime.Host;
-import io.shardgate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -91,19 +90,30 @@ class LostHistoryTest extends RecoveryFixture {
         assertThat(passesVersionGuard(getSequence(token))).isTrue();
     }
 
-    /** No file and no process tells this history from one in which a later term replaced the write. */
+    /** No file and no process tells this history from that of {@link #tokenAndKeyVersionOfAMissedTermAreRefused}. */
     @Test
-    @ExpectedFailure("the reply to the token of a kept write")
-    void tokenOfKeptWriteIsAcceptedIfItsRouterIsLostWithTheCoordinatorsAndTwoDisks() {
-        assertTokenSurvivesLossOfCoordinators(scenario.router::killProcess);
+    void newSessionReadsAndRetriesAKeptWriteWhoseCommitNothingProves() {
+        String token = recoverAfterLossOfCoordinators(scenario.router::killProcess);
+
+        assertThat(readCounter(token).getText()).startsWith("BADTOKEN");
+        assertThat(passesVersionGuard(getSequence(token))).isFalse();
+        assertThat(readValue(SessionToken.NEW)).isEqualTo("1");
+        scenario.checkers.shards().forgetSequence(0, "increment-0");
+        Reply retry = scenario.runCommand("SESSION", "NEW", "REQID", "increment-0", "INCR", key);
+        assertThat(retry.getElement(1).getText()).isEqualTo("1");
+        assertThat(readValue(retry.getElement(0).getText())).isEqualTo("1");
+        assertThat(passesVersionGuard(
+                        Long.parseLong(scenario.runCommand("KEYVERSION", key).getText())))
+                .isTrue();
     }
 
     @Test
     void routerProvesAKeptWriteToRebuiltCoordinators() {
-        assertTokenSurvivesLossOfCoordinators(() -> {});
+        assertThat(readValue(recoverAfterLossOfCoordinators(() -> {}))).isEqualTo("1");
     }
 
-    private void assertTokenSurvivesLossOfCoordinators(Runnable routerFault) {
+    /** Returns the token of the last write. */
+    private String recoverAfterLossOfCoordinators(Runnable routerFault) {
         String token = incrementCounter();
         scenario.runForMillis(100);
         List<StorageHost> lostHosts = List.of(scenario.getPrimary(0), scenario.getSyncFollower(0));
@@ -117,9 +127,7 @@ class LostHistoryTest extends RecoveryFixture {
 
         runRecovery(new AdminCommand.RecoverGroup(0));
 
-        assertThat(readCounter(token).toString())
-                .as("the reply to the token of a kept write")
-                .endsWith(", 1]");
+        return token;
     }
 
     @Test

@@ -23,6 +23,7 @@ public final class GroupRecoveries {
     private final ClusterState state;
     private final MoveTracker tracker;
     public final UnknownGroupSurvey unknownGroupSurvey;
+    public final AppointmentRepair appointmentRepair;
     private final Map<Group, GroupRecovery> recoveriesByGroup = new LinkedHashMap<>();
     /** Routers report these, possibly before empty coordinators know the group. */
     private final Map<MemberKey, LogPosition> commitsByPrimary = new HashMap<>();
@@ -32,6 +33,7 @@ public final class GroupRecoveries {
         this.state = state;
         this.tracker = tracker;
         this.unknownGroupSurvey = new UnknownGroupSurvey(context, state);
+        this.appointmentRepair = new AppointmentRepair(state);
     }
 
     public GroupRecovery getRecovery(Group group) {

@@ -44,14 +44,20 @@ final class MemberLogs {
                 : 0;
     }
 
-    /** The last appointment stands for the recovery's own term. */
-    private static List<Appointment> deriveChain(Holdings holdings) {
-        List<Appointment> chain = new ArrayList<>();
+    /** The log end of the first appointment is right only if {@code termStarts} begin with the log's first term. */
+    static List<Appointment> deriveAppointments(List<TermStart> termStarts) {
+        List<Appointment> appointments = new ArrayList<>();
         long previousTerm = 0;
-        for (TermStart start : holdings.termStarts()) {
-            chain.add(new Appointment(start.term(), new LogPosition(previousTerm, start.index() - 1), false));
+        for (TermStart start : termStarts) {
+            appointments.add(new Appointment(start.term(), new LogPosition(previousTerm, start.index() - 1), false));
             previousTerm = start.term();
         }
+        return appointments;
+    }
+
+    /** The last appointment stands for the recovery's own term. */
+    private static List<Appointment> deriveChain(Holdings holdings) {
+        List<Appointment> chain = deriveAppointments(holdings.termStarts());
         chain.add(new Appointment(Long.MAX_VALUE, holdings.keptEnd(), false));
         return chain;
     }

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -59,6 +62,42 @@ public final class AppointmentHistory {
         }
     }
 
+    /** Returns whether the stored appointments fail to lead back to the group's first term or its last forced recovery. */
+    public boolean hasGap(Group group) {
+        long term = group.getAllocatedTerm();
+        for (Appointment appointment : listAppointments(group).reversed()) {
+            if (appointment.term() == term) {
+                term = appointment.isForced() ? 0 : appointment.logEnd().term();
+            }
+        }
+        return term != 0;
+    }
+
+    /**
+     * Archives those of the {@code logged} appointments that the metadata lacks. None precedes a forced recovery, because the log that it kept may
+     * lack terms that committed.
+     */
+    public void addMissingAppointments(Group group, List<Appointment> logged) {
+        List<Appointment> stored = listStoredAppointments(group.id, group.getMembership());
+        long recoveryTerm = stored.stream()
+                .filter(Appointment::isForced)
+                .mapToLong(Appointment::term)
+                .max()
+                .orElse(0);
+        // The first term of a page is its key, so it cannot begin another page.
+        Set<Long> knownTerms = Stream.concat(
+                        stored.stream().filter(AppointmentHistory::hasLogEnd),
+                        archivePagesByGroupId.getOrDefault(group.id, List.of()).stream()
+                                .map(page -> page.appointments().getFirst()))
+                .map(Appointment::term)
+                .collect(Collectors.toSet());
+        logged.stream()
+                .filter(appointment -> appointment.term() > recoveryTerm && !knownTerms.contains(appointment.term()))
+                .gather(Gatherers.windowFixed(ARCHIVE_PAGE_SIZE))
+                .forEach(page ->
+                        saveRecord(getRecord(group.id, group.getMembership()).createArchivePage(page)));
+    }
+
     /** Returns an empty list if a primary of a later term is known, which shows that metadata was lost. */
     public List<Appointment> listAppointments(Group group) {
         GroupRoute route = group.getRoute();
@@ -74,7 +113,8 @@ public final class AppointmentHistory {
         appendElement(archivePagesByGroupId.getOrDefault(groupId, List.of()), getRecord(groupId, membership)).stream()
                 .filter(stored -> stored.groupIdentity() == membership.groupIdentity())
                 .flatMap(stored -> stored.appointments().stream())
-                .forEach(appointment -> appointmentsByTerm.put(appointment.term(), appointment));
+                .forEach(appointment -> appointmentsByTerm.merge(
+                        appointment.term(), appointment, (first, second) -> hasLogEnd(second) ? second : first));
         return List.copyOf(appointmentsByTerm.values());
     }
 
@@ -125,6 +165,10 @@ public final class AppointmentHistory {
         return !keptEnd.equals(UNKNOWN_LOG_END)
                 && keptEnd.term() <= heartbeat.lastTerm()
                 && keptEnd.index() < heartbeat.commitIndex();
+    }
+
+    private static boolean hasLogEnd(Appointment appointment) {
+        return !appointment.logEnd().equals(UNKNOWN_LOG_END);
     }
 
     private long getLastAppointedTerm(Group group) {

@@ -74,6 +74,17 @@ public sealed interface RecoveryMessage extends Message {
             @Tag(2) long term,
             @Tag(3) long index) implements RecoveryMessage {}
 
+    /** Coordinator to a serving primary, which answers with {@link TermHistoryReply}. */
+    @Tag(430)
+    record TermHistoryRequest() implements RecoveryMessage {}
+
+    /** The terms of the committed log, oldest first, from the last forced recovery on. */
+    @Tag(431)
+    record TermHistoryReply(
+            @Tag(1) String nodeId,
+            @Tag(2) long incarnation,
+            @Tag(3) List<TermStart> termStarts) implements RecoveryMessage {}
+
     /** The primary of {@code term} began with a log that ended at {@code logEnd}. */
     record Appointment(
             @Tag(1) long term,

@@ -8,6 +8,7 @@ import io.shardgate.core.message.RecoveryMessage.FetchStore;
 import io.shardgate.core.message.RecoveryMessage.HoldingsRequest;
 import io.shardgate.core.message.RepairMessage.StoreReply;
 import io.shardgate.core.message.RepairMessage.StoreRequest;
+import io.shardgate.core.message.ReplicationMessage.TermStart;
 import io.shardgate.core.runtime.Peer;
 import io.shardgate.storage.repair.StoreFetcher;
 import io.shardgate.storage.replication.RoleManager;
@@ -50,6 +51,8 @@ public final class RecoveryService {
     public void handleMessage(Peer coordinator, RecoveryMessage message) {
         switch (message) {
             case HoldingsRequest request -> reporter.handleRequest(coordinator, request);
+            case RecoveryMessage.TermHistoryRequest _
+            when roles.findServingPrimary() != null -> sendTermHistory(coordinator);
             case FetchStore request
             when isFetchNeeded(request) && !isFetchingForOtherRecovery(request) -> startFetch(request);
             case CommitKeptLog request
@@ -82,6 +85,14 @@ public final class RecoveryService {
             // The compactor deletes the copy if another member has been appointed meanwhile.
             data.replicas().installCopy(getCopyId(request), copy, data.compactor()::requestSave);
         }
+    }
+
+    private void sendTermHistory(Peer coordinator) {
+        List<TermStart> starts = data.log().getTerms().listStarts(data.state().getCommitIndex()).stream()
+                .filter(start -> start.term() >= data.state().getRecoveryTerm())
+                .toList();
+        coordinator.sendMessage(new RecoveryMessage.TermHistoryReply(
+                data.member().getNodeId(), data.member().getIncarnation(), starts));
     }
 
     private void startFetch(FetchStore request) {
