@@ -139,7 +139,7 @@ final class ElectedCoordinator {
         slowPrimaries = new SlowPrimaryMonitor(context, state, supervisors, publisher);
         reachability = new ReachabilityMonitor(context, state, supervisors, slowPrimaries);
         isolation = new IsolationDetector(context, state);
-        outages = new OutageReporter(context, state);
+        outages = new OutageReporter(context, state, tracker.conflicts::isContested);
         linkFaults = new LinkFaultService(context);
         adminService = new AdminService(
                 context,

@@ -38,6 +38,7 @@ class ShardConflictTest extends AbandonedHistoryFixture {
 
         assertConflict();
         assertThat(cluster.fetchStatus().shards().getFirst().groupId()).isZero();
+        assertThat(fetchReply("GET", KEY).getText()).startsWith("CLUSTERDOWN");
         assertThat(runCommand("SET", KEY_OF_SHARD_1, "1")).isEqualTo("OK");
     }
 

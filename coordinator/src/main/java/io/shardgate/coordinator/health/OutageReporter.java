@@ -14,17 +14,20 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Tells the routers which shards need an operator or have not served for a long time, so that ordered commands stop waiting for them. */
 public final class OutageReporter {
     private final CoordinatorContext context;
     private final ClusterState state;
+    private final IntPredicate isShardContested;
     private final Set<Peer> routers = new LinkedHashSet<>();
     private final Map<Integer, Long> outageStartMillisByShardId = new HashMap<>();
     private long nextReportMillis;
     private boolean hasReportedOutage;
 
-    public OutageReporter(CoordinatorContext context, ClusterState state) {
+    public OutageReporter(CoordinatorContext context, ClusterState state, IntPredicate isShardContested) {
+        this.isShardContested = isShardContested;
         this.context = context;
         this.state = state;
     }
@@ -48,7 +51,7 @@ public final class OutageReporter {
         List<Integer> shardIds = new ArrayList<>();
         for (Shard shard : state.getShards()) {
             Group owner = state.getGroups().get(shard.getRoute().groupId());
-            if (state.restore.isRunning() || (owner != null && needsOperator(shard, owner))) {
+            if (state.restore.isRunning() || isShardContested.test(shard.id) || (owner != null && isDisputed(shard, owner))) {
                 shardIds.add(shard.id);
             } else if (owner != null && isServed(shard, owner)) {
                 outageStartMillisByShardId.remove(shard.id);
@@ -64,7 +67,7 @@ public final class OutageReporter {
         hasReportedOutage = !shardIds.isEmpty();
     }
 
-    private static boolean needsOperator(Shard shard, Group owner) {
+    private static boolean isDisputed(Shard shard, Group owner) {
         Node primary = owner.findServingPrimary();
         return primary != null && primary.getStoreHealth().mismatchedShardIds().contains(shard.id);
     }
