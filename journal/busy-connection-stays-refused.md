@@ -23,3 +23,5 @@ behind a refused save. The router could force a gap by withholding its replies u
 overtake the last refused ones.
 
 **Tests.** `RefusalTest.runsARetryOnAConnectionThatAlwaysHasUnparsedInput`, `runsRetriesOnlyInTheirOrderWhileInputIsUnparsed`.
+
+**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).

@@ -18,3 +18,5 @@ until such a retry. The first attempt demanded equal arguments, and refused a cl
 **What remains.** If a connection has never sent two commands together, its delayed unlock equals, in bytes and in time, that of a sequential client
 which has read the error. The manual promises that this one runs, and a deletion after `NOSPACE` relies on it. The same holds for any connection after
 any fixed period. `doesNotUnlockIfTheNetworkDelaysTheUnlockUntilTheRefusalIsWritten` shows it, and is expected to fail.
+
+**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).

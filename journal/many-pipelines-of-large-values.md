@@ -15,3 +15,5 @@ On four busy cores, the 500 connections had 8,197 errors before, and none with t
 its connection looks for a close after the stall.
 
 **Tests.** `BackpressureTest.slowsDownMorePipelinesOfLargeWritesThanAPrimaryAnswersInOneTimeout`, `answersAllWaitingLargeWritesOfASilentGroupWithinOneTimeout`.
+
+**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).

@@ -10,3 +10,5 @@ A model tester pointed out that one command for a paused group could still outla
 (`RefusalTest.answersACommandForASilentGroupBeforeTheRouterStops`).
 
 **Test.** `SlowPipelineTest.terminatedRouterAnswersTheCommandsThatItHasReceived`.
+
+**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).

@@ -10,3 +10,5 @@ After the leading `TRYAGAIN` it resent all three, and returned an empty mail wit
 **Cost.** Such a pipeline is no longer retried by go-redis itself. A library that resends after a lost connection still repeats its reads, as with Redis.
 
 **Test.** `PipelineFailureTest.doesNotBeginWithTryAgainIfAResentReadWouldSeeALaterWrite`.
+
+**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).

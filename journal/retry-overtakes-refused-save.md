@@ -30,3 +30,5 @@ and retries on one slot stays refused for longer.
 
 **Tests.** `PipelineFailureTest.doesNotRunARetryBehindARefusedSaveOfItsOwnPipeline`, `doesNotUnlockBehindTheRefusedRetriesOfALongPipeline`, and
 `RefusalTest.refusesARetryThatWasReceivedBeforeTheErrorOfALaterWrite`, which had demanded the opposite.
+
+**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).

@@ -18,3 +18,5 @@ a new field. A member of an earlier release answers without acting on it.
 **What remains.** A lagging member that this router cannot reach, but another can, is told nothing. Neither is a lagging member of another group that gives
 or receives the shard in a move. Waiting for an unreachable member would turn every failed guard into `TIMEOUT` while any one member is down, and without a
 lease no wait is long enough. `sessionThatDiscardsTheRaisedTokenReadsNoOlderValueFromAnUnreachableFollower` is expected to fail.
+
+**Replaced** in 0.3.0; see [ordered commands wait](ordered-commands-wait.md).

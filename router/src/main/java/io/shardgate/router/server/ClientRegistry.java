@@ -64,9 +64,9 @@ final class ClientRegistry {
     }
 
     /** Asks every connection to finish its requests, and returns whether all did so within {@code timeoutNanos}. */
-    synchronized boolean drainClients(long intervalNanos, long timeoutNanos) throws InterruptedException {
+    synchronized boolean drainClients(long idleTimeoutNanos, long timeoutNanos) throws InterruptedException {
         isDraining = true;
-        handlers.forEach(handler -> handler.requestDrain(Math.min(intervalNanos, timeoutNanos / 2), timeoutNanos));
+        handlers.forEach(handler -> handler.requestDrain(Math.min(idleTimeoutNanos, timeoutNanos / 2)));
         long deadlineNanos = System.nanoTime() + timeoutNanos;
         while (!handlers.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());

@@ -32,6 +32,9 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     private static final Logger LOGGER = LoggerFactory.getLogger(RespChannelHandler.class);
     private static final long LINGER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CLOSE_EVENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** Exceeds a failover. */
+    private static final long DRAIN_PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** The phases of a connection. It may skip some, but never returns to an earlier one. */
@@ -308,26 +311,25 @@ final class RespChannelHandler extends ChannelInboundHandlerAdapter implements C
     }
 
     /**
-     * Closes the connection once it is idle. After {@code intervalNanos}, it answers only the commands already received, and shortly before
-     * {@code timeoutNanos} only those already parsed. The others get no error. Callable from any thread.
+     * Closes the connection once it is idle. After {@code idleTimeoutNanos}, it answers only the commands already received.
+     * Callable from any thread.
      */
-    void requestDrain(long intervalNanos, long timeoutNanos) {
+    void requestDrain(long idleTimeoutNanos) {
         environment.execute(() -> {
             if (phase.isBefore(Phase.INPUT_ENDED)) {
                 advancePhase(Phase.DRAINING);
-                closeTimer.scheduleTask(intervalNanos, () -> advancePhase(Phase.INPUT_ENDED));
+                closeTimer.scheduleTask(idleTimeoutNanos, () -> advancePhase(Phase.INPUT_ENDED));
             }
-            environment.scheduleTask(intervalNanos, () -> abortWithoutProgress(intervalNanos));
-            environment.scheduleTask(timeoutNanos - intervalNanos / 2, connection::endInput);
+            environment.scheduleTask(idleTimeoutNanos, this::abortWithoutProgress);
         });
     }
 
     /** Keeps a group that is down, or a client that does not read, from delaying the exit. */
-    private void abortWithoutProgress(long intervalNanos) {
+    private void abortWithoutProgress() {
         long startProgress = output.getProgress();
-        environment.scheduleTask(intervalNanos, () -> {
+        environment.scheduleTask(DRAIN_PROGRESS_TIMEOUT_NANOS, () -> {
             if (output.getProgress() > startProgress) {
-                abortWithoutProgress(intervalNanos);
+                abortWithoutProgress();
             } else if (!isOutputClosed && phase != Phase.RELEASED) {
                 connection.abortConnection();
                 releaseResources();
