@@ -147,7 +147,7 @@ public final class ClientConnection {
     /** Reports new input, before {@link ClientChannel#hasUnparsedInput} includes it. */
     public void handleInputArrival() {
         MultiplexedCalls calls = decoder.findMultiplexedCalls();
-        pipeline.limitSkippedWrites();
+        pipeline.handleInputArrival();
         if (isIdle()) {
             pipeline.handlePipelineStart();
         }

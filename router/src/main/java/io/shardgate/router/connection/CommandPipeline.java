@@ -42,6 +42,7 @@ final class CommandPipeline {
     private final PipelineCredit credit;
     private final SlotQueues slotQueues = new SlotQueues();
     private final SkippedWrites skippedWrites = new SkippedWrites();
+    private final CommandDeadlines deadlines;
     private final BitSet blockedSlots = new BitSet(0);
     private final ArrayDeque<PendingCommand> readyCommands = new ArrayDeque<>();
     private int waitingCount;
@@ -66,6 +67,7 @@ final class CommandPipeline {
         cumulativeWait = new CumulativeOutputWait(
                 router.getEnvironment(), channel, stallGuard, this::findOldestUnansweredOffset);
         outputWait = createOutputWait();
+        deadlines = new CommandDeadlines(router, channel);
     }
 
     OutputWait createOutputWait() {
@@ -134,6 +136,11 @@ final class CommandPipeline {
         stallGuard.recordPipelineStart();
     }
 
+    void handleInputArrival() {
+        deadlines.handleInputArrival();
+        limitSkippedWrites();
+    }
+
     /** Lets further input run behind the failed writes whose errors have been sent. A closed client has sent all of its input before. */
     void limitSkippedWrites() {
         if (skippedWrites.isEmpty() || channel.hasUnsentOutput() || stallGuard.isClientClosed()) {
@@ -186,7 +193,7 @@ final class CommandPipeline {
             return;
         }
         command.action = action;
-        command.deadlineNanos = router.computeOrderedDeadlineNanos();
+        command.deadlineNanos = deadlines.computeDeadlineNanos();
         command.bufferedBytes = requestBytes;
         hasWrite |= command.isWrite;
         hasPlainWrite |= command.isPlainWrite();

@@ -7,6 +7,7 @@ import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.DataMessage.RouteReply;
 import io.shardgate.protocol.SessionToken;
 import io.shardgate.router.RouterFixture;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,6 +135,21 @@ class ShardOutageTest {
         fixture.environment.advanceMillis(40);
 
         assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET {b}:save 2");
+    }
+
+    @Test
+    void orderedTimeoutIncludesTheWaitInUnparsedInput() {
+        enableOrderedTimeout();
+        client.queueCommands(Collections.nCopies(1_000, "GET b").toArray(String[]::new));
+        client.parseQueuedCommands();
+        fixture.environment.advanceMillis(200);
+        client.queueCommands("SET a 1");
+        fixture.environment.advanceMillis(100);
+        fixture.takeRequests();
+        client.parseQueuedCommands();
+
+        assertThat(client.takeOutput().lines()).hasSize(1_000).allMatch(reply -> reply.startsWith("-TIMEOUT"));
+        assertThat(formatCommand(fixture.takeOnlyRequest())).isEqualTo("SET a 1");
     }
 
     private void enableOrderedTimeout() {
