@@ -23,9 +23,9 @@ import org.slf4j.LoggerFactory;
 /** Independent routers, one on each event loop, behind one RESP port. */
 public final class RouterProcess extends ServerProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(RouterProcess.class);
-    
-/** Only a connection that still makes progress delays the exit for so long. */
-private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
+
+    /** Only a connection that still makes progress delays the exit for so long. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
 
     private final RouterProcessSettings settings;
     private @Nullable RespServer respServer;

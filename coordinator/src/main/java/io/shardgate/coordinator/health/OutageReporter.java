@@ -51,7 +51,9 @@ public final class OutageReporter {
         List<Integer> shardIds = new ArrayList<>();
         for (Shard shard : state.getShards()) {
             Group owner = state.getGroups().get(shard.getRoute().groupId());
-            if (state.restore.isRunning() || isShardContested.test(shard.id) || (owner != null && isDisputed(shard, owner))) {
+            if (state.restore.isRunning()
+                    || isShardContested.test(shard.id)
+                    || (owner != null && isDisputed(shard, owner))) {
                 shardIds.add(shard.id);
             } else if (owner != null && isServed(shard, owner)) {
                 outageStartMillisByShardId.remove(shard.id);
