@@ -46,13 +46,4 @@ class Format1MigrationTest extends ReleasedDataTestBase {
         Path file = cluster.getDirectory().resolve("data/" + nodeId + "/live/state/member");
         return ByteBuffer.wrap(Files.readAllBytes(file)).getInt(Integer.BYTES);
     }
-
-    /** Format 1 recorded no appointments, so the group needs a recovery, which waits for every other group's primary. */
-    @Override
-    void resumeGroupWithBlankMember(ClusterFixture cluster) {
-        cluster.waitForStatus(status -> status.get("problems").toString().contains("start each member"));
-        cluster.startNode("storage-1-0");
-        cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
-                .assertSuccess();
-    }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.acceptance.upgrade;
 
+import io.shardgate.acceptance.fixture.ClusterFixture;
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,5 +15,11 @@ class Format2DataTest extends ReleasedDataTestBase {
     @ValueSource(strings = {"killed-under-load", "converting", "pools"})
     void keepsWritesOfKilledCluster(String fixtureName) throws IOException {
         checkContentAcrossKill(fixtureName);
+    }
+
+    /** The appointments of format 2 let a blank member vote. */
+    @Override
+    void resumeGroupWithBlankMember(ClusterFixture cluster) {
+        cluster.waitForStatus(status -> status.at("/groups/0/healthy").asBoolean());
     }
 }

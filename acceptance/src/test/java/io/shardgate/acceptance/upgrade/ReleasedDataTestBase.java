@@ -78,8 +78,12 @@ abstract class ReleasedDataTestBase {
         }
     }
 
+    /** Without continuity records, the group needs a recovery, which waits for every other group's primary. */
     void resumeGroupWithBlankMember(ClusterFixture cluster) {
-        cluster.waitForStatus(status -> status.at("/groups/0/healthy").asBoolean());
+        cluster.waitForStatus(status -> status.get("problems").toString().contains("start each member"));
+        cluster.startNode("storage-1-0");
+        cluster.runCommand("group", "recover", "--group", 0, "--accept-data-loss")
+                .assertSuccess();
     }
 
     @Test

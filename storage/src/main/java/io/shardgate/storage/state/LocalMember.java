@@ -2,7 +2,6 @@ package io.shardgate.storage.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shardgate.core.clock.ClockOrigin;
 import io.shardgate.core.codec.RecordCodec;
 import io.shardgate.core.codec.Tag;
 import io.shardgate.core.message.ControlMessage.JoinGrant;
@@ -34,13 +33,10 @@ public final class LocalMember {
             @Tag(5) long fenceAttemptId,
             @Tag(6) @Nullable Membership membership,
             @Tag(7) boolean isBlank,
-            @Tag(8) long diskId,
-            @Tag(9) @Nullable ClockOrigin clockOrigin) {}
+            @Tag(8) long diskId) {} // Format 3 has a component with tag 9.
 
     private final NodeContext context;
     private final ContinuityRecorder continuity;
-    private ClockOrigin clockOrigin;
-    private long earlierUptimeMillis;
     private long incarnation;
     private long diskId;
     private long clusterId;
@@ -66,7 +62,6 @@ public final class LocalMember {
     public LocalMember(NodeContext context) {
         this.context = context;
         this.incarnation = createRandomId();
-        this.clockOrigin = ClockOrigin.readClocks(context.environment());
         byte[] content = context.disk().readStateFile(FILE_NAME);
         long savedDiskId = 0;
         if (content != null) {
@@ -82,10 +77,6 @@ public final class LocalMember {
             membership = saved.membership();
             isBlank = saved.isBlank();
             savedDiskId = saved.diskId();
-            if (saved.clockOrigin() != null) {
-                earlierUptimeMillis = clockOrigin.computeElapsedMillis(saved.clockOrigin());
-                clockOrigin = earlierUptimeMillis > 0 ? saved.clockOrigin() : clockOrigin;
-            }
         }
         diskId = savedDiskId != 0 ? savedDiskId : createRandomId();
         continuity = new ContinuityRecorder(context.disk(), diskId, clusterId, term, incarnation);
@@ -105,11 +96,6 @@ public final class LocalMember {
 
     public long getIncarnation() {
         return incarnation;
-    }
-
-    /** Returns the time from an earlier start of this node to the present one, without a reboot or a step of the wall clock. */
-    public long getEarlierUptimeMillis() {
-        return earlierUptimeMillis;
     }
 
     public ContinuityRecorder getContinuity() {
@@ -316,7 +302,6 @@ public final class LocalMember {
     }
 
     private Saved createSaved() {
-        return new Saved(
-                getNodeId(), clusterId, groupId, term, fenceAttemptId, membership, isBlank, diskId, clockOrigin);
+        return new Saved(getNodeId(), clusterId, groupId, term, fenceAttemptId, membership, isBlank, diskId);
     }
 }

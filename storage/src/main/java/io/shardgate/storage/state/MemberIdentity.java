@@ -19,7 +19,6 @@ public record MemberIdentity(String nodeId, long clusterId, int groupId, long di
                 saved.fenceAttemptId(),
                 saved.membership(),
                 saved.isBlank(),
-                saved.diskId(),
-                saved.clockOrigin()));
+                saved.diskId()));
     }
 }
