@@ -37,8 +37,10 @@ public final class ShardWriteCursor {
         this.nextIndex = fromIndex;
         this.sequence = sequence;
         this.entries = new LogCursor(log, () -> {
-            state = State.READY;
-            readListener.run();
+            if (state == State.READING_DISK) {
+                state = State.READY;
+                readListener.run();
+            }
         });
     }
 
@@ -78,6 +80,8 @@ public final class ShardWriteCursor {
         }
         if (sequence >= committedSequence) {
             nextIndex = commitIndex + 1;
+        } else if (state == State.READY) {
+            entries.readAhead(commitIndex);
         }
         return writes;
     }
