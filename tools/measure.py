@@ -8,6 +8,7 @@ run fails or an answer is wrong. Linux only.
 import argparse
 import contextlib
 import json
+import os
 import secrets
 import shlex
 import shutil
@@ -33,12 +34,16 @@ MISSED_REQUIREMENT_EXIT_CODE = 3
 
 @dataclass(frozen=True)
 class Test:
-    """has_memory_limit applies --node-memory-mib and the page cache limit; otherwise `cluster up` sizes the nodes."""
+    """has_memory_limit applies --node-memory-mib and the page cache limit; otherwise `cluster up` sizes the nodes.
+
+    has_one_storage_core confines the warm storage nodes to one core, so that the others can offer an overload.
+    """
 
     group_count: int
     has_memory_limit: bool
     bench_arguments: str
     cluster_arguments: str = ""
+    has_one_storage_core: bool = False
 
 
 def list_tests(node_memory_mib: int, is_quick: bool) -> dict[str, Test]:
@@ -50,21 +55,24 @@ def list_tests(node_memory_mib: int, is_quick: bool) -> dict[str, Test]:
     real_shard = f"--player-size {PLAYER_BYTES}B --shard-size {player_count * PLAYER_BYTES}B {active}"
     saturation = "--players 200000 --concurrency 4096 --warm-up 15s --duration 15s"
     resending = "--resend-after 100ms,500ms"
+    overload = "--operation-timeout 1s --max-in-flight 1000000 --threads 6 --warm-up 5s"
+    large_writes = f"hot-shard {resending} --value-size 4KB --warm-up 12s --duration 2s --move-count 1"
+    saves = "--player-size 300KB --shard-size 1GB --active-players 1500 --players 200 --save-share 1 --trade-share 0"
     return {
         "rows": Test(1, True, f"real-players {players} --duration {10 if is_quick else 180}s"),
         "moves": Test(2, True, f"hot-shard {real_shard} --warm-up 15s --move-count {1 if is_quick else 3}"),
         "failover": Test(2, True, f"failover --player-size {PLAYER_BYTES}B {players} --trial-count 2"),
         "mass-deletion": Test(1, True, f"mass-deletion --players {player_count}"),
         "login-burst": Test(1, True, f"login-burst {players}"),
+        "overload": Test(1, False, f"overload {resending} {overload}", "--routers 2", has_one_storage_core=True),
         "scan-flood": Test(1, True, f"scan-flood {players}"),
         "batch-job": Test(1, True, f"batch-job {players}"),
         "hash-churn": Test(1, False, "hash-churn"),
         "key-listing": Test(1, False, "key-listing"),
         "small-moves": Test(2, False, f"hot-shard --warm-up 8s --move-count {30 if is_quick else 200}"),
         "small-moves-2gb": Test(2, False, "hot-shard --warm-up 8s --shard-size 2GB --move-count 3"),
-        "large-write-moves": Test(
-            2, True, f"hot-shard {resending} --value-size 4KB --shard-size 100MB --warm-up 15s --move-count 1"
-        ),
+        "save-moves": Test(2, True, f"{large_writes} {saves}"),
+        "large-write-moves": Test(2, True, f"{large_writes} --shard-size 600MB --profile-size 12KB --zipf 0.6"),
         "small-moves-lag": Test(2, False, "hot-shard --lag 5s --move-count 5", "--enable-fault-injection"),
         "small-purchases": Test(1, False, f"game --write-share 1 {saturation}"),
         "small-game": Test(3, False, f"game --moves {saturation}", "--routers 2"),
@@ -119,6 +127,16 @@ def start_cluster(launcher: Path, test: Test, directory: Path, options: argparse
     finally:
         subprocess.run([launcher, "cluster", "down", "--dir", directory], check=False, stdout=subprocess.DEVNULL)
         shutil.rmtree(directory / "data", ignore_errors=True)
+
+
+def confine_storage_nodes(generator: Path, directory: Path) -> None:
+    warm_up_options = ["--concurrency", "512", "--duration", "12s", "--no-verify"]
+    subprocess.run([generator, "bench", "--dir", directory, *warm_up_options], check=True, capture_output=True)
+    core = max(os.sched_getaffinity(0))
+    for process in json.loads((directory / "cluster.json").read_text())["processes"]:
+        if process["role"] == "storage":
+            command = ["taskset", "--all-tasks", "--pid", "--cpu-list", str(core), str(process["pid"])]
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 
 def merge_arguments(test_arguments: str, extra_arguments: list[str]) -> list[str]:
@@ -182,6 +200,8 @@ def run_test(launcher: Path, generator: Path, test: Test, run_directory: Path, o
     progress_file = run_directory / "progress.log"
     run_directory.mkdir()
     with start_cluster(launcher, test, cluster_directory, options) as monitor, progress_file.open("w") as progress:
+        if test.has_one_storage_core:
+            confine_storage_nodes(generator, cluster_directory)
         arguments = merge_arguments(f"{test.bench_arguments} --dataset {options.dataset}", options.bench_arguments)
         arguments += ["--dir", str(cluster_directory), "--monitor", monitor]
         arguments += ["--json-file", str(run_directory / "report.json")]

@@ -189,6 +189,10 @@ public final class WorkloadOptions {
         return requireNonNullElse(concurrency, defaultConcurrency);
     }
 
+    public int getMaxInFlightCount() {
+        return maxInFlightCount;
+    }
+
     /** Returns 0 for the default. */
     public int getLoadConcurrency() {
         return loadConcurrency;

@@ -11,7 +11,7 @@ import java.util.List;
 /** A named load with the actions on the cluster that accompany it. An instance serves one run. */
 public interface Scenario extends AutoCloseable {
     String NAMES = "game, real-players, hot-shard, stale-routers, lag-spike, failover, balancer, wide, login-burst,"
-            + " scan-flood, batch-job, hash-churn, key-listing or mass-deletion";
+            + " overload, scan-flood, batch-job, hash-churn, key-listing or mass-deletion";
 
     /** Runs before the options are checked and the dataset is created. */
     default void applyDefaults(WorkloadOptions options) {}
@@ -48,6 +48,7 @@ public interface Scenario extends AutoCloseable {
             case "balancer" -> new BalancerScenario();
             case "wide" -> new WideScenario();
             case "login-burst" -> new LoginBurstScenario();
+            case "overload" -> new OverloadScenario();
             case "scan-flood" -> new ScanFloodScenario();
             case "batch-job" -> new BatchJobScenario();
             case "hash-churn" -> new HashChurnScenario();
