@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class ChangeStream {
     private static final int MAX_BATCH_BYTES = 64 << 10;
 
-    private static final long LOCAL_FINAL_BYTES = 512 << 10;
+    private static final long MIN_LOCAL_FINAL_BYTES = 512 << 10;
+    private static final long MAX_LOCAL_FINAL_BYTES = 2 << 20;
     /** A handoff may also carry the writes that are in flight for one round trip at this rate. */
     private static final long IN_FLIGHT_BYTES_PER_SECOND = 16 << 20;
 
@@ -46,6 +47,7 @@ final class ChangeStream {
     private long lastReplyNanos;
     private long minRoundTripNanos = Long.MAX_VALUE;
     private long unacknowledgedBytes;
+    private long localFinalBytes = MIN_LOCAL_FINAL_BYTES;
     private long nextSendNanos;
     private double meanWriteBytes;
     private boolean isClosed;
@@ -104,7 +106,8 @@ final class ChangeStream {
         return cursor.getState() == ShardWriteCursor.State.LOG_MISSING;
     }
 
-    void handleStatus(Peer sender, ImportStatus status) {
+    /** Returns the size of the writes that {@code status} acknowledges. */
+    long handleStatus(Peer sender, ImportStatus status) {
         long nowNanos = context.getNanoTime();
         long roundTripNanos = nowNanos - status.probeNanos();
         // A value outside this range is the echo of another process's clock.
@@ -120,11 +123,19 @@ final class ChangeStream {
             target = sender;
             lastReplyNanos = nowNanos;
         }
+        long acknowledgedBytes = 0;
         while (!unacknowledgedBatches.isEmpty()
                 && unacknowledgedBatches.element().lastSequence() <= status.committedSequence()) {
-            unacknowledgedBytes -= unacknowledgedBatches.remove().byteCount();
+            acknowledgedBytes += unacknowledgedBatches.remove().byteCount();
         }
+        unacknowledgedBytes -= acknowledgedBytes;
         sendWrites();
+        return acknowledgedBytes;
+    }
+
+    /** Lets a handoff carry the backlog that the shard's write rate causes by itself. */
+    void setSteadyBacklogBytes(long byteCount) {
+        localFinalBytes = Math.clamp(byteCount, MIN_LOCAL_FINAL_BYTES, MAX_LOCAL_FINAL_BYTES);
     }
 
     /**
@@ -187,7 +198,7 @@ final class ChangeStream {
     }
 
     private long getMaxFinalBytes() {
-        return LOCAL_FINAL_BYTES
+        return localFinalBytes
                 + Math.min(getRoundTripNanos(), MAX_ROUND_TRIP_NANOS) * IN_FLIGHT_BYTES_PER_SECOND / SECOND;
     }
 

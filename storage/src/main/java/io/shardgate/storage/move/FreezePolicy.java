@@ -7,7 +7,7 @@ import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
  * which a write would also take without a move.
  *
  * <p>The policy times one write after another from its commit on the source to the report of its commit on the target. A freeze
- * takes the same path, so this drain time predicts it. A throttled write may have spent 20% of the budget before the freeze, the
+ * takes the same path, so this drain time predicts it. A throttled write may have spent half of the budget before the freeze, the
  * prediction may be 30%, and the rest is a margin.
  *
  * <p>Stalls come in bursts, so the freeze also waits until the slowest recent commits of both groups together fit 30% of the
@@ -47,8 +47,14 @@ final class FreezePolicy {
         return budgetNanos / 5 * 2;
     }
 
-    long getMaxThrottleWaitNanos() {
-        return budgetNanos / 5;
+    /** A throttle that refuses no write has only the wait with which to slow a closed loop down. */
+    long getMaxThrottleWaitNanos(boolean mayRefuseWrites) {
+        return budgetNanos / (mayRefuseWrites ? 5 : 2);
+    }
+
+    /** Returns what arrives during the longest accepted drain time, so what even a target that has caught up may lack. */
+    long computeSteadyBacklogBytes(long writeBytesPerSecond) {
+        return (long) (writeBytesPerSecond * 1e-9 * getMaxDrainNanos());
     }
 
     /** Records the target's progress, and returns whether that completes a sample of the drain time. */

@@ -77,6 +77,7 @@ final class OutgoingMove {
     private final long initialMedianCommitNanos;
     private final WriteGate gate;
     private final ConvergenceController convergence;
+    private final BacklogEstimator backlog;
     private final List<Long> freezeDurations = new ArrayList<>();
     private @Nullable ImportStatus status;
     private @Nullable CatchUpRateController catchUpRate;
@@ -84,6 +85,7 @@ final class OutgoingMove {
     private @Nullable MoveProgress finalProgress;
     private long importedSequence = -1;
 
+    private long drainedBytes;
     private long targetUnblockedNanos;
     private long freezeStartNanos;
 
@@ -97,9 +99,10 @@ final class OutgoingMove {
         this.freezePolicy = new FreezePolicy(plan.maxFreezeNanos());
         this.announcer = new HandoffAnnouncer(context, shard, plan);
         this.initialMedianCommitNanos = context.primary().getMedianCommitLatencyNanos();
-        this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos());
-        this.convergence = new ConvergenceController(
-                gate::setWritesPerSecond, !plan.isMandatory() && plan.catchUpBytesPerSecond() == 0);
+        boolean isOptional = !plan.isMandatory() && plan.catchUpBytesPerSecond() == 0;
+        this.gate = context.requests().createGate(freezePolicy.getMaxThrottleWaitNanos(!isOptional), !isOptional);
+        this.convergence = new ConvergenceController(gate::setWritesPerSecond, isOptional);
+        this.backlog = new BacklogEstimator(countCommittedWrites(), shard.getCommittedBytes());
         long nowNanos = context.getNanoTime();
         this.progress = new ProgressTimer(nowNanos);
 
@@ -124,20 +127,21 @@ final class OutgoingMove {
     }
 
     void handleTick() {
+        backlog.recordTotals(countCommittedWrites(), shard.getCommittedBytes());
         if (stream != null) {
             stream.sendProbe();
             requireNonNull(catchUpRate)
                     .updateRate(
                             context.primary().getMedianCommitLatencyNanos(),
                             requireNonNull(status).medianCommitLatencyNanos(),
-                            convergence.getWritesPerSecond() * stream.getMeanWriteBytes());
+                            (double) convergence.getWriteBytesPerSecond());
+            stream.setSteadyBacklogBytes(freezePolicy.computeSteadyBacklogBytes(convergence.getWriteBytesPerSecond()));
             boolean isDrainRateStable = plan.catchUpBytesPerSecond() > 0
                     || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !status.isPreloading());
             // The remaining writes are all that delays an overdue switch, and the throttle reduces them.
             convergence.updateRates(
                     context.getNanoTime(),
-                    countAppendedWrites(),
-                    countImportedWrites(),
+new ConvergenceController.Sample(countCommittedWrites(), shard.getCommittedBytes(), drainedBytes, estimateBacklogBytes(), gate.getRetriedWriteCount()),
                     (isDrainRateStable && stream.isSaturated()) || isSwitchOverdue());
         }
         if (isHandedOff()) {
@@ -209,7 +213,7 @@ final class OutgoingMove {
             stream = new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus);
             stream.sendProbe();
         }
-        stream.handleStatus(sender, newStatus);
+        drainedBytes += stream.handleStatus(sender, newStatus);
         Latencies latencies = new Latencies(
                 stream.getRoundTripNanos(),
                 context.primary().getMedianCommitLatencyNanos(),
@@ -324,8 +328,7 @@ final class OutgoingMove {
         } else if (stream != null && stream.isSaturated()) {
             progress.recordBacklog(
                     nowNanos,
-                    countAppendedWrites() - countImportedWrites(),
-                    convergence.getDrainedPerSecond() > convergence.getWritesPerSecond() + 1);
+estimateBacklogBytes(), convergence.isBacklogShrinking());
         }
         if (newStatus.blockingReason().isEmpty()) {
             targetUnblockedNanos = context.getNanoTime();
@@ -355,8 +358,6 @@ final class OutgoingMove {
             return "the source's new primary lacks the start of the change log";
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();
-        } else if (convergence.isThrottleIneffective()) {
-            return "the shard's writes exceed the target's import rate, and a longer throttle would make them fail";
         } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {
             String blocker = describeBlocker();
             return "no progress for " + progressTimeoutNanos / SECOND + " s"
@@ -373,6 +374,10 @@ final class OutgoingMove {
 
         } else if (status != null && status.isPreloading() && stream != null && !stream.isSaturated()) {
             return "the target is loading the shard's active records";
+        } else if (stream != null && stream.isSaturated() && !convergence.isBacklogShrinking()) {
+            return "the shard's writes of " + convergence.getWriteBytesPerSecond()
+                    + " bytes/s exceed the target's import rate"
+                    + (convergence.isThrottleAbandoned() ? ", and a longer throttle would make them fail" : "");
         }
         return freezePolicy.describeBlocker();
     }
@@ -380,19 +385,17 @@ final class OutgoingMove {
     private MoveProgress createProgress(MoveProgress.Phase phase, String reason) {
         CheckpointLocation checkpoint = checkpointSelector.getCheckpoint();
         long totalBytes = checkpoint == null ? 0 : checkpoint.byteCount();
-        double writeBytes = stream == null ? 0 : stream.getMeanWriteBytes();
-        long backlog = importedSequence < 0 ? 0 : countAppendedWrites() - countImportedWrites();
         return new MoveProgress(
                 plan,
                 phase,
                 importedSequence < 0 ? Math.min(progress.getCopiedBytes(), totalBytes) : totalBytes,
                 totalBytes,
                 phase == MoveProgress.Phase.CATCHING_UP || phase == MoveProgress.Phase.SWITCHING
-                        ? (long) (backlog * writeBytes)
+                        ? estimateBacklogBytes()
                         : 0,
-                (long) (convergence.getWritesPerSecond() * writeBytes),
-                (long) (convergence.getDrainedPerSecond() * writeBytes),
-                (long) (convergence.getAdmittedPerSecond() * writeBytes),
+                convergence.getWriteBytesPerSecond(),
+                convergence.getDrainBytesPerSecond(),
+                convergence.getThrottleBytesPerSecond(),
                 List.copyOf(freezeDurations),
                 reason);
     }
@@ -409,14 +412,14 @@ final class OutgoingMove {
         return shard.getReplica().getAppendedSequence();
     }
 
-    /** The length of a restart skip is known only once it has committed. */
-    private long countAppendedWrites() {
-        return LostRanges.countWrites(
-                shard.getLostRanges(), shard.getRestartSequence() == 0 ? getAppendedSequence() : shard.getSequence());
+    private long countCommittedWrites() {
+        return LostRanges.countWrites(shard.getLostRanges(), shard.getSequence());
     }
 
-    private long countImportedWrites() {
-        return LostRanges.countWrites(shard.getLostRanges(), importedSequence);
+    private long estimateBacklogBytes() {
+        return stream == null
+                ? 0
+                : backlog.estimateBytes(LostRanges.countWrites(shard.getLostRanges(), importedSequence), stream.getMeanWriteBytes());
     }
 
     private void closeStream() {

@@ -14,7 +14,7 @@ final class ProgressTimer {
 
     private int checkpointCount;
     private long maxCopiedBytes;
-    private long minBacklogWriteCount = Long.MAX_VALUE;
+    private long minBacklogBytes = Long.MAX_VALUE;
     private long progressNanos;
     private boolean isCheckpointReplaced;
     private long lastStatusNanos;
@@ -64,9 +64,9 @@ final class ProgressTimer {
     }
 
     /** Records a backlog that is too large for a handoff. {@code isShrinking} covers one that grew during an outage. */
-    void recordBacklog(long nowNanos, long writeCount, boolean isShrinking) {
-        if (writeCount < minBacklogWriteCount || isShrinking) {
-            minBacklogWriteCount = Math.min(minBacklogWriteCount, writeCount);
+    void recordBacklog(long nowNanos, long backlogBytes, boolean isShrinking) {
+        if (backlogBytes < minBacklogBytes || isShrinking) {
+            minBacklogBytes = Math.min(minBacklogBytes, backlogBytes);
             progressNanos = nowNanos;
         }
     }

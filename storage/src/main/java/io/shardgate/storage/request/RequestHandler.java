@@ -181,8 +181,8 @@ public final class RequestHandler {
         }
     }
 
-    public WriteGate createGate(long maxThrottleWaitNanos) {
-        return new WriteGate(context, responder, this::dispatchCall, maxThrottleWaitNanos);
+    public WriteGate createGate(long maxThrottleWaitNanos, boolean mayRefuseWrites) {
+        return new WriteGate(context, responder, this::dispatchCall, maxThrottleWaitNanos, mayRefuseWrites);
     }
 
     /** Makes new writes wait for a planned change of primary. A repeated call does not extend the wait. */

@@ -26,6 +26,7 @@ public final class WriteGate {
     private final Responder responder;
     private final Consumer<StorageRequest> dispatcher;
     private final long maxThrottleWaitNanos;
+    private final boolean mayRefuseWrites;
     private final CoalescedTask releaseTask;
     private final ArrayDeque<StorageRequest> queuedCalls = new ArrayDeque<>();
     private final ThrottledWrites throttledWrites = new ThrottledWrites();
@@ -36,12 +37,14 @@ public final class WriteGate {
 
     private long nextAdmissionNanos;
 
+    /** A throttled write that would wait beyond {@code maxThrottleWaitNanos} is refused, or without {@code mayRefuseWrites} passes then. */
     WriteGate(
-            NodeContext context, Responder responder, Consumer<StorageRequest> dispatcher, long maxThrottleWaitNanos) {
+            NodeContext context, Responder responder, Consumer<StorageRequest> dispatcher, long maxThrottleWaitNanos, boolean mayRefuseWrites) {
         this.context = context;
         this.responder = responder;
         this.dispatcher = dispatcher;
         this.maxThrottleWaitNanos = maxThrottleWaitNanos;
+        this.mayRefuseWrites = mayRefuseWrites;
         this.releaseTask = new CoalescedTask(context.environment(), this::releaseCalls);
         this.nextAdmissionNanos = context.getNanoTime();
     }
@@ -64,6 +67,11 @@ public final class WriteGate {
     public void setWritesPerSecond(double writesPerSecond) {
         intervalNanos = writesPerSecond == 0 ? 0 : (long) (NodeContext.SECOND / writesPerSecond);
         releaseCalls();
+    }
+
+    /** See {@link ThrottledWrites#getRetriedCount}. */
+    public int getRetriedWriteCount() {
+        return throttledWrites.getRetriedCount();
     }
 
     /** Dispatches the queued writes again, and admits all later ones. */
@@ -90,7 +98,7 @@ public final class WriteGate {
             return true;
         }
         long waitNanos = nextAdmissionNanos - nowNanos + queuedCalls.size() * intervalNanos;
-        if (state != State.FROZEN && waitNanos > maxThrottleWaitNanos) {
+        if (state != State.FROZEN && mayRefuseWrites && waitNanos > maxThrottleWaitNanos) {
             if (!throttledWrites.tryRefuseWrite(call.request, nowNanos)) {
                 call.isAdmitted = true;
                 return admitCall(call, isLarge, uncommittedBytes);
@@ -128,7 +136,7 @@ public final class WriteGate {
     }
 
     private void releaseCalls() {
-        while (state != State.FROZEN && !queuedCalls.isEmpty() && takeAdmission(context.getNanoTime())) {
+        while (state != State.FROZEN && !queuedCalls.isEmpty() && (takeAdmission(context.getNanoTime()) || computeRemainingWaitNanos() <= 0)) {
             StorageRequest call = queuedCalls.remove();
             call.isAdmitted = true;
             dispatcher.accept(call);
@@ -138,7 +146,15 @@ public final class WriteGate {
 
     private void scheduleRelease() {
         if (state != State.FROZEN && !queuedCalls.isEmpty()) {
-            releaseTask.scheduleRun(Math.max(nextAdmissionNanos - context.getNanoTime(), NodeContext.MILLISECOND / 2));
+            long delayNanos = Math.min(nextAdmissionNanos - context.getNanoTime(), computeRemainingWaitNanos());
+            releaseTask.scheduleRun(Math.max(delayNanos, NodeContext.MILLISECOND / 2));
         }
+    }
+
+    /** Returns the time until the first queued write passes even beyond the limit. */
+    private long computeRemainingWaitNanos() {
+        return mayRefuseWrites
+                ? Long.MAX_VALUE
+                : queuedCalls.element().readNanos + maxThrottleWaitNanos - context.getNanoTime();
     }
 }

@@ -256,6 +256,7 @@ public final class GroupState {
     private void commitWrite(byte[] payload, long index) {
         ShardState shard = getShard(ShardWrite.readShardId(payload));
         ShardTransitions.applyWrite(shard, payload, index);
+        shard.committedBytes += payload.length;
         shard.getReplica().commitWrite(payload, index);
         // While a skip is due, the replica may have the range of an earlier term's skip that never committed.
         if (ShardWrite.isRestartSkip(payload) || shard.restartSequence != 0) {

@@ -28,6 +28,8 @@ public final class ShardState {
     long storeMoveId;
     long sequence;
     List<SequenceRange> lostRanges = List.of();
+    /** The size of the writes that have committed since this object was created. It is neither logged nor saved. */
+    long committedBytes;
 
     /** The clock sequence of the group's last restart, until the shard has skipped to it; otherwise 0. */
     long restartSequence;
@@ -217,6 +219,10 @@ public final class ShardState {
 
     public void countWrite() {
         writeCount++;
+    }
+
+    public long getCommittedBytes() {
+        return committedBytes;
     }
 
     public long getScannedKeyCount() {
