@@ -37,6 +37,11 @@ final class SegmentPool implements AutoCloseable {
     private static final int ZERO_FILL_BYTES = 128 << 10;
     /** A log sync waits for every write before it, so zero-filling leaves the disk idle most of the time. */
     private static final Duration ZERO_FILL_PAUSE = Duration.ofMillis(1);
+    /**
+     * There is no pause while the spare is less than this many times as full as the current segment. A segment that grows for lack
+     * of a spare adds a commit of the file system's journal to each sync.
+     */
+    private static final double MIN_FILL_LEAD = 1.5;
 
     private final SegmentIo io;
     private final Path directory;
@@ -51,6 +56,7 @@ final class SegmentPool implements AutoCloseable {
     private final AtomicLong firstRetainedNumber = new AtomicLong();
     private volatile @Nullable Segment spare;
     private volatile boolean isSpareRequested;
+    private volatile double usedFraction;
     private volatile byte @Nullable [] pendingSummary;
 
     SegmentPool(SegmentIo io, Path directory, FileDeleter deleter, SegmentSizes sizes) {
@@ -88,6 +94,11 @@ final class SegmentPool implements AutoCloseable {
             isSpareRequested = true;
             thread.requestRun();
         }
+    }
+
+    /** Reports how much of the current segment is written. */
+    void setUsedFraction(double fraction) {
+        usedFraction = fraction;
     }
 
     /** Creates a requested spare segment on the calling thread, or waits for the thread that is creating it. */
@@ -202,7 +213,7 @@ final class SegmentPool implements AutoCloseable {
             for (long offset = channel.size(); offset < capacityBytes; offset += ZERO_FILL_BYTES) {
                 io.writeBlocks(
                         channel, blocks.clear().limit((int) Math.min(ZERO_FILL_BYTES, capacityBytes - offset)), offset);
-                if (number != FIRST_SEGMENT_NUMBER) {
+                if (number != FIRST_SEGMENT_NUMBER && offset >= MIN_FILL_LEAD * usedFraction * capacityBytes) {
                     thread.pauseThread(ZERO_FILL_PAUSE);
                 }
             }

@@ -177,6 +177,7 @@ public final class SegmentedLog implements LogStore, AutoCloseable {
      */
     private void requestSpareIfDue() {
         Segment segment = writer.getSegment();
+        pool.setUsedFraction((double) writer.getEndOffset() / segment.capacityBytes());
         long dueOffset = segment.number() == SegmentPool.FIRST_SEGMENT_NUMBER ? segment.capacityBytes() / 4 : 0;
         if (writer.getEndOffset() > Math.max(dueOffset, Segment.FIRST_RECORD_OFFSET)) {
             pool.requestSpare();
