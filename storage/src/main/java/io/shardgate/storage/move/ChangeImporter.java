@@ -17,7 +17,7 @@ final class ChangeImporter {
     /** Leaves room in the tail index for the group's own writes. */
     private static final double IMPORT_TAIL_FRACTION = 0.5;
 
-    private static final int MAX_BATCH_BYTES = 128 << 10;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int UNCOMMITTED_TO_BATCH_BYTES_RATIO = 8;
 
     private record AppendedBatch(long lastIndex, int writeCount, long byteCount, long startNanos, long costNanos) {}

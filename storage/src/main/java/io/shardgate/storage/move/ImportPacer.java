@@ -8,7 +8,7 @@ final class ImportPacer {
     static final long BATCH_BUDGET_NANOS = 200_000;
 
     /** Below this share of the largest batch, the fixed cost of a commit would dominate. */
-    private static final int MAX_TO_MIN_BATCH_RATIO = 32;
+    private static final int MAX_TO_MIN_BATCH_RATIO = 64;
 
     private static final double BUSY_UTILIZATION = 0.8;
     private static final double MAX_LOOP_SHARE = 0.5;

@@ -11,7 +11,7 @@ class ImportPacerTest {
     private final ImportPacer pacer = new ImportPacer(128_000);
 
     @ParameterizedTest
-    @CsvSource({"0, 128000", "5, 40000", "20, 10000", "1000, 4000"})
+    @CsvSource({"0, 128000", "5, 40000", "20, 10000", "1000, 2000"})
     void batchTakesTheTimeBudgetWithinItsSizeLimits(long nanosPerByte, long expectedBytes) {
         recordBatches(nanosPerByte);
 
