@@ -152,7 +152,7 @@ final class AdmissionQueue {
 
     private void moveArrivalsToBacklog() {
         for (StorageRequest call = arrivals.poll(); call != null; call = arrivals.poll()) {
-            backlog.addRequest(call, call.request.flowId(), call.deadlineNanos);
+            backlog.addRequest(call, call.request.flowId(), call.priorityNanos);
             if (backlog.getSize() > MAX_QUEUE_LENGTH + batchSize) {
                 refuser.accept(backlog.removeExcess(), RefusalReason.OVERLOADED);
             }

@@ -1,4 +1,5 @@
 package io.shardgate.storage.request;
+import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.commands.ReadResult;
@@ -32,12 +33,16 @@ final class ReadExecutor {
     /** The waiting scans divide this many keys among them, so more connections get shorter pages instead of timeouts. */
     private static final int SCAN_ROUND_KEY_COUNT = 80_000;
 
+    /** A read that has passed its checks on {@code replica}, and may get any result of it from {@code minSequence} on. */
+    record JoinedRead(ShardState shard, ShardReplica replica, long minSequence) {}
+
     private final Environment environment;
     private final CommandEngine engine;
     private final Responder responder;
     private final RoleManager roles;
     private final WorkerQueues workers;
     private final SlowReadResults slowResults;
+    private final DuplicateRequests duplicateReads;
     private final LongConsumer readCounter;
     private final LongConsumer primaryReadCounter;
     private final LongConsumer workerReadCounter;
@@ -51,25 +56,72 @@ final class ReadExecutor {
         this.responder = responder;
         this.roles = roles;
         Metrics metrics = context.getMetrics();
+        duplicateReads = new DuplicateRequests(metrics, "read");
         readCounter = metrics.createCounter("shardgate_reads_total", "Client reads that this node answered");
         primaryReadCounter = metrics.createCounter("shardgate_primary_reads_total", "Client reads answered as primary");
         workerReadCounter = metrics.createCounter("shardgate_worker_reads_total", "Reads that ran on a worker thread");
     }
 
+    void refuseExpiredDuplicates() {
+        for (StorageRequest duplicate : duplicateReads.removeExpired(environment.getNanoTime())) {
+            responder.sendRefusal(duplicate, RefusalReason.EXPIRED);
+            requireNonNull(duplicate.joinedRead).replica.releaseStore();
+        }
+    }
+
     /** Reads the shard as it is committed now. */
     void executeRead(StorageRequest call, ShardState shard) {
-        ShardReplica replica = shard.getReplica();
+        executeRead(call, shard, shard.getReplica());
+    }
+
+    private void executeRead(StorageRequest call, ShardState shard, ShardReplica replica) {
         byte[][] arguments = call.request.arguments();
         if (isCommand(arguments, "SHARDSCAN")) {
             submitToWorker(call, shard, replica, SizeClass.SCAN, null);
         } else if (call.requestBytes > MAX_EVENT_LOOP_REQUEST_BYTES) {
-            submitToWorker(call, shard, replica, SizeClass.findClass(call.requestBytes), null);
+            joinOrSubmit(call, shard, replica, SizeClass.findClass(call.requestBytes), null);
         } else {
             CacheMissException miss = readFromCache(call, shard, replica);
             if (miss != null) {
-                submitToWorker(call, shard, replica, SizeClass.ORDINARY, miss);
+                joinOrSubmit(call, shard, replica, SizeClass.ORDINARY, miss);
             }
         }
+    }
+
+    private void joinOrSubmit(StorageRequest call, ShardState shard, ShardReplica replica, SizeClass sizeClass, @Nullable CacheMissException miss) {
+        if (!duplicateReads.tryJoinOriginal(call)) {
+            submitToWorker(call, shard, replica, sizeClass, miss);
+            return;
+        }
+        // The committed sequence covers the read index of a fresh read.
+        long minSequence = call.isFresh()
+                ? replica.getCommittedSequence()
+                : Math.max(call.request.tokenSequence(), call.request.floorSequence());
+        replica.retainStore();
+        call.joinedRead = new JoinedRead(shard, replica, minSequence);
+    }
+
+    /** Passes {@code result}, which is of {@code replica} at {@code sequence}, to the reads that wait for {@code call} and may see it. The others run again. */
+    private void releaseDuplicates(StorageRequest call, ShardReplica replica, long sequence, @Nullable ReadResult result) {
+        for (StorageRequest duplicate : duplicateReads.removeOriginal(call)) {
+            JoinedRead joined = requireNonNull(duplicate.joinedRead);
+            if (result != null
+                    && replica.equals(joined.replica)
+                    && sequence >= joined.minSequence
+                    && (duplicate.router.isWritable() || result.reply().length <= MAX_UNWRITABLE_READ_BYTES)) {
+                sendResult(duplicate, joined.shard, replica, sequence, result);
+            } else if (joined.replica.isDamaged()) {
+                responder.sendRefusal(duplicate, RefusalReason.DAMAGED);
+            } else {
+                executeRead(duplicate, joined.shard, joined.replica);
+            }
+            joined.replica.releaseStore();
+        }
+    }
+
+    private void refuseRead(StorageRequest call, ShardReplica replica, RefusalReason reason) {
+        responder.sendRefusal(call, reason);
+        releaseDuplicates(call, replica, 0, null);
     }
 
     /** Returns null if the read is answered. */
@@ -82,7 +134,7 @@ final class ReadExecutor {
                         : StoreView.MAX_PLAYER_BYTES;
         try {
             ReadResult result = engine.executeRead(replica.createCommittedReader(maxBytes), arguments);
-            sendResult(call, shard, replica.getCommittedSequence(), result);
+            sendResult(call, shard, replica, replica.getCommittedSequence(), result);
             return null;
         } catch (CacheMissException miss) {
             return miss;
@@ -106,7 +158,7 @@ final class ReadExecutor {
                 submitToWorker(call, shard, replica, sizeClass.getNextClass(), miss);
                 permit.releasePermit(0);
             } else if (retained != null) {
-                sendResult(call, shard, replica.getCommittedSequence(), retained);
+                sendResult(call, shard, replica, replica.getCommittedSequence(), retained);
                 permit.releasePermit(retained.reply().length);
             } else if (retriesCache && !replica.isDamaged() && readFromCache(call, shard, replica) == null) {
                 permit.releasePermit(0);
@@ -116,7 +168,7 @@ final class ReadExecutor {
             replica.releaseStore();
         };
         workers.submitTask(call, sizeClass, start, reason -> {
-            responder.sendRefusal(call, reason);
+            refuseRead(call, replica, reason);
             replica.releaseStore();
         });
     }
@@ -141,13 +193,13 @@ final class ReadExecutor {
         CommandTimer timer = new CommandTimer(environment, permit.sizeClass.maxCpuNanos);
         view.runCommand(WorkerLane.READ, timer, () -> engine.executeRead(view, arguments), result -> {
             if (result.isPresent()) {
-                sendResult(call, shard, view.getSequence(), result.get());
                 // The reply of a watch is the sequence itself, which changes without its rows.
                 if (!isCommand(arguments, "SHARDWATCH")) {
                     slowResults.offerResult(call, replica, view, result.get());
                 }
+                sendResult(call, shard, replica, view.getSequence(), result.get());
             } else if (replica.isDamaged()) {
-                responder.sendRefusal(call, RefusalReason.DAMAGED);
+                refuseRead(call, replica, RefusalReason.DAMAGED);
             } else {
                 call.recordProgress(environment.getNanoTime());
                 submitToWorker(call, shard, replica, permit.sizeClass.getNextClass(), miss);
@@ -165,7 +217,7 @@ final class ReadExecutor {
         return arguments.length > 0 && Arguments.isKeyword(arguments[0], name);
     }
 
-    private void sendResult(StorageRequest call, ShardState shard, long sequence, ReadResult result) {
+    private void sendResult(StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
         readCounter.accept(1);
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);
@@ -173,5 +225,6 @@ final class ReadExecutor {
         shard.countReads(1, result.scannedKeyCount());
         long entry = call.isFresh() ? sequence : Math.max(call.request.tokenSequence(), result.observedSequence());
         responder.sendReply(call, result.reply(), entry, false);
+        releaseDuplicates(call, replica, sequence, result);
     }
 }

@@ -52,6 +52,7 @@ public final class RequestHandler {
     private final Responder responder;
     private final AdmissionQueue readQueue;
     private final AdmissionQueue writeQueue;
+    private final DuplicateRequests duplicateWrites;
     private final HeldCalls heldCalls;
     private final LargeWriteWindow largeWrites;
     private final DominantFlow writeFlows = new DominantFlow();
@@ -80,7 +81,8 @@ public final class RequestHandler {
                 new LayoutLimits(settings.getPageBytes(), settings.getChunkBytes()));
         this.largeWrites =
                 new LargeWriteWindow(context.environment(), this::measureBacklog, this::dispatchCall, this::refuseCall);
-        this.responder = new Responder(context, data, roles, call -> {
+        this.duplicateWrites = new DuplicateRequests(context.getMetrics(), "write");
+        this.responder = new Responder(context, data, roles, duplicateWrites, call -> queueWrite(call, context.getNanoTime()), call -> {
             largeWrites.endStep(call);
             plainWrites.removeWrite(call);
         });
@@ -132,7 +134,7 @@ public final class RequestHandler {
             if (!writeContext.isLarge(call)) {
                 largeWrites.recordSmallWrite(call.readNanos);
             }
-            writeQueue.submitCall(call, call.readNanos);
+            queueWrite(call, call.readNanos);
         } else if (call.isFresh()) {
             // It enters the queue once it has a read index, because only then does it cost anything.
             dispatchRead(call);
@@ -230,6 +232,8 @@ public final class RequestHandler {
         ages.handleTick();
         transitGuard.removeOldRefusals(context.getNanoTime());
         confirmations.handleTick();
+        reads.refuseExpiredDuplicates();
+        duplicateWrites.removeExpired(context.getNanoTime()).forEach(call -> refuseCall(call, RefusalReason.EXPIRED));
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -246,6 +250,12 @@ public final class RequestHandler {
                                     && !isHoldingWrites()
                                     && context.space().getGroupLevel() != SpaceLevel.FULL
                                     && !current.primary().isLogFull());
+        }
+    }
+
+    private void queueWrite(StorageRequest call, long nowNanos) {
+        if (!duplicateWrites.tryJoinOriginal(call)) {
+            writeQueue.submitCall(call, nowNanos);
         }
     }
 

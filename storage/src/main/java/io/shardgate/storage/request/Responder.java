@@ -29,8 +29,13 @@ final class Responder {
     private final List<LongConsumer> refusalCounters = new ArrayList<>();
     private final LongConsumer staleEpochCounter;
     private final RequestMemoryLimit memoryLimit;
+    private final DuplicateRequests duplicateWrites;
+    private final Consumer<StorageRequest> writeSubmitter;
 
-    Responder(NodeContext context, MemberData data, RoleManager roles, Consumer<StorageRequest> answerListener) {
+    /** {@code writeSubmitter} gets each duplicate of a write that cannot share its answer. */
+    Responder(NodeContext context, MemberData data, RoleManager roles, DuplicateRequests duplicateWrites, Consumer<StorageRequest> writeSubmitter, Consumer<StorageRequest> answerListener) {
+        this.duplicateWrites = duplicateWrites;
+        this.writeSubmitter = writeSubmitter;
         this.answerListener = answerListener;
         this.context = context;
         this.data = data;
@@ -56,6 +61,14 @@ final class Responder {
         // The version of a kept write must not become a token that this node refuses.
         long entry = shard != null && shard.isSequenceLost(sequence) ? shard.getSequence() : sequence;
         call.router.sendMessage(new DataReply(call.request.callId(), reply, entry, isDuplicate, createHints(shard)));
+        for (StorageRequest duplicate : removeDuplicates(call)) {
+            // An error may concern only one attempt, such as the clock of its router.
+            if (reply[0] != '-' && shard != null && isTokenValid(shard, duplicate.request.tokenSequence())) {
+                sendReply(duplicate, reply, sequence, true);
+            } else {
+                writeSubmitter.accept(duplicate);
+            }
+        }
     }
 
     void sendRefusal(StorageRequest call, RefusalReason reason) {
@@ -78,6 +91,15 @@ final class Responder {
         }
         call.router.sendMessage(
                 new DataRefusal(call.request.callId(), reason, shardRoute, groupRoute, createHints(shard)));
+        removeDuplicates(call).forEach(writeSubmitter);
+    }
+
+    private List<StorageRequest> removeDuplicates(StorageRequest call) {
+        return call.isWrite() ? duplicateWrites.removeOriginal(call) : List.of();
+    }
+
+    private static boolean isTokenValid(ShardState shard, long tokenSequence) {
+        return tokenSequence <= shard.getSequence() && !shard.isSequenceLost(tokenSequence);
     }
 
     private void releaseCall(StorageRequest call) {

@@ -1,4 +1,5 @@
 package io.shardgate.storage.request;
+import java.util.List;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +19,8 @@ public final class StorageRequest {
 
     /** Nobody waits for an answer after this time. No promise depends on it. */
     long deadlineNanos;
+    /** Orders the requests of a flow in each queue. It is the deadline of the request, or of the one that it has joined. */
+    long priorityNanos;
 
     /** When the request arrived, or a write last finished a step. */
     private long progressNanos;
@@ -64,6 +67,12 @@ public final class StorageRequest {
     /** The heap size of a large request, until it is answered. */
     long reservedBytes;
 
+    // DuplicateRequests owns these two.
+    int duplicateHash;
+    List<StorageRequest> duplicates = List.of();
+
+    ReadExecutor.@Nullable JoinedRead joinedRead;
+
     StorageRequest(Peer router, DataRequest request) {
         this.router = router;
         this.request = request;
@@ -74,6 +83,7 @@ public final class StorageRequest {
         progressNanos = nowNanos;
         int timeoutMillis = request.timeoutMillis();
         deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis > 0 ? timeoutMillis : Integer.MAX_VALUE);
+        priorityNanos = deadlineNanos;
     }
 
     /**

@@ -66,7 +66,7 @@ final class WorkerQueues {
         }
 
         void addTask(Task task) {
-            tasks.addRequest(task, task.call.request.flowId(), task.call.deadlineNanos);
+            tasks.addRequest(task, task.call.request.flowId(), task.call.priorityNanos);
         }
     }
 
