@@ -1,4 +1,7 @@
 package io.shardgate.simulator;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shardgate.core.message.DataMessage;
 
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
@@ -120,6 +123,33 @@ class MoveLivenessTest {
         scenario.runForMillis(10_000);
 
         load.stopLoad();
+    }
+
+    /** The first size leaves the import just below the write rate, and the second far below it. */
+    @ParameterizedTest
+    @ValueSource(ints = {8_000, 24_000})
+    void moveThatCannotConvergeRefusesNoWriteAndNamesTheRate(int valueBytes) {
+        List<Envelope> refusals = scenario.recordMessages(Scenario.hasType(DataMessage.DataRefusal.class));
+        delayTargetSyncs(400);
+        HotShardLoad load = new HotShardLoad(scenario, 0, 100);
+        scenario.startMove(0, 1);
+        for (int second = 0; second < 40 && fetchMove().phase() != Phase.ABORTED; second++) {
+            sendWrites(valueBytes, 2, 1_000);
+        }
+
+        assertThat(load.stopLoad()).as("the slowest write in nanoseconds").isLessThan(50 * MILLISECOND);
+        assertThat(refusals).isEmpty();
+        assertThat(fetchMove().reason()).startsWith("no progress").contains("exceed the target's import rate");
+    }
+
+    @Test
+    void refusingThrottleSoonReleasesAnOpenLoop() {
+        HotShardLoad load = new HotShardLoad(scenario, 0, 1_000);
+        scenario.runMoveCommand(new MoveShard(0, 1, 0, MoveShard.DEFAULT_COPY_RATE, 100_000));
+        scenario.runForMillis(6_000);
+
+        assertThat(fetchMove().reason()).contains("a longer throttle would make them fail");
+        assertThat(load.stopLoad()).as("the slowest write in nanoseconds").isLessThan(SECOND);
     }
 
     /** Starts the move, and returns the member that sends its copy. */
