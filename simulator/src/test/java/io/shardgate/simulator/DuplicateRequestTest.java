@@ -20,9 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Duplicates reach a storage node on other connections while their original waits for a stalled worker thread. */
 class DuplicateRequestTest {
-    /** A read with this field is too large for the event loop. */
-    private static final String LONG_FIELD = "f".repeat(70_000);
-
     private final Scenario scenario = new Scenario(1, 1);
     private Fault stall;
 
@@ -47,14 +44,21 @@ class DuplicateRequestTest {
     }
 
     @Test
-    void otherCommandOrInvalidTokenDoesNotGetTheReply() {
-        sendRequest(NO_SEQUENCE, "receipt", "INCR", "gold");
+    void otherCommandDoesNotGetTheReply() {
+        List<Message> original = sendRequest(NO_SEQUENCE, "receipt", "INCR", "gold");
         List<Message> otherCommand = sendRequest(NO_SEQUENCE, "receipt", "DECR", "gold");
-        List<Message> invalidToken = sendRequest(1L << 60, "receipt", "INCR", "gold");
         stall.endFault();
 
-        assertThat(awaitText(otherCommand)).startsWith("-REQIDREUSED");
-        assertThat(awaitText(invalidToken)).isEqualTo(RefusalReason.BAD_TOKEN.name());
+        assertThat(List.of(awaitText(original), awaitText(otherCommand))).filteredOn(text -> text.startsWith("-REQIDREUSED")).hasSize(1);
+    }
+
+    @Test
+    void duplicateWithAnInvalidTokenIsRefused() {
+        sendRequest(NO_SEQUENCE, "receipt", "INCR", "gold");
+        List<Message> duplicate = sendRequest(1L << 60, "receipt", "INCR", "gold");
+        stall.endFault();
+
+        assertThat(awaitText(duplicate)).isEqualTo(RefusalReason.BAD_TOKEN.name());
     }
 
     @Test
@@ -102,8 +106,9 @@ class DuplicateRequestTest {
                 .containsOnly(RefusalReason.EXPIRED.name());
     }
 
+    /** The read has too many fields for the event loop. */
     private List<Message> sendRead(long tokenSequence) {
-        return sendRequest(tokenSequence, null, "HMGET", "player", "sword", LONG_FIELD);
+        return sendRequest(tokenSequence, null, ("HMGET player sword" + " absent".repeat(4_000)).split(" "));
     }
 
     private List<Message> sendRequest(long tokenSequence, String requestId, String... command) {

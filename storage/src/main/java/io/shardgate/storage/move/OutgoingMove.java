@@ -349,7 +349,7 @@ estimateBacklogBytes(), convergence.isBacklogShrinking());
         if (pinnedBytes > budget.getMovePinBytes()) {
             return "the pinned log exceeds its limit of " + budget.getMovePinBytes()
                     + " bytes; the volume of the source's primary has "
-                    + budget.space().freeBytes() + " bytes free";
+                    + budget.space().freeBytes() + " bytes free" + formatBlockerSuffix();
         } else if (shard.isDisputed()) {
             return "the shard has different content on its members, and no majority decides";
         } else if (mayHaveWrongCheckpoint()) {
@@ -359,11 +359,15 @@ estimateBacklogBytes(), convergence.isBacklogShrinking());
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();
         } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {
-            String blocker = describeBlocker();
             return "no progress for " + progressTimeoutNanos / SECOND + " s"
-                    + (blocker.isEmpty() ? "" : ": " + blocker);
+                    + formatBlockerSuffix();
         }
         return null;
+    }
+
+    private String formatBlockerSuffix() {
+        String blocker = describeBlocker();
+        return blocker.isEmpty() ? "" : ": " + blocker;
     }
 
     private String describeBlocker() {
