@@ -417,13 +417,22 @@ estimateBacklogBytes(), convergence.isBacklogShrinking());
     }
 
     private long countCommittedWrites() {
-        return LostRanges.countWrites(shard.getLostRanges(), shard.getSequence());
+        return countWrites(shard.getSequence());
+    }
+
+    private long countWrites(long sequence) {
+        return LostRanges.countWrites(shard.getLostRanges(), sequence);
     }
 
     private long estimateBacklogBytes() {
-        return stream == null
-                ? 0
-                : backlog.estimateBytes(LostRanges.countWrites(shard.getLostRanges(), importedSequence), stream.getMeanWriteBytes());
+        if (stream == null) {
+            return 0;
+        }
+        backlog.recordTotals(countCommittedWrites(), shard.getCommittedBytes());
+        // The length of a restart skip is known only once it has committed.
+        long uncommittedCount = shard.getRestartSequence() == 0 ? countWrites(getAppendedSequence()) - countCommittedWrites() : 0;
+        double writeBytes = stream.getMeanWriteBytes();
+        return backlog.estimateBytes(countWrites(importedSequence), writeBytes) + (long) (uncommittedCount * writeBytes);
     }
 
     private void closeStream() {
