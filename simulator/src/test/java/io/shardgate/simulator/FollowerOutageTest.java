@@ -26,6 +26,9 @@ class FollowerOutageTest {
                 1,
                 ClusterSettings.createDefault(1, 2, 1)
                         .withBehavior(TimingSettings.DEFAULT, DiskSettings.DEFAULT, limits));
+        for (int index = 0; index < RETRY_COUNT; index++) {
+            scenario.runCall("answered-" + index, "INCR", "count");
+        }
         List<StorageHost> followers = List.of(scenario.getSyncFollower(0), scenario.getAsyncFollower(0));
         followers.forEach(Host::killProcess);
         List<Envelope> refusals = scenario.recordMessages(envelope ->
@@ -33,9 +36,13 @@ class FollowerOutageTest {
         String[] deposit = {"INCRBY", "gold", "100"};
 
         scenario.runCall("deposit-1", deposit);
-        assertThat(refusals).isEmpty();
         for (int retry = 0; retry < RETRY_COUNT; retry++) {
             scenario.runCall("deposit-1", deposit);
+        }
+        // The retries of an unanswered write wait for it until they expire, so only those of other writes add replies.
+        assertThat(refusals).isEmpty();
+        for (int index = 0; index < RETRY_COUNT; index++) {
+            scenario.runCall("answered-" + index, "INCR", "count");
         }
 
         assertThat(refusals).isNotEmpty();

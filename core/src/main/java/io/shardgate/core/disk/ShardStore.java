@@ -52,6 +52,11 @@ public interface ShardStore {
     /** Returns an estimate of the size on disk and in memory. Does not block. */
     long getSizeBytes();
 
+    /** Returns by how many level-0 files the flushes and compactions are behind. Does not block. */
+    default int getCompactionBacklog() {
+        return 0;
+    }
+
     /** Closes the store without a flush. No other call is running or follows. */
     void closeStore();
 }

@@ -62,6 +62,11 @@ final class RocksShardStore implements ShardStore {
     }
 
     @Override
+    public int getCompactionBacklog() {
+        return getSizes().getBacklog();
+    }
+
+    @Override
     public long getSizeBytes() {
         return sizes.getSizeBytes();
     }

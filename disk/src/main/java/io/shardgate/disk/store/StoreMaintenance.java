@@ -16,6 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The background work that RocksDB does not start by itself. No timer runs while every store is clean. */
 final class StoreMaintenance implements AutoCloseable {
     private static final Duration SIZE_UPDATE_DELAY = Duration.ofSeconds(1);
+    /** An import waits for the end of a backlog. */
+    private static final Duration BACKLOG_UPDATE_DELAY = Duration.ofMillis(50);
+
     private static final int CHECKS_PER_BUDGET = 16;
     private static final Duration BACKLOG_CHECK_DELAY = Duration.ofMillis(500);
     private static final Duration LOW_SPACE_CLEANUP_DELAY = Duration.ofSeconds(2);
@@ -33,6 +36,7 @@ final class StoreMaintenance implements AutoCloseable {
     private final AtomicLong unflushedBytes = new AtomicLong();
     private final AtomicInteger blockedWriterCount = new AtomicInteger();
     private final BackgroundThread memoryThread = new BackgroundThread("store-memory", this::enforceLimits);
+    private final BackgroundThread pollThread = new BackgroundThread("store-poll", memoryThread::requestRun);
     private final BackgroundThread cleanupThread = new BackgroundThread("store-cleanup", this::cleanStores);
     private final BackgroundThread diagnosisThread = new BackgroundThread("store-diagnosis", this::diagnoseStores);
     private final BackgroundThread reclaimThread = new BackgroundThread("store-reclaim", this::reclaimSpace);
@@ -126,6 +130,7 @@ final class StoreMaintenance implements AutoCloseable {
         clockThread.close();
         backlogThread.close();
         reclaimThread.close();
+        pollThread.close();
         memoryThread.close();
         cleanupThread.close();
         diagnosisThread.close();
@@ -189,7 +194,7 @@ final class StoreMaintenance implements AutoCloseable {
         backlog += blockedWriterCount.get() * WRITE_DELAY_BACKLOG;
         resources.getRates().setWriteRate(CompactionRate.computeBytesPerSecond(backlog));
         if (backlog > 0) {
-            memoryThread.requestDelayedRun(SIZE_UPDATE_DELAY);
+            pollThread.requestDelayedRun(BACKLOG_UPDATE_DELAY);
         }
     }
 

@@ -48,6 +48,11 @@ public final class ShardWriteCursor {
         return state;
     }
 
+    /** Returns a log index that no unread write precedes. */
+    public long getNextIndex() {
+        return nextIndex;
+    }
+
     /** Returns the sequence of the last write that was read. */
     public long getSequence() {
         return sequence;

@@ -13,6 +13,9 @@ final class CatchUpRateController {
     private static final int MIN_WRITE_RATE_MULTIPLE = 3;
 
     private static final long LATENCY_MARGIN_NANOS = 500_000;
+    /** Commits that a catch-up has slowed beyond this show that the hardware cannot carry both it and the load. */
+    private static final long OVERLOAD_LATENCY_NANOS = 10_000_000;
+
     private static final double STEP_FACTOR = 1.5;
 
     private final long maxSourceMedianNanos;
@@ -29,13 +32,17 @@ final class CatchUpRateController {
         return (long) bytesPerSecond;
     }
 
-    /** Runs at each tick of the move. */
-    void updateRate(long sourceMedianNanos, long targetMedianNanos, double writeBytesPerSecond) {
+    /** Runs at each tick of the move. The players have priority, so an overload lowers the rate even below that of their writes. */
+    void updateRate(long sourceMedianNanos, long targetMedianNanos, double writeBytesPerSecond, boolean isSourceStoreBehind) {
         boolean isCongested = sourceMedianNanos > maxSourceMedianNanos || targetMedianNanos > maxTargetMedianNanos;
+        // The commits of the target include the wait behind the import's own batches.
+        boolean isOverloaded = isSourceStoreBehind
+                || sourceMedianNanos > Math.max(maxSourceMedianNanos, OVERLOAD_LATENCY_NANOS)
+                || targetMedianNanos > 2 * Math.max(maxTargetMedianNanos, OVERLOAD_LATENCY_NANOS);
         bytesPerSecond = Math.max(
                 Math.min(
                         isCongested ? bytesPerSecond / STEP_FACTOR : bytesPerSecond * STEP_FACTOR,
                         MAX_BYTES_PER_SECOND),
-                Math.max(MIN_BYTES_PER_SECOND, MIN_WRITE_RATE_MULTIPLE * writeBytesPerSecond));
+                Math.max(MIN_BYTES_PER_SECOND, isOverloaded ? 0 : MIN_WRITE_RATE_MULTIPLE * writeBytesPerSecond));
     }
 }

@@ -17,6 +17,9 @@ final class ChangeImporter {
     /** Leaves room in the tail index for the group's own writes. */
     private static final double IMPORT_TAIL_FRACTION = 0.5;
 
+    /** Half of the backlog at which RocksDB delays writes, which would stall the stores of all shards. */
+    private static final int MAX_COMPACTION_BACKLOG = 4;
+
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int UNCOMMITTED_TO_BATCH_BYTES_RATIO = 8;
 
@@ -128,6 +131,7 @@ final class ChangeImporter {
         AppendedBatch oldest = uncommittedBatches.peek();
         return uncommittedBytes >= UNCOMMITTED_TO_BATCH_BYTES_RATIO * maxBatchBytes
                 || context.data().replicas().isTailAbove(IMPORT_TAIL_FRACTION)
+                || shard.getReplica().getCompactionBacklog() >= MAX_COMPACTION_BACKLOG
                 || !context.primary().hasFollowerWithTailSpace()
                 || (oldest != null
                         && nowNanos - oldest.startNanos()

@@ -31,7 +31,7 @@ final class ChangeStream {
     private static final long MAX_ROUND_TRIP_NANOS = 400 * MILLISECOND;
     private static final int WINDOW_TO_FINAL_BYTES_RATIO = 4;
 
-    private record SentBatch(long lastSequence, List<byte[]> writes, long byteCount) {}
+    private record SentBatch(long lastSequence, long nextIndex, List<byte[]> writes, long byteCount) {}
 
     private final MoveContext context;
     private final ShardState shard;
@@ -49,6 +49,9 @@ final class ChangeStream {
     private long unacknowledgedBytes;
     private long localFinalBytes = MIN_LOCAL_FINAL_BYTES;
     private long nextSendNanos;
+    /** The writes after {@code resumeSequence} are in the log from {@code resumeIndex}. */
+    private long resumeSequence;
+    private long resumeIndex;
     private double meanWriteBytes;
     private boolean isClosed;
 
@@ -58,7 +61,7 @@ final class ChangeStream {
             MovePlan plan,
             CatchUpRateController rate,
             Peer target,
-            ImportStatus status) {
+            ImportStatus status, long fromIndex) {
         this.context = context;
         this.shard = shard;
         this.plan = plan;
@@ -67,8 +70,10 @@ final class ChangeStream {
         this.streamId = status.streamId();
         this.startNanos = context.getNanoTime();
         this.cursor = new ShardWriteCursor(
-                context.data().log(), plan.shardId(), shard.getPinIndex(), status.receivedSequence(), this::sendWrites);
+                context.data().log(), plan.shardId(), fromIndex, status.receivedSequence(), this::sendWrites);
         this.sendTask = new CoalescedTask(context.node().environment(), this::sendWrites);
+        this.resumeSequence = status.receivedSequence();
+        this.resumeIndex = fromIndex;
         this.lastReplyNanos = startNanos;
         this.nextSendNanos = startNanos;
     }
@@ -83,6 +88,11 @@ final class ChangeStream {
 
     long getSentSequence() {
         return cursor.getSequence();
+    }
+
+    /** Returns the log index from which a later stream finds the writes after {@code sequence}, without reading the imported ones again. */
+    long findResumeIndex(long sequence) {
+        return sequence >= resumeSequence ? resumeIndex : shard.getPinIndex();
     }
 
     double getMeanWriteBytes() {
@@ -126,7 +136,10 @@ final class ChangeStream {
         long acknowledgedBytes = 0;
         while (!unacknowledgedBatches.isEmpty()
                 && unacknowledgedBatches.element().lastSequence() <= status.committedSequence()) {
-            acknowledgedBytes += unacknowledgedBatches.remove().byteCount();
+            SentBatch batch = unacknowledgedBatches.remove();
+            acknowledgedBytes += batch.byteCount();
+            resumeSequence = batch.lastSequence();
+            resumeIndex = batch.nextIndex();
         }
         unacknowledgedBytes -= acknowledgedBytes;
         sendWrites();
@@ -215,7 +228,7 @@ final class ChangeStream {
         }
         sendMessage(new ChangeBatch(plan.getIdentity(), streamId, previousSequence, writes, 0));
         long byteCount = countBytes(writes);
-        unacknowledgedBatches.add(new SentBatch(cursor.getSequence(), writes, byteCount));
+        unacknowledgedBatches.add(new SentBatch(cursor.getSequence(), cursor.getNextIndex(), writes, byteCount));
         unacknowledgedBytes += byteCount;
         double writeBytes = (double) byteCount / writes.size();
         meanWriteBytes = meanWriteBytes == 0 ? writeBytes : meanWriteBytes + (writeBytes - meanWriteBytes) / 16;

@@ -134,7 +134,7 @@ final class OutgoingMove {
                     .updateRate(
                             context.primary().getMedianCommitLatencyNanos(),
                             requireNonNull(status).medianCommitLatencyNanos(),
-                            (double) convergence.getWriteBytesPerSecond());
+                            (double) convergence.getWriteBytesPerSecond(), context.data().replicas().isTailAbove(0.5));
             stream.setSteadyBacklogBytes(freezePolicy.computeSteadyBacklogBytes(convergence.getWriteBytesPerSecond()));
             boolean isDrainRateStable = plan.catchUpBytesPerSecond() > 0
                     || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !status.isPreloading());
@@ -210,7 +210,8 @@ new ConvergenceController.Sample(countCommittedWrites(), shard.getCommittedBytes
         if (stream == null || stream.getStreamId() != newStatus.streamId()) {
             closeStream();
             catchUpRate = new CatchUpRateController(initialMedianCommitNanos, newStatus.medianCommitLatencyNanos());
-            stream = new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus);
+            long fromIndex = stream == null ? shard.getPinIndex() : stream.findResumeIndex(newStatus.receivedSequence());
+            stream = new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus, fromIndex);
             stream.sendProbe();
         }
         drainedBytes += stream.handleStatus(sender, newStatus);

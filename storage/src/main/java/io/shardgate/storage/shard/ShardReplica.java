@@ -83,6 +83,10 @@ public final class ShardReplica {
         return appendedSequence;
     }
 
+    public int getCompactionBacklog() {
+        return isDamaged() ? 0 : handle.getStore().getCompactionBacklog();
+    }
+
     public long getSizeBytes() {
         return isDamaged() ? 0 : handle.getStore().getSizeBytes();
     }

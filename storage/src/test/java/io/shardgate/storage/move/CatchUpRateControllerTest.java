@@ -29,9 +29,17 @@ class CatchUpRateControllerTest {
         assertThat(controller.getBytesPerSecond()).isEqualTo(15_000_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"11, 10", "1, 42"})
+    void overloadOfEitherGroupLowersTheRateToItsMinimum(long sourceMillis, long targetMillis) {
+        runTicks(1, 10);
+        runTicks(sourceMillis, targetMillis);
+        assertThat(controller.getBytesPerSecond()).isEqualTo(CatchUpRateController.MIN_BYTES_PER_SECOND);
+    }
+
     private void runTicks(long sourceMillis, long targetMillis) {
         for (int i = 0; i < 12; i++) {
-            controller.updateRate(sourceMillis * MILLISECOND, targetMillis * MILLISECOND, 5_000_000);
+            controller.updateRate(sourceMillis * MILLISECOND, targetMillis * MILLISECOND, 5_000_000, false);
         }
     }
 }
