@@ -60,6 +60,13 @@ public final class GameCommands {
 
     /** Returns the command's arguments, starting with its name. */
     public byte[][] createArguments(Request request) {
+        if (request.arguments == null) {
+            request.arguments = buildArguments(request);
+        }
+        return request.arguments;
+    }
+
+    private byte[][] buildArguments(Request request) {
         if (request.type == Request.RequestType.READ_ITEM) {
             return new byte[][] {
                 HGET, dataset.createKey(request.playerId, "inventory"), Items.createName(request.itemId)

@@ -20,6 +20,9 @@ public abstract class Request {
 
     private final @Nullable Purchase purchase;
 
+    /** {@link GameCommands} creates them once for all attempts. */
+    volatile byte @Nullable [][] arguments;
+
     public enum RequestType {
         /** Atomically writes the initial profile and inventory, unless the player exists. */
         CREATE,

@@ -93,6 +93,7 @@ public final class ResendingDriver implements Driver {
         private final Request request;
         private final long deadlineNanos = System.nanoTime() + schedule.operationTimeout.toNanos();
         private @Nullable Timeout resendTimeout;
+        private volatile byte @Nullable [][] arguments;
         private int attemptCount;
         private boolean isFinished;
 
@@ -108,15 +109,17 @@ public final class ResendingDriver implements Driver {
                 finishRequest(Answer.createWithoutState(outcome, RetryPolicy.TIMEOUT + " no attempt was answered"));
             } else if (scheduleResend(Math.min(remainingNanos, schedule.drawDelayNanos()))) {
                 Request.Purchase purchase = request.isWrite() ? request.getPurchase() : null;
-                session.submitRequest(
-                        new Request(request.type, request.playerId, request.isFresh, purchase, request.itemId) {
-                            @Override
-                            public void completeRequest(Answer answer) {
-                                if (!isRetryable(answer)) {
-                                    finishRequest(answer);
-                                }
-                            }
-                        });
+                Request attempt = new Request(request.type, request.playerId, request.isFresh, purchase, request.itemId) {
+                    @Override
+                    public void completeRequest(Answer answer) {
+                        if (!isRetryable(answer)) {
+                            finishRequest(answer);
+                        }
+                    }
+                };
+                attempt.arguments = arguments;
+                session.submitRequest(attempt);
+                arguments = attempt.arguments;
             }
         }
 
