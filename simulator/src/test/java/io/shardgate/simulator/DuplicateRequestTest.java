@@ -1,5 +1,4 @@
 package io.shardgate.simulator;
-import io.shardgate.simulator.runtime.Fault;
 
 import static io.shardgate.core.message.DataMessage.NO_SEQUENCE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,6 +10,7 @@ import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.message.DataMessage.RefusalReason;
 import io.shardgate.core.message.Message;
 import io.shardgate.core.runtime.WorkerLane;
+import io.shardgate.simulator.runtime.Fault;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,7 +39,9 @@ class DuplicateRequestTest {
         stall.endFault();
 
         assertThat(answers).map(this::awaitText).containsOnly(":1\r\n");
-        assertThat(answers).map(answer -> ((DataReply) answer.getFirst()).isDuplicate()).containsExactly(false, true, true, true, true);
+        assertThat(answers)
+                .map(answer -> ((DataReply) answer.getFirst()).isDuplicate())
+                .containsExactly(false, true, true, true, true);
         assertThat(getCount("shardgate_write_prefetches_total")).isEqualTo(startCount + 1);
     }
 
@@ -49,7 +51,9 @@ class DuplicateRequestTest {
         List<Message> otherCommand = sendRequest(NO_SEQUENCE, "receipt", "DECR", "gold");
         stall.endFault();
 
-        assertThat(List.of(awaitText(original), awaitText(otherCommand))).filteredOn(text -> text.startsWith("-REQIDREUSED")).hasSize(1);
+        assertThat(List.of(awaitText(original), awaitText(otherCommand)))
+                .filteredOn(text -> text.startsWith("-REQIDREUSED"))
+                .hasSize(1);
     }
 
     @Test
@@ -76,7 +80,8 @@ class DuplicateRequestTest {
     @Test
     void duplicatesOfATokenReadShareOneExecution() {
         long startCount = getCount("shardgate_worker_reads_total");
-        List<List<Message>> answers = Stream.generate(() -> sendRead(1)).limit(5).toList();
+        List<List<Message>> answers =
+                Stream.generate(() -> sendRead(1)).limit(5).toList();
         stall.endFault();
 
         assertThat(answers).map(this::awaitText).allMatch(text -> text.contains("old"));
@@ -88,7 +93,8 @@ class DuplicateRequestTest {
     void joinedReadSeesAWriteThatItsOriginalPrecedes(boolean hasToken) {
         List<Message> original = sendRead(1);
         scenario.runCommand("HSET", "player", "sword", "new");
-        DataReply freshRead = (DataReply) scenario.awaitFirst(sendRequest(NO_SEQUENCE, null, "HGET", "player", "sword"));
+        DataReply freshRead =
+                (DataReply) scenario.awaitFirst(sendRequest(NO_SEQUENCE, null, "HGET", "player", "sword"));
         List<Message> duplicate = sendRead(hasToken ? freshRead.sequence() : NO_SEQUENCE);
         stall.endFault();
 
@@ -134,7 +140,9 @@ class DuplicateRequestTest {
 
     private String awaitText(List<Message> answers) {
         Message answer = scenario.awaitFirst(answers);
-        return answer instanceof DataReply reply ? new String(reply.reply(), UTF_8) : ((DataRefusal) answer).reason().name();
+        return answer instanceof DataReply reply
+                ? new String(reply.reply(), UTF_8)
+                : ((DataRefusal) answer).reason().name();
     }
 
     private long getCount(String counterName) {

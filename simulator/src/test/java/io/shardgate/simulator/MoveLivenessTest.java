@@ -1,7 +1,4 @@
 package io.shardgate.simulator;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.shardgate.core.message.DataMessage;
 
 import static io.shardgate.simulator.runtime.Durations.MILLISECOND;
 import static io.shardgate.simulator.runtime.Durations.SECOND;
@@ -10,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shardgate.core.admin.AdminCommand;
 import io.shardgate.core.admin.AdminCommand.MoveShard;
 import io.shardgate.core.admin.MoveStatus;
+import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.MoveMessage;
 import io.shardgate.core.topology.MoveProgress.Phase;
 import io.shardgate.simulator.cluster.RouterConnection;
@@ -18,6 +16,8 @@ import io.shardgate.simulator.runtime.Envelope;
 import io.shardgate.simulator.runtime.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move of shard 0 from group 0 to group 1 ends as documented under uneven load and member failures. */
 class MoveLivenessTest {
@@ -129,7 +129,9 @@ class MoveLivenessTest {
     @ParameterizedTest
     @ValueSource(ints = {45, 400})
     void moveThatCannotConvergeRefusesNoWriteAndNamesTheRate(int syncMillis) {
-        List<Envelope> refusals = scenario.recordMessages(envelope -> envelope.message() instanceof DataMessage.DataRefusal refusal && refusal.reason() == DataMessage.RefusalReason.THROTTLED);
+        List<Envelope> refusals =
+                scenario.recordMessages(envelope -> envelope.message() instanceof DataMessage.DataRefusal refusal
+                        && refusal.reason() == DataMessage.RefusalReason.THROTTLED);
         delayTargetSyncs(syncMillis);
         HotShardLoad load = new HotShardLoad(scenario, 0, 100);
         scenario.startMove(0, 1);

@@ -109,14 +109,15 @@ public final class ResendingDriver implements Driver {
                 finishRequest(Answer.createWithoutState(outcome, RetryPolicy.TIMEOUT + " no attempt was answered"));
             } else if (scheduleResend(Math.min(remainingNanos, schedule.drawDelayNanos()))) {
                 Request.Purchase purchase = request.isWrite() ? request.getPurchase() : null;
-                Request attempt = new Request(request.type, request.playerId, request.isFresh, purchase, request.itemId) {
-                    @Override
-                    public void completeRequest(Answer answer) {
-                        if (!isRetryable(answer)) {
-                            finishRequest(answer);
-                        }
-                    }
-                };
+                Request attempt =
+                        new Request(request.type, request.playerId, request.isFresh, purchase, request.itemId) {
+                            @Override
+                            public void completeRequest(Answer answer) {
+                                if (!isRetryable(answer)) {
+                                    finishRequest(answer);
+                                }
+                            }
+                        };
                 attempt.arguments = arguments;
                 session.submitRequest(attempt);
                 arguments = attempt.arguments;

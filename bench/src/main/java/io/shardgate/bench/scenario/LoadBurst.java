@@ -66,7 +66,9 @@ final class LoadBurst {
     /** Reports the capacity and the goodput of {@code logs} in {@code unit}. */
     Check checkGoodput(Figures figures, String unit, List<LatencyLog> logs) {
         List<Double> goodputs = burstIntervals.stream()
-                .map(interval -> logs.stream().mapToDouble(log -> log.computeGoodput(interval)).sum())
+                .map(interval -> logs.stream()
+                        .mapToDouble(log -> log.computeGoodput(interval))
+                        .sum())
                 .toList();
         figures.addValue("capacity (" + unit + ")", capacity);
         figures.addSeries("goodput in each fifth of the burst (" + unit + ")", goodputs);
@@ -74,7 +76,8 @@ final class LoadBurst {
                 "lowest goodput in the burst (% of capacity)", true, 100 * Collections.min(goodputs) / capacity, 80);
     }
 
-    private static double measureCapacity(BenchRun run, LongAdder answerCount) throws IOException, InterruptedException {
+    private static double measureCapacity(BenchRun run, LongAdder answerCount)
+            throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         long startCount = answerCount.sum();
         run.runPhase(CAPACITY_STREAM, false);

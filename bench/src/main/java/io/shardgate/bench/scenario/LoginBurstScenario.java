@@ -2,8 +2,6 @@ package io.shardgate.bench.scenario;
 
 import static io.shardgate.bench.report.Check.createRequirement;
 
-import io.shardgate.bench.load.LatencyLog.Interval;
-import io.shardgate.bench.load.LoadContext;
 import io.shardgate.bench.load.LoadStream;
 import io.shardgate.bench.load.Mix;
 import io.shardgate.bench.options.WorkloadOptions;
@@ -13,8 +11,6 @@ import io.shardgate.bench.report.PhaseReport;
 import io.shardgate.bench.report.PhaseReport.StreamReport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /** One client's logins rise from 60% of the measured capacity to 3.5 times that capacity, beside its purchases. */
@@ -39,7 +35,7 @@ final class LoginBurstScenario implements Scenario {
     @Override
     public List<LoadStream> createStreams(BenchRun run) {
         LoadStream game = GameScenario.createGameStream(run, 0, 0);
-burst.prepareStream(run.getContext());
+        burst.prepareStream(run.getContext());
         return List.of(
                 game.deriveClosedLoop(LoadBurst.CAPACITY_STREAM, CAPACITY_CONCURRENCY, Mix.LOGINS),
                 // With a rate of 1, the stream's factor is its logins per second.
@@ -62,7 +58,10 @@ burst.prepareStream(run.getContext());
         PhaseReport after = report.findPhase(LoadBurst.AFTER_PHASE);
         StreamReport logins = after.findStream(LOGIN_STREAM);
         return List.of(
-burst.checkGoodput(run.figures, "logins/s", List.of(run.getContext().enableLatencyLogs(LOGIN_STREAM).logins())),
+                burst.checkGoodput(
+                        run.figures,
+                        "logins/s",
+                        List.of(run.getContext().enableLatencyLogs(LOGIN_STREAM).logins())),
                 createRequirement("failed purchases", (double) failedPurchaseCount, 0),
                 createRequirement(
                         "failed logins from 2 s after the burst",
@@ -84,5 +83,4 @@ burst.checkGoodput(run.figures, "logins/s", List.of(run.getContext().enableLaten
     private static double getPurchaseRate(BenchRun run) {
         return run.workloadOptions.getRate(DEFAULT_PURCHASE_RATE);
     }
-
 }

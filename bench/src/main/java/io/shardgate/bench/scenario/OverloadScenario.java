@@ -59,7 +59,10 @@ final class OverloadScenario implements Scenario {
         StreamReport after = report.findPhase(LoadBurst.AFTER_PHASE).findStream(OFFERED_STREAM);
         return List.of(
                 burst.checkGoodput(run.figures, "operations/s", List.of(logs.reads(), logs.writes(), logs.logins())),
-                createRequirement("failed operations from 2 s after the burst", (double) after.failures().count(), 0),
+                createRequirement(
+                        "failed operations from 2 s after the burst",
+                        (double) after.failures().count(),
+                        0),
                 createRequirement(
                         "read p99 from 2 s after the burst / before",
                         Check.divideP99(after.reads(), before.reads()),

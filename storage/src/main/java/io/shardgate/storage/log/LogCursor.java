@@ -72,7 +72,8 @@ public final class LogCursor {
             isReading = true;
             log.readFromDisk(index, maxBytes, entries -> {
                 isReading = false;
-                nextBatch = new Batch(index, entries.subList(0, (int) Math.min(entries.size(), commitIndex + 1 - index)));
+                nextBatch =
+                        new Batch(index, entries.subList(0, (int) Math.min(entries.size(), commitIndex + 1 - index)));
                 readListener.run();
             });
         }

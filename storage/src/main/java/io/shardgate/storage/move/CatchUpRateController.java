@@ -33,7 +33,8 @@ final class CatchUpRateController {
     }
 
     /** Runs at each tick of the move. The players have priority, so an overload lowers the rate even below that of their writes. */
-    void updateRate(long sourceMedianNanos, long targetMedianNanos, double writeBytesPerSecond, boolean isSourceStoreBehind) {
+    void updateRate(
+            long sourceMedianNanos, long targetMedianNanos, double writeBytesPerSecond, boolean isSourceStoreBehind) {
         boolean isCongested = sourceMedianNanos > maxSourceMedianNanos || targetMedianNanos > maxTargetMedianNanos;
         // The commits of the target include the wait behind the import's own batches.
         boolean isOverloaded = isSourceStoreBehind

@@ -51,6 +51,7 @@ final class ChangeStream {
     private long nextSendNanos;
     /** The writes after {@code resumeSequence} are in the log from {@code resumeIndex}. */
     private long resumeSequence;
+
     private long resumeIndex;
     private double meanWriteBytes;
     private boolean isClosed;
@@ -61,7 +62,8 @@ final class ChangeStream {
             MovePlan plan,
             CatchUpRateController rate,
             Peer target,
-            ImportStatus status, long fromIndex) {
+            ImportStatus status,
+            long fromIndex) {
         this.context = context;
         this.shard = shard;
         this.plan = plan;

@@ -104,7 +104,8 @@ final class ConvergenceController {
             }
             long drainedBytes = sample.drainedBytes - start.drainedBytes;
             writesPerSecond = smoothRate(writesPerSecond, sample.writeCount - start.writeCount, elapsedNanos);
-            writeBytesPerSecond = smoothRate(writeBytesPerSecond, sample.writtenBytes - start.writtenBytes, elapsedNanos);
+            writeBytesPerSecond =
+                    smoothRate(writeBytesPerSecond, sample.writtenBytes - start.writtenBytes, elapsedNanos);
             drainBytesPerSecond = smoothRate(drainBytesPerSecond, drainedBytes, elapsedNanos);
             shrinkBytesPerSecond += (drainBytesPerSecond - writeBytesPerSecond - shrinkBytesPerSecond) / TREND_WINDOWS;
             checkThrottleEffect(sample.retriedWriteCount - start.retriedWriteCount);
@@ -132,13 +133,15 @@ final class ConvergenceController {
     private boolean isDrainBelowFloor() {
         return isThrottleOptional
                 && drainBytesPerSecond
-                        < MIN_DRAIN_RATIO * (throttleBytesPerSecond > 0 ? unthrottledBytesPerSecond : writeBytesPerSecond);
+                        < MIN_DRAIN_RATIO
+                                * (throttleBytesPerSecond > 0 ? unthrottledBytesPerSecond : writeBytesPerSecond);
     }
 
     private void adjustThrottle(boolean isDrainLimited, long backlogBytes) {
         boolean endsSoon = isThrottleOptional
                 && backlogBytes
-                        < MAX_UNTHROTTLED_SECONDS * Math.max(shrinkBytesPerSecond, drainBytesPerSecond - writeBytesPerSecond);
+                        < MAX_UNTHROTTLED_SECONDS
+                                * Math.max(shrinkBytesPerSecond, drainBytesPerSecond - writeBytesPerSecond);
         boolean isDiverging = !endsSoon && writeBytesPerSecond > CONVERGING_RATIO * drainBytesPerSecond;
         divergingWindowCount = isDrainLimited ? Math.max(0, divergingWindowCount + (isDiverging ? 1 : -1)) : 0;
         boolean isRecovered = !isDrainLimited || unthrottledBytesPerSecond < RECOVERED_RATIO * drainBytesPerSecond;

@@ -134,14 +134,20 @@ final class OutgoingMove {
                     .updateRate(
                             context.primary().getMedianCommitLatencyNanos(),
                             requireNonNull(status).medianCommitLatencyNanos(),
-                            (double) convergence.getWriteBytesPerSecond(), context.data().replicas().isTailAbove(0.5));
+                            (double) convergence.getWriteBytesPerSecond(),
+                            context.data().replicas().isTailAbove(0.5));
             stream.setSteadyBacklogBytes(freezePolicy.computeSteadyBacklogBytes(convergence.getWriteBytesPerSecond()));
             boolean isDrainRateStable = plan.catchUpBytesPerSecond() > 0
                     || (stream.getAgeNanos() > IMPORT_WARM_UP_NANOS && !status.isPreloading());
             // The remaining writes are all that delays an overdue switch, and the throttle reduces them.
             convergence.updateRates(
                     context.getNanoTime(),
-new ConvergenceController.Sample(countCommittedWrites(), shard.getCommittedBytes(), drainedBytes, estimateBacklogBytes(), gate.getRetriedWriteCount()),
+                    new ConvergenceController.Sample(
+                            countCommittedWrites(),
+                            shard.getCommittedBytes(),
+                            drainedBytes,
+                            estimateBacklogBytes(),
+                            gate.getRetriedWriteCount()),
                     (isDrainRateStable && stream.isSaturated()) || isSwitchOverdue());
         }
         if (isHandedOff()) {
@@ -210,7 +216,8 @@ new ConvergenceController.Sample(countCommittedWrites(), shard.getCommittedBytes
         if (stream == null || stream.getStreamId() != newStatus.streamId()) {
             closeStream();
             catchUpRate = new CatchUpRateController(initialMedianCommitNanos, newStatus.medianCommitLatencyNanos());
-            long fromIndex = stream == null ? shard.getPinIndex() : stream.findResumeIndex(newStatus.receivedSequence());
+            long fromIndex =
+                    stream == null ? shard.getPinIndex() : stream.findResumeIndex(newStatus.receivedSequence());
             stream = new ChangeStream(context, shard, plan, catchUpRate, sender, newStatus, fromIndex);
             stream.sendProbe();
         }
@@ -327,9 +334,7 @@ new ConvergenceController.Sample(countCommittedWrites(), shard.getCommittedBytes
         if (newStatus.isPreloading() || (stream == null && importedSequence >= 0)) {
             progress.recordProgress(nowNanos);
         } else if (stream != null && stream.isSaturated()) {
-            progress.recordBacklog(
-                    nowNanos,
-estimateBacklogBytes(), convergence.isBacklogShrinking());
+            progress.recordBacklog(nowNanos, estimateBacklogBytes(), convergence.isBacklogShrinking());
         }
         if (newStatus.blockingReason().isEmpty()) {
             targetUnblockedNanos = context.getNanoTime();
@@ -360,8 +365,7 @@ estimateBacklogBytes(), convergence.isBacklogShrinking());
         } else if (nowNanos - targetUnblockedNanos > TARGET_TIMEOUT_NANOS) {
             return describeBlocker();
         } else if (progress.getIdleNanos(nowNanos) > progressTimeoutNanos) {
-            return "no progress for " + progressTimeoutNanos / SECOND + " s"
-                    + formatBlockerSuffix();
+            return "no progress for " + progressTimeoutNanos / SECOND + " s" + formatBlockerSuffix();
         }
         return null;
     }
@@ -431,9 +435,11 @@ estimateBacklogBytes(), convergence.isBacklogShrinking());
         }
         backlog.recordTotals(countCommittedWrites(), shard.getCommittedBytes());
         // The length of a restart skip is known only once it has committed.
-        long uncommittedCount = shard.getRestartSequence() == 0 ? countWrites(getAppendedSequence()) - countCommittedWrites() : 0;
+        long uncommittedCount =
+                shard.getRestartSequence() == 0 ? countWrites(getAppendedSequence()) - countCommittedWrites() : 0;
         double writeBytes = stream.getMeanWriteBytes();
-        return backlog.estimateBytes(countWrites(importedSequence), writeBytes) + (long) (uncommittedCount * writeBytes);
+        return backlog.estimateBytes(countWrites(importedSequence), writeBytes)
+                + (long) (uncommittedCount * writeBytes);
     }
 
     private void closeStream() {

@@ -1,4 +1,5 @@
 package io.shardgate.storage.request;
+
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.commands.CommandEngine;
@@ -88,7 +89,12 @@ final class ReadExecutor {
         }
     }
 
-    private void joinOrSubmit(StorageRequest call, ShardState shard, ShardReplica replica, SizeClass sizeClass, @Nullable CacheMissException miss) {
+    private void joinOrSubmit(
+            StorageRequest call,
+            ShardState shard,
+            ShardReplica replica,
+            SizeClass sizeClass,
+            @Nullable CacheMissException miss) {
         if (!duplicateReads.tryJoinOriginal(call)) {
             submitToWorker(call, shard, replica, sizeClass, miss);
             return;
@@ -102,7 +108,8 @@ final class ReadExecutor {
     }
 
     /** Passes {@code result}, which is of {@code replica} at {@code sequence}, to the reads that wait for {@code call} and may see it. The others run again. */
-    private void releaseDuplicates(StorageRequest call, ShardReplica replica, long sequence, @Nullable ReadResult result) {
+    private void releaseDuplicates(
+            StorageRequest call, ShardReplica replica, long sequence, @Nullable ReadResult result) {
         for (StorageRequest duplicate : duplicateReads.removeOriginal(call)) {
             JoinedRead joined = requireNonNull(duplicate.joinedRead);
             if (result != null
@@ -217,7 +224,8 @@ final class ReadExecutor {
         return arguments.length > 0 && Arguments.isKeyword(arguments[0], name);
     }
 
-    private void sendResult(StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
+    private void sendResult(
+            StorageRequest call, ShardState shard, ShardReplica replica, long sequence, ReadResult result) {
         readCounter.accept(1);
         if (roles.getRole() instanceof Primary) {
             primaryReadCounter.accept(1);

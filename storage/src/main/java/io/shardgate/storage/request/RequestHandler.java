@@ -82,10 +82,11 @@ public final class RequestHandler {
         this.largeWrites =
                 new LargeWriteWindow(context.environment(), this::measureBacklog, this::dispatchCall, this::refuseCall);
         this.duplicateWrites = new DuplicateRequests(context.getMetrics(), "write");
-        this.responder = new Responder(context, data, roles, duplicateWrites, call -> queueWrite(call, context.getNanoTime()), call -> {
-            largeWrites.endStep(call);
-            plainWrites.removeWrite(call);
-        });
+        this.responder = new Responder(
+                context, data, roles, duplicateWrites, call -> queueWrite(call, context.getNanoTime()), call -> {
+                    largeWrites.endStep(call);
+                    plainWrites.removeWrite(call);
+                });
         this.readQueue = new AdmissionQueue(
                 context.environment(),
                 READ_BATCH_SIZE,

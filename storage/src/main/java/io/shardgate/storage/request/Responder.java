@@ -33,7 +33,13 @@ final class Responder {
     private final Consumer<StorageRequest> writeSubmitter;
 
     /** {@code writeSubmitter} gets each duplicate of a write that cannot share its answer. */
-    Responder(NodeContext context, MemberData data, RoleManager roles, DuplicateRequests duplicateWrites, Consumer<StorageRequest> writeSubmitter, Consumer<StorageRequest> answerListener) {
+    Responder(
+            NodeContext context,
+            MemberData data,
+            RoleManager roles,
+            DuplicateRequests duplicateWrites,
+            Consumer<StorageRequest> writeSubmitter,
+            Consumer<StorageRequest> answerListener) {
         this.duplicateWrites = duplicateWrites;
         this.writeSubmitter = writeSubmitter;
         this.answerListener = answerListener;

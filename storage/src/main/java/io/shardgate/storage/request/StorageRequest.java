@@ -1,5 +1,4 @@
 package io.shardgate.storage.request;
-import java.util.List;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import io.shardgate.commands.WriteRequest;
 import io.shardgate.core.message.DataMessage;
 import io.shardgate.core.message.DataMessage.DataRequest;
 import io.shardgate.core.runtime.Peer;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -39,7 +39,11 @@ public final class WriteGate {
 
     /** A throttled write that would wait beyond {@code maxThrottleWaitNanos} is refused, or without {@code mayRefuseWrites} passes then. */
     WriteGate(
-            NodeContext context, Responder responder, Consumer<StorageRequest> dispatcher, long maxThrottleWaitNanos, boolean mayRefuseWrites) {
+            NodeContext context,
+            Responder responder,
+            Consumer<StorageRequest> dispatcher,
+            long maxThrottleWaitNanos,
+            boolean mayRefuseWrites) {
         this.context = context;
         this.responder = responder;
         this.dispatcher = dispatcher;
@@ -136,7 +140,9 @@ public final class WriteGate {
     }
 
     private void releaseCalls() {
-        while (state != State.FROZEN && !queuedCalls.isEmpty() && (takeAdmission(context.getNanoTime()) || computeRemainingWaitNanos() <= 0)) {
+        while (state != State.FROZEN
+                && !queuedCalls.isEmpty()
+                && (takeAdmission(context.getNanoTime()) || computeRemainingWaitNanos() <= 0)) {
             StorageRequest call = queuedCalls.remove();
             call.isAdmitted = true;
             dispatcher.accept(call);

@@ -1,9 +1,9 @@
 package io.shardgate.storage.move;
-import io.shardgate.storage.move.ConvergenceController.Sample;
 
 import static io.shardgate.storage.runtime.NodeContext.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shardgate.storage.move.ConvergenceController.Sample;
 import org.junit.jupiter.api.Test;
 
 class ConvergenceControllerTest {
@@ -83,7 +83,15 @@ class ConvergenceControllerTest {
             retriedWriteCount += areWritesRetried ? (int) (WRITES_PER_SECOND - limit) / WINDOWS_PER_SECOND : 0;
             nowNanos += 1000 / WINDOWS_PER_SECOND * MILLISECOND;
             long backlogBytes = (appendedSequence - importedSequence) * WRITE_BYTES;
-            controller.updateRates(nowNanos, new Sample(appendedSequence, appendedSequence * WRITE_BYTES, importedSequence * WRITE_BYTES, backlogBytes, retriedWriteCount), backlogBytes > 0);
+            controller.updateRates(
+                    nowNanos,
+                    new Sample(
+                            appendedSequence,
+                            appendedSequence * WRITE_BYTES,
+                            importedSequence * WRITE_BYTES,
+                            backlogBytes,
+                            retriedWriteCount),
+                    backlogBytes > 0);
         }
     }
 }
