@@ -144,6 +144,16 @@ class MoveLivenessTest {
         assertThat(fetchMove().reason()).contains("exceed the target's import rate");
     }
 
+    @Test
+    void refusingThrottleSoonReleasesAnOpenLoop() {
+        HotShardLoad load = new HotShardLoad(scenario, 0, 1_000);
+        scenario.runMoveCommand(new MoveShard(0, 1, 0, MoveShard.DEFAULT_COPY_RATE, 100_000));
+        scenario.runForMillis(6_000);
+
+        assertThat(fetchMove().reason()).contains("a longer throttle would make them fail");
+        assertThat(load.stopLoad()).as("the slowest write in nanoseconds").isLessThan(SECOND);
+    }
+
     /** Starts the move, and returns the member that sends its copy. */
     private StorageHost startCopy(long bytesPerSecond) {
         List<Envelope> requests = scenario.recordMessages(Scenario.hasType(MoveMessage.CopyRequest.class));

@@ -28,7 +28,7 @@ final class PendingWriteQueue {
         request.transitionTo(State.AWAITING_WINDOW);
         queuesByPrimary
                 .computeIfAbsent(primary, _ -> new FairQueue<>())
-                .addRequest(request, request.flowId, request.startNanos);
+                .addRequest(request, request.flowId, request.priorityNanos);
     }
 
     void releaseWrites(Node primary, long nowNanos) {

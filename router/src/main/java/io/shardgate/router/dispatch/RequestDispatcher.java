@@ -1,4 +1,5 @@
 package io.shardgate.router.dispatch;
+import java.util.List;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -58,6 +59,7 @@ public final class RequestDispatcher {
     final DeferredRequests deferredRequests;
     final RequestIdGenerator requestIds;
     final GroupProber prober;
+    final DuplicateCalls duplicateCalls;
     private final ShardOutages outages;
     private final RequestMonitor monitor;
     final ReplySizeEstimator replySizes = new ReplySizeEstimator();
@@ -81,6 +83,7 @@ public final class RequestDispatcher {
         deferredRequests = new DeferredRequests(environment, routes, this::routeRequest, this::admitRequest);
         excessRetryTask = new CoalescedTask(environment, () -> retryExcessRequests(environment.getNanoTime()));
         prober = new GroupProber(routes, reachability);
+        duplicateCalls = new DuplicateCalls(environment.getMetrics());
         outages = new ShardOutages(environment, settings, routes, this);
         monitor = new RequestMonitor(environment, routes, this);
     }
@@ -106,6 +109,12 @@ public final class RequestDispatcher {
             requestId = requestIds.generateRequestId(routes.getShard(shardRequest.shardId()), nowNanos);
         }
         RoutedRequest request = new RoutedRequest(shardRequest, requestId, replySizes, nowNanos, callback);
+        if (!duplicateCalls.tryJoinOriginal(request)) {
+            startRequest(request, nowNanos);
+        }
+    }
+
+    private void startRequest(RoutedRequest request, long nowNanos) {
         if (!tryAddRequest(request, nowNanos)) {
             if (request.isOrdered) {
                 awaitAdmission(request);
@@ -461,7 +470,21 @@ public final class RequestDispatcher {
         if (request.shardRequest.origin() != null) {
             metrics.recordResult(request.isWrite, result.status(), nowNanos - request.startNanos);
         }
+        List<RoutedRequest> duplicates = duplicateCalls.removeOriginal(request);
         request.callback.accept(result);
+        for (int index = 0; index < duplicates.size(); index++) {
+            continueDuplicate(duplicates.get(index), result, nowNanos);
+        }
+    }
+
+    private void continueDuplicate(RoutedRequest duplicate, CallResult originalResult, long nowNanos) {
+        CallResult result = DuplicateCalls.deriveResult(duplicate, originalResult);
+        if (result != null) {
+            deliverResult(duplicate, result, nowNanos);
+        } else if (!duplicateCalls.tryJoinOriginal(duplicate)) {
+            duplicateCalls.registerOriginal(duplicate);
+            startRequest(duplicate, nowNanos);
+        }
     }
 
     /** Returns whether the next timeout check would come after the deadline. */

@@ -94,6 +94,9 @@ public final class RequestMonitor {
             if (dispatcher.endIfDue(request, nowNanos)) {
                 return;
             }
+            if (nowNanos - request.startNanos >= RequestDispatcher.TIMEOUT_CHECK_INTERVAL_NANOS) {
+                dispatcher.duplicateCalls.registerOriginal(request);
+            }
             Shard shard = routes.getShard(request.shardId);
             if (request.sendCount > 0 && request.isFreshRead) {
                 shard.freshReadStall.recordPendingRead(request.startNanos, nowNanos);

@@ -1,4 +1,5 @@
 package io.shardgate.router.dispatch;
+import java.util.List;
 
 import static java.util.Objects.requireNonNull;
 
@@ -81,6 +82,14 @@ final class RoutedRequest {
     @Nullable
     Group admittingGroup;
 
+    /** Orders the writes of a flow. It is the arrival of the request, or of the one that it has waited for. */
+    long priorityNanos;
+
+    /** Present once {@link DuplicateCalls} has registered the request. */
+    @Nullable List<RoutedRequest> duplicates;
+
+    int duplicateHash;
+
     int tableIndex;
     long firstCallId = Long.MAX_VALUE;
     long lastCallId;
@@ -131,6 +140,7 @@ final class RoutedRequest {
         this.shardRequest = shardRequest;
         this.requestId = requestId;
         this.startNanos = startNanos;
+        this.priorityNanos = startNanos;
         this.callback = callback;
         this.isWrite = requestId != null;
         this.isOrdered = shardRequest.isOrdered();
@@ -276,7 +286,7 @@ final class RoutedRequest {
 
     /** A request that is sent in the second half of its timeout would probably time out. */
     boolean isPastHalfOfTimeout(long nowNanos) {
-        return nowNanos - startNanos > deadlineNanos - nowNanos;
+        return nowNanos - startNanos > shardRequest.clientDeadlineNanos() - nowNanos;
     }
 
     /** Returns whether this write must wait until {@code primary} has answered others. */

@@ -1,0 +1,55 @@
+package io.shardgate.router.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shardgate.core.message.DataMessage.RefusalReason;
+import io.shardgate.router.RouterFixture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DuplicateCallsTest {
+    private final RouterFixture fixture = new RouterFixture();
+    private final RecordingClient client = new RecordingClient(fixture.router);
+
+    @ParameterizedTest
+    @CsvSource({"5 0 r INCR b, 9", "-1 0 r INCR b, -1", "5 0  HLEN b, 9"})
+    void duplicateGetsTheReplyOfItsOriginal(String call, long expectedSequence) {
+        sendCalls(call, call);
+        fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
+
+        assertThat(client.takeOutput())
+                .isEqualTo("*3\r\n:1\r\n:9\r\n:4\r\n*3\r\n:2\r\n:" + expectedSequence + "\r\n:4\r\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "5 0 r INCR b, 5 0 r DECR b",
+        "5 0  SET b 1, 5 0  SET b 1",
+        "5 0  GET b, 6 0  GET b",
+        "5 0  GET b, 5 1  GET b",
+        "5 1  GET b, 5 1  GET b",
+        "-1 0  GET b, -1 0  GET b"
+    })
+    void callThatMayNeedAnotherReplyIsSent(String firstCall, String secondCall) {
+        sendCalls(firstCall, secondCall);
+        assertThat(fixture.takeRequests()).hasSize(2);
+    }
+
+    @Test
+    void oneDuplicateIsSentOnceItsOriginalIsRefused() {
+        sendCalls("5 0 r INCR b", "5 0 r INCR b");
+        client.sendCommands("CALL 3 5 0 r INCR b");
+        fixture.sendRefusal(fixture.takeOnlyRequest(), RefusalReason.EXPIRED);
+        assertThat(client.takeOutput()).startsWith("*3\r\n:1\r\n:-1\r\n-TRYAGAIN");
+
+        fixture.sendReply(fixture.takeOnlyRequest(), ":4\r\n", 9);
+        assertThat(client.takeOutput()).isEqualTo("*3\r\n:2\r\n:9\r\n:4\r\n*3\r\n:3\r\n:9\r\n:4\r\n");
+    }
+
+    private void sendCalls(String firstCall, String secondCall) {
+        client.sendCommands("MULTIPLEX", "CALL 1 " + firstCall);
+        fixture.environment.advanceMillis(60);
+        client.sendCommands("CALL 2 " + secondCall);
+    }
+}
