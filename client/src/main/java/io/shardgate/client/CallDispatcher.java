@@ -44,6 +44,8 @@ final class CallDispatcher {
     private static final String BULK_READ_ERROR =
             RetryPolicy.TRYAGAIN + " the client has more reads of large values than it and the cluster can complete";
 
+    private static final String BACKLOG_ERROR = RetryPolicy.TRYAGAIN + " the client has more calls than it can send in time";
+
     /** Bounds all queues. */
     final AtomicInteger inFlightCount = new AtomicInteger();
 
@@ -59,6 +61,7 @@ final class CallDispatcher {
     private final Set<Call<?>> undecodedCalls = ConcurrentHashMap.newKeySet();
 
     private final ClientSettings settings;
+    private final long minRemainingNanos;
     private final ClusterIdentity identity;
     private final RetryCounts retryCounts;
     private final Queue<Call<?>> submittedCalls = new ConcurrentLinkedQueue<>();
@@ -107,6 +110,7 @@ final class CallDispatcher {
         this.retryCounts = retryCounts;
         this.clientName = clientName;
         long timeoutNanos = settings.getCallTimeout().toNanos();
+        minRemainingNanos = Math.min(timeoutNanos / 2, AdmissionLimits.MAX_BURST_NANOS);
         // A read that was sent at the very end of its timeout would use capacity, and still fail.
         long maxWaitNanos = timeoutNanos - timeoutNanos / 16;
         if (!settings.isRefusalRetried()) {
@@ -330,12 +334,24 @@ final class CallDispatcher {
                 return;
             }
             long nowNanos = System.nanoTime();
-            Call<?> call = submittedCalls.poll();
+            Call<?> call = pollTimelyCall(nowNanos);
             while (call != null && writeOrQueueCall(connection, call, nowNanos) < MAX_BATCH_BYTES) {
-                call = submittedCalls.poll();
+                call = pollTimelyCall(nowNanos);
             }
             connection.flushOutput();
         }
+    }
+
+    /** Fails the calls that have too little time left. A backlog would otherwise send each call just before its deadline. */
+    private @Nullable Call<?> pollTimelyCall(long nowNanos) {
+        Call<?> call = submittedCalls.poll();
+        while (call != null
+                && call.deadlineNanos - nowNanos < minRemainingNanos
+                && inFlightCount.get() >= AdmissionLimits.MIN_SHEDDING_LENGTH) {
+            call.failCall(BACKLOG_ERROR);
+            call = submittedCalls.poll();
+        }
+        return call;
     }
 
     private void sendCallsByShard() {

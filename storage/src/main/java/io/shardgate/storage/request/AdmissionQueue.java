@@ -133,10 +133,12 @@ final class AdmissionQueue {
                 return;
             }
             StorageRequest call = isFromBacklog ? backlog.removeNext(MIN_COST_NANOS) : arrivals.remove();
-            if (isFromBacklog && call.isExpired(nowNanos)) {
-                refuser.accept(call, RefusalReason.EXPIRED);
-            } else if (isOverloaded(nowNanos) && nowNanos - call.queuedNanos > maxWaitNanos) {
+            // Otherwise an overload would start each request at the very end of its timeout, and tell no router to send less.
+            long allowedWaitNanos = Math.min(maxWaitNanos, (call.deadlineNanos - call.readNanos) / 2);
+            if (isOverloaded(nowNanos) && nowNanos - call.queuedNanos > allowedWaitNanos) {
                 refuser.accept(call, RefusalReason.OVERLOADED);
+            } else if (isFromBacklog && call.isExpired(nowNanos)) {
+                refuser.accept(call, RefusalReason.EXPIRED);
             } else {
                 group.add(call);
                 if (isBulk) {
