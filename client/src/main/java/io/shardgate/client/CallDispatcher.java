@@ -44,7 +44,8 @@ final class CallDispatcher {
     private static final String BULK_READ_ERROR =
             RetryPolicy.TRYAGAIN + " the client has more reads of large values than it and the cluster can complete";
 
-    private static final String BACKLOG_ERROR = RetryPolicy.TRYAGAIN + " the client has more calls than it can send in time";
+    private static final String BACKLOG_ERROR =
+            RetryPolicy.TRYAGAIN + " the client has more calls than it can send in time";
 
     /** Bounds all queues. */
     final AtomicInteger inFlightCount = new AtomicInteger();

@@ -97,7 +97,8 @@ final class DuplicateCalls {
                 && first.floorSequence() >= second.floorSequence()
                 && first.isFresh() == second.isFresh()
                 && Arrays.equals(original.requestId, duplicate.requestId)
-                && Arrays.deepEquals(first.command().arguments(), second.command().arguments());
+                && Arrays.deepEquals(
+                        first.command().arguments(), second.command().arguments());
     }
 
     /** The flow keeps one client's read from waiting in another's backlog. */

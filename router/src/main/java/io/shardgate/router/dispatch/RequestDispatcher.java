@@ -1,5 +1,4 @@
 package io.shardgate.router.dispatch;
-import java.util.List;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 

@@ -1,5 +1,4 @@
 package io.shardgate.router.dispatch;
-import java.util.List;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import io.shardgate.router.routing.Node;
 import io.shardgate.router.routing.Role;
 import io.shardgate.router.routing.RoutingTable;
 import io.shardgate.router.routing.Shard;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,8 @@ final class RoutedRequest {
     long priorityNanos;
 
     /** Present once {@link DuplicateCalls} has registered the request. */
-    @Nullable List<RoutedRequest> duplicates;
+    @Nullable
+    List<RoutedRequest> duplicates;
 
     int duplicateHash;
 

@@ -133,7 +133,8 @@ final class AdmissionQueue {
                 return;
             }
             StorageRequest call = isFromBacklog ? backlog.removeNext(MIN_COST_NANOS) : arrivals.remove();
-            // Otherwise an overload would start each request at the very end of its timeout, and tell no router to send less.
+            // Otherwise an overload would start each request at the very end of its timeout, and tell no router to send
+            // less.
             long allowedWaitNanos = Math.min(maxWaitNanos, (call.deadlineNanos - call.readNanos) / 2);
             if (isOverloaded(nowNanos) && nowNanos - call.queuedNanos > allowedWaitNanos) {
                 refuser.accept(call, RefusalReason.OVERLOADED);
