@@ -1,0 +1,51 @@
+# Moves of shards whose writes carry kilobytes
+
+## Problem
+
+A shard that moved under 8,000 writes/s of a few KB each failed thousands of operations. The benchmarks had missed that: their writes were small,
+and the Java client retries with backoff. `bench --resend-after` now resends as a game server does.
+
+## Reproduction
+
+All runs are on an otherwise idle 32-core VM, with six nodes of 2 GiB on one disk, and verified histories. In this table each cell is one run of 0.2.0,
+with a probe that sampled at each tick what the stream and the importer waited for.
+
+| Workload | Result |
+|---|---|
+| 100 MB of small players, Zipf 0.99, 4 KB | No error; slowest write 34 ms |
+| 1 GB of real players who save 4 KB; 8 KB (`save-moves`) | No error; 25; 26 ms |
+| 50,000 incompressible players of 12 KB, Zipf 0.6, 4 KB (`large-write-moves`) | 38 errors and 307,000 resends; 10 s |
+
+The first guess, that the size of the writes suffices, was wrong. With few busy players the store combines most writes in its batches. The collapse
+needs writes that are spread over about as much data as the cache holds, so that the store and the cache misses use the disk too.
+
+## Roofline
+
+`dd` writes 1.7 to 2.0 GB/s, or 630 to 660 MB/s with a sync after each 128 KiB, and reads 1.7 GB/s. A pinned or young log has no segment to reuse, so each
+byte is written twice on each member: 6 bytes on the disk for each byte that a group logs. With writes of W and an import of R, that is 6 W + 7 R plus the stores.
+
+| Workload | W, MB/s | Disk traffic without a move | Limit of R at 1.7 GB/s | Measured R on 0.2.0 |
+|---|---|---|---|---|
+| Saves of 8 KB | 67 | 300 | 185 | 85 to 110 |
+| Spread writes of 4 KB | 35 | 510 | 80, at the source's 15 bytes for each byte | 37 to 70 |
+| Spread writes of 8 KB | 67 | 960 to 1,240 | 25 to 50, which is below W | |
+
+The last row cannot converge with six replicas on this disk. It was measured with a new cache policy, and its load already failed during the copy.
+
+## Causes and changes
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| The stream waited for its own 256 KiB log reads in two thirds of the samples | It reads 1 MiB ahead | 2 of 159 samples instead of 81 of 121. The rate stayed near 110 MB/s, because the target then limited it |
+| Zero-filling paused 1 ms for each 128 KiB, so no spare could be ready above about 100 MB/s. Steps were capped at 128 KiB | No pause while the spare is behind; steps of up to 256 KiB | Not separated. With the read-ahead, one pair of `save-moves` with 8 KB imported 118 to 132 instead of 55 to 127 MB/s, and took 5.6 instead of 9.0 s |
+| A handoff could carry 512 KiB, which is 8 ms of such writes | The limit follows the write rate, up to 2 MiB | None seen |
+| The rate never fell below 3 W, and the import ran RocksDB into write stalls. Primaries then changed, to members with colder caches | The catch-up nearly stops while commits are slow or compactions are behind | Not separated |
+| After a change of the target's primary, the stream read the whole pinned log again, and imported nothing for seconds | It resumes at the last acknowledged batch | Not separated |
+| The throttle refused writes for 3 s, although an open loop resends each of them | An ordinary move only delays writes. Another ends its throttle when retries accumulate | In the simulator, the slowest write is below 50 ms and below 1 s |
+| Rates and the backlog counted writes, so a backlog of large values behind small writes seemed to diverge | They count bytes | Not measured |
+
+**What failed.** Four times the importer's window and three times the handoff, without any throttle, did not raise the rate: the target's commits took
+8 ms instead of 4, and the spread writes failed 423 operations. So the throttle was not the first cause, although it adds refusals later.
+
+**Not built.** No throttle at all for an ordinary move would be simpler, but a job that writes large values in a closed loop could then prevent every move.
+Repeating the copy instead of replaying the log would write each byte once and combine overwrites, but compactions replace the files meanwhile.
