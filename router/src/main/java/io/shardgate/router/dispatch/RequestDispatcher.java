@@ -478,7 +478,9 @@ public final class RequestDispatcher {
 
     private void continueDuplicate(RoutedRequest duplicate, CallResult originalResult, long nowNanos) {
         CallResult result = DuplicateCalls.deriveResult(duplicate, originalResult);
-        if (result != null) {
+        boolean hasCredit = result != null && duplicate.reservation.reserveReply(result.reply().length);
+        duplicate.reservation.releaseCredit();
+        if (result != null && hasCredit) {
             deliverResult(duplicate, result, nowNanos);
         } else if (!duplicateCalls.tryJoinOriginal(duplicate)) {
             duplicateCalls.registerOriginal(duplicate);

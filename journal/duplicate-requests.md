@@ -1,0 +1,26 @@
+# Resends must not multiply work
+
+## Problem
+
+Game servers resend a call after 100 to 500 ms. On 0.2.0 each resend went to the end of every queue, and took its own worker thread and chunks. A move
+that slowed one shard caused 0.3 to 20 million resends, and the goodput stayed near zero after the cause had ended.
+
+Each queue serves the earliest deadline first, and shed only at fixed waits of up to 750 ms. With shorter timeouts it therefore started every request just before
+its deadline. One run counted 305,600 `EXPIRED` refusals and no `OVERLOADED`, which is the only refusal that lowers a router's limit. The Java client's own queue has the same order.
+
+## Design
+
+| Option | Result |
+|---|---|
+| Extend the original's deadline | Not built. The stall guards judge each send by itself, and an abandoned duplicate would have prolonged a write |
+| Run each duplicate after its original | Not built. A write would wait for a second commit, and reads that are not cached would run one at a time |
+| Share the reply where that is provably right; otherwise run the duplicate at the original's queue position | Chosen |
+
+- A write shares no error, because an error may concern one attempt only. A read shares a result that has reached its token or its read index.
+- A router cannot know a read index, so it joins a fresh read only to one that it has not sent. It registers only requests older than one timeout check.
+- Duplicates expire by themselves on a node. Otherwise those of a long command would fill the limit of large requests.
+- Under overload, the node, the router and the Java client each refuse a request that has waited for half of its own timeout, or the client in its last 300 ms.
+
+## Results
+
+In the simulator, five attempts of a cold write or of a slow read cause one execution. The gains of the joins and of the earlier refusals were not measured separately.
