@@ -58,10 +58,15 @@ def list_tests(node_memory_mib: int, is_quick: bool) -> dict[str, Test]:
     overload = "--operation-timeout 1s --max-in-flight 1000000 --threads 6 --warm-up 5s"
     large_writes = f"hot-shard {resending} --value-size 4KB --warm-up 12s --duration 2s --move-count 1"
     saves = "--player-size 300KB --shard-size 1GB --active-players 1500 --players 200 --save-share 1 --trade-share 0"
+    # The players that fill the record cache, uncompressed; StorageProcessSettings computes its size.
+    cached_count = int(max(48, node_memory_mib * 0.794 - 688) * MEBIBYTE / (1.1 * PLAYER_BYTES))
+    cold_count = full_count // 3 if is_quick else full_count
     return {
         "rows": Test(1, True, f"real-players {players} --duration {10 if is_quick else 180}s"),
         "moves": Test(2, True, f"hot-shard {real_shard} --warm-up 15s --move-count {1 if is_quick else 3}"),
         "failover": Test(2, True, f"failover --player-size {PLAYER_BYTES}B {players} --trial-count 2"),
+        "active-set": Test(1, True, f"active-set --players {cold_count} --active-players {cached_count} --cold-start"),
+        "cold-shard": Test(2, True, f"cold-shard --shard-size {cold_count * PLAYER_BYTES}B --zipf 0.8 {resending}"),
         "mass-deletion": Test(1, True, f"mass-deletion --players {player_count}"),
         "login-burst": Test(1, True, f"login-burst {players}"),
         "overload": Test(1, False, f"overload {resending} {overload}", "--routers 2", has_one_storage_core=True),

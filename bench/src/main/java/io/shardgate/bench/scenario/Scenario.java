@@ -11,7 +11,8 @@ import java.util.List;
 /** A named load with the actions on the cluster that accompany it. An instance serves one run. */
 public interface Scenario extends AutoCloseable {
     String NAMES = "game, real-players, hot-shard, stale-routers, lag-spike, failover, balancer, wide, login-burst,"
-            + " overload, scan-flood, batch-job, hash-churn, key-listing or mass-deletion";
+            + " overload, scan-flood, batch-job, hash-churn, key-listing, mass-deletion,"
+            + " active-set or cold-shard";
 
     /** Runs before the options are checked and the dataset is created. */
     default void applyDefaults(WorkloadOptions options) {}
@@ -54,6 +55,8 @@ public interface Scenario extends AutoCloseable {
             case "hash-churn" -> new HashChurnScenario();
             case "key-listing" -> new KeyListingScenario();
             case "mass-deletion" -> new MassDeletionScenario();
+            case "active-set" -> new ActiveSetScenario();
+            case "cold-shard" -> new ColdShardScenario();
             default -> throw new IllegalArgumentException("scenario='" + name + "' must be " + NAMES);
         };
     }
