@@ -1,5 +1,6 @@
 package io.shardgate.disk;
 
+import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.DescriptorUsage;
 import io.shardgate.core.disk.Disk;
@@ -232,6 +233,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void setFormatLevelSource(IntSupplier source) {
         stores.setFormatLevelSource(source);
+    }
+
+    @Override
+    public RowCodec getRowCodec() {
+        return stores.getRowCodec();
     }
 
     @Override

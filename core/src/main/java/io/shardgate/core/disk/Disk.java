@@ -1,5 +1,6 @@
 package io.shardgate.core.disk;
 
+import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.topology.CheckpointLocation;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -22,6 +23,9 @@ public interface Disk {
      * Does not block.
      */
     default void setFormatLevelSource(IntSupplier source) {}
+
+    /** Returns the encoding of the values in all stores. Does not block. */
+    RowCodec getRowCodec();
 
     /** Returns the content of a small named file, or null if it was never written. */
     byte @Nullable [] readStateFile(String name);

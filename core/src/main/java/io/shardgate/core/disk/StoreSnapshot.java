@@ -1,5 +1,8 @@
 package io.shardgate.core.disk;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
+import io.shardgate.core.row.RowVisitor;
 import io.shardgate.core.row.RowReader;
 
 /**
@@ -7,6 +10,16 @@ import io.shardgate.core.row.RowReader;
  * the same rows. Methods are thread-safe, block, and may throw {@link StoreDamageException}.
  */
 public interface StoreSnapshot extends RowReader {
+    /**
+     * Returns a row as {@link Disk#getRowCodec} encodes it, or null.
+     *
+     * @param sizeCheck gets the size of a large row before it is allocated, and may throw
+     */
+    byte @Nullable [] getStoredValue(byte[] key, IntConsumer sizeCheck);
+
+    /** Like {@link #scanRows}, but visits the rows as {@link Disk#getRowCodec} encodes them. */
+    void scanStoredValues(byte[] fromKey, byte[] toKey, RowVisitor visitor);
+
     /** Releases the rows. No other call is running or follows. Closing the store releases them too. */
     void closeSnapshot();
 }

@@ -78,9 +78,10 @@ public record FieldRecord(ByteBuffer bytes) {
         return bytes.getInt(DELTA_BYTES_OFFSET) > Math.min(getBodyEnd(), (getBodyEnd() + SMALL_ROW_BYTES) / 2);
     }
 
-    /** Notes that the result of {@link #encodeRow} replaces the stored row. */
-    public void markRewritten() {
+    /** Returns the change that replaces the stored row of {@code key} by this record, which then has no appended fragments. */
+    public RowChange createRewrite(byte[] key) {
         bytes.putInt(DELTA_BYTES_OFFSET, 0);
+        return RowChange.createChange(key, encodeRow());
     }
 
     /** Returns the row as one fragment. Replicas that have applied the same writes get the same bytes. */

@@ -29,7 +29,7 @@ public interface RecordReader {
     @Nullable
     ByteBuffer findRecord(byte[] key);
 
-    /** Returns a copy of a record that is not a {@link FieldRecord}. */
+    /** Returns a copy of a record. That is the row itself, unless it is a {@link FieldRecord}. */
     default byte @Nullable [] copyRow(byte[] key) {
         ByteBuffer record = findRecord(key);
         if (record == null) {
@@ -46,7 +46,7 @@ public interface RecordReader {
     /**
      * Announces lookups among the rows whose keys start with {@code prefix}, so that the reader can load them together.
      *
-     * @param needsAllRows whether this command reads all of them; otherwise later commands probably read the others
+     * @param needsAllRows whether this command reads all of them; otherwise it may read any number of them
      */
     default void prefetchRows(byte[] prefix, boolean needsAllRows) {}
 

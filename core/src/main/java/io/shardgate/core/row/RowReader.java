@@ -23,16 +23,6 @@ public interface RowReader {
 
     byte @Nullable [] getRow(byte[] key);
 
-    /** Like {@link #getRow(byte[])}. {@code sizeCheck} gets the size of a large row before it is allocated, and may throw. */
-    default byte @Nullable [] getRow(byte[] key, IntConsumer sizeCheck) {
-        return getRow(key);
-    }
-
     /** Visits the rows from {@code fromKey}, inclusive, to {@code toKey}, exclusive. Much slower than a lookup. */
     void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor);
-
-    /** Like {@link #scanRows}, but visits {@link Records}, which a store can build without allocating each row first. */
-    default void scanRecords(byte[] fromKey, byte[] toKey, BiPredicate<byte[], ByteBuffer> visitor) {
-        scanRows(fromKey, toKey, (key, row) -> visitor.test(key, requireNonNull(Records.decodeRow(key, row))));
-    }
 }

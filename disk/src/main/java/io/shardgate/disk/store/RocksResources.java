@@ -177,7 +177,7 @@ final class RocksResources implements AutoCloseable {
         BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 // A quarter of the default index size, and fewer device reads for a player's pages.
-                .setBlockSize(16 << 10)
+                .setBlockSize(Integer.getInteger("tune.block", 16 << 10)).setBlockSizeDeviation(Integer.getInteger("tune.dev", 10)).setIndexBlockRestartInterval(Integer.getInteger("tune.restart", 1))
                 .setFilterPolicy(registerReference(new BloomFilter(10)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)

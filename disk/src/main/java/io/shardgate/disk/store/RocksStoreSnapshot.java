@@ -56,14 +56,15 @@ final class RocksStoreSnapshot implements StoreSnapshot {
 
     @Override
     public byte @Nullable [] getRow(byte[] key) {
-        return getRow(key, _ -> {});
+        byte[] storedValue = getStoredValue(key, _ -> {});
+ return storedValue == null ? null : compressor.decodeValue(key, storedValue);
     }
 
     @Override
-    public byte @Nullable [] getRow(byte[] key, IntConsumer sizeCheck) {
+    public byte @Nullable [] getStoredValue(byte[] key, IntConsumer sizeCheck) {
         guard.beginCall();
         try {
-            return calls.callRead("read", () -> Optional.ofNullable(loader.loadRow(lookupOptions, key, sizeCheck)))
+            return calls.callRead("read", () -> Optional.ofNullable(loader.loadStoredValue(lookupOptions, key, sizeCheck)))
                     .orElse(null);
         } finally {
             guard.endCall();
@@ -77,13 +78,7 @@ final class RocksStoreSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public void scanRecords(byte[] fromKey, byte[] toKey, BiPredicate<byte[], ByteBuffer> visitor) {
-        RecordDecoder decoder = new RecordDecoder();
-        scanStoredValues(
-                fromKey, toKey, (key, storedValue) -> visitor.test(key, decoder.decodeRecord(key, storedValue)));
-    }
-
-    private void scanStoredValues(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+    public void scanStoredValues(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
         guard.beginCall();
         try {
             calls.runRead("scan", () -> iterateRows(fromKey, toKey, visitor));
@@ -128,28 +123,6 @@ final class RocksStoreSnapshot implements StoreSnapshot {
                 }
             }
             iterator.status();
-        }
-    }
-
-    /** Decompresses all heads or pages of a scan into one array, which stays in the CPU's cache. */
-    private final class RecordDecoder {
-        private byte[] rowArray = {};
-
-        ByteBuffer decodeRecord(byte[] key, byte[] storedValue) {
-            if (!RowTables.hasFields(key)) {
-                return ByteBuffer.wrap(compressor.decodeValue(key, storedValue));
-            }
-            int rowBytes = compressor
-                    .decodeValue(key, storedValue, this::ensureCapacity)
-                    .limit();
-            return FieldRecord.foldRow(rowArray, rowBytes).bytes();
-        }
-
-        private byte[] ensureCapacity(int rowBytes) {
-            if (rowArray.length < rowBytes) {
-                rowArray = new byte[rowBytes + rowBytes / 2];
-            }
-            return rowArray;
         }
     }
 }

@@ -50,7 +50,7 @@ final class RowFolder {
         if (!RowTables.hasFields(key)) {
             return Integer.MAX_VALUE;
         }
-        byte[] row = loader.loadRow(options, key, _ -> {});
+        byte[] row = loader.loadRow(options, key);
         byte[] foldedRow = row == null ? null : foldIfSmaller(key, row);
         return foldedRow == null ? Integer.MAX_VALUE : compressor.encodeValue(key, foldedRow).length;
     }

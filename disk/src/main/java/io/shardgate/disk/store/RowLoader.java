@@ -54,14 +54,19 @@ final class RowLoader {
         this.compressor = compressor;
     }
 
-    /** Implements {@link io.shardgate.core.row.RowReader#getRow(byte[], IntConsumer)}. */
-    byte @Nullable [] loadRow(ReadOptions options, byte[] key, IntConsumer sizeCheck) throws RocksDBException {
+    byte @Nullable [] loadRow(ReadOptions options, byte[] key) throws RocksDBException {
+        byte[] storedValue = loadStoredValue(options, key, _ -> {});
+        return storedValue == null ? null : compressor.decodeValue(key, storedValue);
+    }
+
+    /** Implements {@link io.shardgate.core.disk.StoreSnapshot#getStoredValue}. */
+    byte @Nullable [] loadStoredValue(ReadOptions options, byte[] key, IntConsumer sizeCheck) throws RocksDBException {
         int storedBytes = database.get(options, key, VALUE_BUFFERS.get());
         if (storedBytes == RocksDB.NOT_FOUND) {
             return null;
         } else if (storedBytes > MAX_ORDINARY_ROW_BYTES && !RowTables.hasFields(key)) {
             sizeCheck.accept(storedBytes);
-            return compressor.decodeValue(key, database.get(options, key));
+            return database.get(options, key);
         }
         ValueSource source = (arena, output) -> database.get(
                 options, arena.allocateFrom(ValueLayout.JAVA_BYTE, key).asByteBuffer(), output);
@@ -70,7 +75,7 @@ final class RowLoader {
             sizeCheck.accept(RecordSplitter.getRecordBytes(storedValue));
             return RecordSplitter.joinParts(database, options, key, storedValue);
         }
-        return compressor.decodeValue(key, storedValue);
+        return storedValue;
     }
 
     /** Returns the row of {@code key}, at which {@code iterator} is, for {@link ValueCompressor#decodeValue}. */

@@ -1,5 +1,6 @@
 package io.shardgate.disk.store;
 
+import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.disk.StoreDamageException;
 import io.shardgate.core.disk.StoreId;
@@ -84,6 +85,10 @@ public final class StoreCatalog implements AutoCloseable {
 
     public void setFormatLevelSource(IntSupplier source) {
         context.splitter().setFormatLevelSource(source);
+    }
+
+    public RowCodec getRowCodec() {
+        return context.compressor();
     }
 
     public Checkpoints getCheckpoints() {

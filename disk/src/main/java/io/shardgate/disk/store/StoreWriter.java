@@ -154,7 +154,7 @@ final class StoreWriter {
 
     private byte @Nullable [] loadRow(byte[] key) throws RocksDBException {
         try (ReadOptions options = new ReadOptions().setFillCache(false)) {
-            return loader.loadRow(options, key, _ -> {});
+            return loader.loadRow(options, key);
         }
     }
 }

@@ -1,5 +1,8 @@
 package io.shardgate.disk.store;
 
+import io.shardgate.core.row.RowTables;
+import io.shardgate.core.row.FieldRecord;
+import io.shardgate.core.row.RowCodec;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -22,7 +25,7 @@ import java.util.function.IntFunction;
  * <p>A stored value is a sequence of segments, one for each put or append, so that RocksDB can concatenate stored values. A
  * segment is a varint of twice its length, plus 1 if it is a Zstandard frame, and then its bytes.
  */
-final class ValueCompressor implements AutoCloseable {
+final class ValueCompressor implements RowCodec, AutoCloseable {
     /** Smaller values compress better together, in RocksDB's blocks. */
     private static final int MIN_VALUE_BYTES = 2 << 10;
 
@@ -30,6 +33,9 @@ final class ValueCompressor implements AutoCloseable {
     private static final String UNSEGMENTED_TABLES = "ABDFKOPRS\377";
 
     private static final int LEVEL = 1;
+
+    /** Holds a decompressed head or page until it is folded, and stays in the CPU's cache. */
+    private static final ThreadLocal<byte[]> ROW_BUFFERS = ThreadLocal.withInitial(() -> new byte[32 << 10]);
 
     // Contexts hold native memory, which a ThreadLocal would leak whenever a worker thread ends.
     private final Deque<ZstdCompressCtx> idleCompressors = new ConcurrentLinkedDeque<>();
@@ -43,7 +49,8 @@ final class ValueCompressor implements AutoCloseable {
     }
 
     /** Returns the form in which RocksDB stores or appends {@code value}. */
-    byte[] encodeValue(byte[] key, byte[] value) {
+    @Override
+    public byte[] encodeValue(byte[] key, byte[] value) {
         if (!hasSegments(key)) {
             return value;
         }
@@ -62,6 +69,24 @@ final class ValueCompressor implements AutoCloseable {
         return decodeValue(key, storedValue, byte[]::new).array();
     }
 
+    @Override
+    public ByteBuffer decodeRecord(byte[] key, byte[] storedValue) {
+        if (!RowTables.hasFields(key)) {
+            return ByteBuffer.wrap(decodeValue(key, storedValue));
+        }
+        byte[] buffer = ROW_BUFFERS.get();
+        ByteBuffer row =
+                decodeValue(key, storedValue, rowBytes -> rowBytes <= buffer.length ? buffer : new byte[rowBytes]);
+        return FieldRecord.foldRow(row.array(), row.limit()).bytes();
+    }
+
+    @Override
+    public int countAppendedBytes(byte[] storedValue) {
+        ByteBuf input = Unpooled.wrappedBuffer(storedValue);
+        skipSegment(input);
+        return input.readableBytes();
+    }
+
     /** Returns the length of {@link #decodeValue} for a key that has segments. */
     static long computeDecodedBytes(byte[] storedValue) {
         long valueBytes = 0;
@@ -74,13 +99,12 @@ final class ValueCompressor implements AutoCloseable {
     /** Consumes one segment of {@code input}, and returns it as a stored value of its own. */
     static byte[] copyNextSegment(ByteBuf input) {
         int offset = input.readerIndex();
-        int header = Math.toIntExact(Varints.readLong(input));
-        input.skipBytes(header < 0 ? ~header : header);
+        skipSegment(input);
         return ByteBufUtil.getBytes(input, offset, input.readerIndex() - offset);
     }
 
     /** Returns the value from index 0 to the limit. {@code arrayProvider} returns an array of at least the given length. */
-    ByteBuffer decodeValue(byte[] key, byte[] storedValue, IntFunction<byte[]> arrayProvider) {
+    private ByteBuffer decodeValue(byte[] key, byte[] storedValue, IntFunction<byte[]> arrayProvider) {
         if (!hasSegments(key)) {
             return ByteBuffer.wrap(storedValue);
         }
@@ -127,6 +151,11 @@ final class ValueCompressor implements AutoCloseable {
         } finally {
             idleDecompressors.push(context);
         }
+    }
+
+    private static void skipSegment(ByteBuf input) {
+        int header = Math.toIntExact(Varints.readLong(input));
+        input.skipBytes(header < 0 ? ~header : header);
     }
 
     private static Segment readSegment(ByteBuf input) {

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.disk;
 
+import io.shardgate.core.row.RowCodec;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.disk.CheckpointCopy;
 import io.shardgate.core.disk.CorruptionException;
@@ -110,6 +111,11 @@ public final class SimulatedDisk implements Disk {
         isLogOpen = true;
         beginRead();
         return new SimulatedLog(this);
+    }
+
+    @Override
+    public RowCodec getRowCodec() {
+        return RowCodec.IDENTITY;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shardgate.simulator.disk;
 
+import java.util.function.IntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CheckpointFailedException;
@@ -209,6 +210,16 @@ final class SimulatedShardStore implements ShardStore {
         public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
             beginRead();
             snapshotRows.scanRows(fromKey, toKey, visitor);
+        }
+
+        @Override
+        public byte @Nullable [] getStoredValue(byte[] key, IntConsumer sizeCheck) {
+            return getRow(key);
+        }
+
+        @Override
+        public void scanStoredValues(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+            scanRows(fromKey, toKey, visitor);
         }
 
         @Override

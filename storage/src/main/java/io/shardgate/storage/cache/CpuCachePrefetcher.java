@@ -57,7 +57,7 @@ public final class CpuCachePrefetcher {
         for (int i = 0; i < foundCount; i++) {
             ByteBuffer segment = ring.getSegment(records[i]);
             int offset = ring.getOffset(records[i]);
-            int filledBytes = RecordCache.getFilledBytes(segment, offset);
+            int filledBytes = ring.getEntry(records[i]).getFilledBytes();
             int startOffset = offset + (filledBytes <= MAX_WHOLE_BYTES ? 0 : filledBytes - PAGE_END_BYTES);
             sum += segment.get(offset + Math.min(CACHE_LINE_BYTES, filledBytes - 1));
             for (int next = offset + filledBytes - 1; next > startOffset; next -= CACHE_LINE_BYTES) {

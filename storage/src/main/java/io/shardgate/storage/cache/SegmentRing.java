@@ -48,8 +48,12 @@ final class SegmentRing {
         return requireNonNull(segments[(int) (address >>> segmentShift)]);
     }
 
-    /** Returns the segment of {@code address}, which may be its first use. */
-    ByteBuffer prepareSegment(long address) {
+    CacheEntry getEntry(long address) {
+        return new CacheEntry(getSegment(address), getOffset(address), address);
+    }
+
+    /** Must precede the first use of the segment of {@code address}. */
+    void prepareSegment(long address) {
         int index = (int) (address >>> segmentShift);
         if (segments[index] == null) {
             segments[index] = allocateSegment();
@@ -63,7 +67,6 @@ final class SegmentRing {
                 }
             });
         }
-        return getSegment(address);
     }
 
     private ByteBuffer allocateSegment() {

@@ -10,12 +10,14 @@ public final class CacheMissException extends RuntimeException {
 
     private final byte @Nullable [] key;
     private final transient List<byte[]> absentRequestKeys;
+    private final transient List<byte[]> cachedKeys;
 
     /** {@code key} is that of the missing row, or null for a scan and for a command that has read too much. */
-    CacheMissException(byte @Nullable [] key, List<byte[]> absentRequestKeys) {
+    CacheMissException(byte @Nullable [] key, List<byte[]> absentRequestKeys, List<byte[]> cachedKeys) {
         super(null, null, false, false);
         this.key = key;
         this.absentRequestKeys = absentRequestKeys;
+ this.cachedKeys = cachedKeys;
     }
 
     /** Returns whether the command needs only the lookup of a permanent, old or repeated request ID so far. */
@@ -26,6 +28,11 @@ public final class CacheMissException extends RuntimeException {
     /** Returns the keys of the expiring request records that the command has found absent. */
     List<byte[]> listAbsentRequestKeys() {
         return absentRequestKeys;
+    }
+
+    /** Returns the keys of the first rows that the command has found in memory. */
+    List<byte[]> listCachedKeys() {
+        return cachedKeys;
     }
 
     byte @Nullable [] getKey() {

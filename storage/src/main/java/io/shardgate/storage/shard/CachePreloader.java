@@ -1,5 +1,7 @@
 package io.shardgate.storage.shard;
 
+import io.shardgate.storage.cache.CachePolicy;
+import java.util.LinkedHashSet;
 import io.shardgate.commands.CommandEngine;
 import io.shardgate.core.row.RowTables;
 import io.shardgate.core.runtime.CoalescedTask;
@@ -18,17 +20,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the players whose writes a node applies without having them cached. So a follower is ready for a failover, and the target
- * of a move, which applies every write since its copy, is ready for the switch. It also loads a small imported shard whole.
+ * Loads the rest of a player in the background after a miss, but only if the {@link CachePolicy} expects its rows to be used more
+ * than those they displace. Applied writes cause misses too, so a follower is ready for a failover, and the target of a move for
+ * the switch. It also loads a small imported shard whole.
  */
 final class CachePreloader {
     /** The other threads of the read lane stay free for commands. */
     private static final int MAX_RUNNING_TASKS = 2;
-    /** The oldest requests beyond this are dropped. An active player's next write requests it again. */
+    /** The oldest requests beyond this are dropped. An active player's next miss requests it again. */
     private static final int MAX_WAITING_PLAYERS = 16_384;
-
-    /** While the active players do not fit, single rows are still loaded now and then, because only a cached row gets folded. */
-    private static final int THRASHING_MISSES_PER_LOAD = 16;
 
     private static final int MAX_PLAYERS_PER_TASK = 64;
     private static final int TASK_BYTES = 1 << 20;
@@ -37,10 +37,11 @@ final class CachePreloader {
     /** A backlog that lasts longer comes from writes to ever new players, and a move does not wait for it. */
     private static final long MAX_BACKLOG_NANOS = 10 * NodeContext.SECOND;
 
+    private record PlayerLoad(int tagPrefix, boolean decodesPages) {}
+
     /** What one replica has yet to load. */
     private static final class Backlog {
-        /** For each tag prefix, the key of one row that was missing. */
-        final LinkedHashMap<Integer, byte[]> rowKeysByTagPrefix = new LinkedHashMap<>();
+        final LinkedHashSet<Integer> tagPrefixes = new LinkedHashSet<>();
 
         byte @Nullable [] nextRangeKey;
         /** The tables to load after that of {@code nextRangeKey}. */
@@ -56,38 +57,40 @@ final class CachePreloader {
         }
 
         boolean isLong() {
-            return nextRangeKey != null || isLoadingRange || rowKeysByTagPrefix.size() > MAX_PLAYERS_PER_TASK / 4;
+            return nextRangeKey != null || isLoadingRange || tagPrefixes.size() > MAX_PLAYERS_PER_TASK / 4;
         }
     }
 
     private final ReplicaContext context;
+    private final CachePolicy policy;
     private final LongConsumer playerCounter;
     private final CoalescedTask startTask;
     /** In the order of their turns. */
     private final LinkedHashMap<ShardReplica, Backlog> backlogs = new LinkedHashMap<>();
 
     private int runningTaskCount;
-    private long thrashingMissCount;
     private int playersPerTask = 1;
 
     CachePreloader(ReplicaContext context) {
         this.context = context;
+        policy = context.cache().getPolicy();
         playerCounter = context.node()
                 .getMetrics()
                 .createCounter(
                         "shardgate_preloaded_hash_tags_total",
-                        "Hash tags loaded because an applied write changed them");
+                        "Hash tags loaded whole because they were used repeatedly");
         startTask = new CoalescedTask(context.node().environment(), this::startTasks);
     }
 
-    void requestPlayer(ShardReplica replica, byte[] rowKey) {
-        if (replica.getRows().cache().recordMiss(rowKey) && ++thrashingMissCount % THRASHING_MISSES_PER_LOAD != 0) {
+    void handleMiss(ShardReplica replica, byte[] rowKey) {
+        int tagPrefix = RowTables.getTagPrefix(rowKey);
+        if (!policy.shouldPreload(replica.getRows().cache().getReplicaId(), tagPrefix)) {
             return;
         }
         Backlog backlog = getBacklog(replica);
-        backlog.rowKeysByTagPrefix.put(RowTables.getTagPrefix(rowKey), rowKey);
-        if (backlog.rowKeysByTagPrefix.size() > MAX_WAITING_PLAYERS) {
-            backlog.rowKeysByTagPrefix.pollFirstEntry();
+        backlog.tagPrefixes.add(tagPrefix);
+        if (backlog.tagPrefixes.size() > MAX_WAITING_PLAYERS) {
+            backlog.tagPrefixes.removeFirst();
         }
         requestTasks();
     }
@@ -169,32 +172,29 @@ final class CachePreloader {
     }
 
     private boolean startPlayerTask(ShardReplica replica, Backlog backlog) {
-        List<byte[]> rowKeys = new ArrayList<>();
-        while (rowKeys.size() < playersPerTask && !backlog.rowKeysByTagPrefix.isEmpty()) {
-            byte[] rowKey = backlog.rowKeysByTagPrefix.pollFirstEntry().getValue();
-            if (!replica.getRows().cache().isCached(rowKey)) {
-                rowKeys.add(rowKey);
+        int replicaId = replica.getRows().cache().getReplicaId();
+        List<PlayerLoad> loads = new ArrayList<>();
+        while (loads.size() < playersPerTask && !backlog.tagPrefixes.isEmpty()) {
+            int tagPrefix = backlog.tagPrefixes.removeFirst();
+            if (policy.shouldPreload(replicaId, tagPrefix)) {
+                policy.recordPreload(replicaId, tagPrefix);
+                loads.add(new PlayerLoad(tagPrefix, policy.shouldDecodePages(replicaId, tagPrefix)));
             }
         }
-        if (rowKeys.isEmpty()) {
+        if (loads.isEmpty()) {
             return false;
         }
         StoreView view = replica.openCommittedView(Long.MAX_VALUE);
-        List<byte[]> playerKeys = rowKeys.stream()
-                .filter(rowKey -> !replica.getRows().cache().recordMiss(rowKey) && view.claimLoad(rowKey))
-                .toList();
-        playerCounter.accept(playerKeys.size());
+        playerCounter.accept(loads.size());
         runTask(
                 replica,
                 view,
                 () -> {
-                    playerKeys.forEach(rowKey -> loadPlayer(view, rowKey));
-                    // A huge hash, or a hash tag with very many keys, is not loaded whole either.
-                    rowKeys.forEach(view::findRecord);
+                    loads.forEach(load -> loadPlayer(view, load));
                     return Optional.empty();
                 },
                 _ -> playersPerTask = Math.clamp(
-                        (long) rowKeys.size() * TASK_BYTES / Math.max(1, view.getReadBytes()),
+                        (long) loads.size() * TASK_BYTES / Math.max(1, view.getReadBytes()),
                         1,
                         Math.min(playersPerTask + 1, MAX_PLAYERS_PER_TASK)));
         return true;
@@ -224,8 +224,9 @@ final class CachePreloader {
                 }));
     }
 
-    private static void loadPlayer(StoreView view, byte[] rowKey) {
-        for (byte[] headKey : view.getLoadedRows().loadHeads(RowTables.getTagPrefix(rowKey))) {
+    private static void loadPlayer(StoreView view, PlayerLoad load) {
+        view.getLoadedRows().setDecodesScannedPages(load.decodesPages);
+        for (byte[] headKey : view.getLoadedRows().loadHeads(load.tagPrefix)) {
             CommandEngine.prefetchValue(view, headKey);
         }
     }

@@ -16,6 +16,23 @@ import org.jspecify.annotations.Nullable;
 final class CachedReader implements RecordReader {
     private static final int LOOKUP_COST_BYTES = 2048;
 
+    /** Decoding this much of compressed pages takes about a millisecond. */
+    private static final int MAX_DECODED_BYTES = 512 << 10;
+
+    private static final int MAX_CACHED_KEY_COUNT = 8;
+
+    /** What a reader's lookups count as in the cache's priorities. */
+    enum Purpose {
+        /** A hit of each row, and a use of each hash tag whose first head is cached. */
+        READ,
+        /** A hit of each row. */
+        WRITE,
+        /** Nothing. */
+        COPY
+    }
+
+    private final RecordCache nodeCache;
+    private final Purpose purpose;
     private final ReplicaCache cache;
     private final TailIndex tail;
     private final LostHistory lostHistory;
@@ -23,11 +40,17 @@ final class CachedReader implements RecordReader {
     private final long sequence;
     private final @Nullable LoadedRows loadedRows;
     private final List<byte[]> absentRequestKeys = new ArrayList<>();
+    private final List<byte[]> cachedKeys = new ArrayList<>(MAX_CACHED_KEY_COUNT);
     private final long maxBytes;
+    private final long decodedBytesLimit;
     private long remainingBytes;
+    private long countedTagPrefix = Long.MIN_VALUE;
 
     /** {@code loadedRows} stand in for the records that the cache lacks. */
-    CachedReader(ShardReplica replica, long sequence, @Nullable LoadedRows loadedRows, long maxBytes) {
+    CachedReader(ShardReplica replica, Purpose purpose, long sequence, @Nullable LoadedRows loadedRows, long maxBytes) {
+        this.nodeCache = replica.getContext().cache();
+        this.purpose = purpose;
+        this.decodedBytesLimit = nodeCache.getDecodedBytes() + MAX_DECODED_BYTES;
         this.cache = replica.getRows().cache();
         this.tail = replica.getRows().tail().getIndex();
         this.lostHistory = replica.getLostHistory();
@@ -70,22 +93,33 @@ final class CachedReader implements RecordReader {
                         next -> next.isApplied || next.record != null || !next.needsBase());
         ByteBuffer record = changes.isEmpty() ? findAppliedRecord(key, keyHash) : foldChanges(changes);
         remainingBytes -= LOOKUP_COST_BYTES + (record == null ? 0 : record.limit());
-        if (remainingBytes < 0) {
-            throw new CacheMissException(null, absentRequestKeys);
+        if (remainingBytes < 0 || nodeCache.getDecodedBytes() > decodedBytesLimit) {
+            throw createMiss(null);
+        }
+        if (cachedKeys.size() < MAX_CACHED_KEY_COUNT) {
+            cachedKeys.add(key);
+        }
+        if (purpose == Purpose.READ && key[0] == RowTables.HEADS && RowTables.getTagPrefix(key) != countedTagPrefix) {
+            countedTagPrefix = RowTables.getTagPrefix(key);
+            cache.recordRead(RowTables.getTagPrefix(key));
         }
         return record;
     }
 
     @Override
     public void scanRows(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
-        throw new CacheMissException(null, absentRequestKeys);
+        throw createMiss(null);
     }
 
     @Override
     public void checkUsage(long usedBytes) {
         if (usedBytes > maxBytes) {
-            throw new CacheMissException(null, absentRequestKeys);
+            throw createMiss(null);
         }
+    }
+
+    private CacheMissException createMiss(byte @Nullable [] key) {
+        return new CacheMissException(key, absentRequestKeys, cachedKeys);
     }
 
     /** Passes one copy of the record on from change to change, so a busy player's writes do not each copy it. */
@@ -108,13 +142,13 @@ final class CachedReader implements RecordReader {
 
     @SuppressWarnings("ReferenceEquality")
     private @Nullable ByteBuffer findAppliedRecord(byte[] key, long keyHash) {
-        ByteBuffer record = cache.findRecord(key, keyHash);
+        ByteBuffer record = cache.findRecord(key, keyHash, purpose != Purpose.COPY);
         if (record != RecordCache.NOT_CACHED) {
             return record;
         }
         RowKey rowKey = new RowKey(key, keyHash);
         if (loadedRows == null || !loadedRows.hasRow(rowKey)) {
-            throw new CacheMissException(key, absentRequestKeys);
+            throw createMiss(key);
         }
         return TailChange.applyChanges(
                 loadedRows.getRecord(rowKey), tail.listAppliedChanges(rowKey, loadedRows.getSequence()));

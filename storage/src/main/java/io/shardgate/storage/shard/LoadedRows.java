@@ -1,5 +1,8 @@
 package io.shardgate.storage.shard;
 
+import java.util.Arrays;
+import io.shardgate.core.disk.StoreSnapshot;
+import io.shardgate.core.row.RowCodec;
 import io.shardgate.core.row.Records;
 import io.shardgate.core.row.RowKey;
 import io.shardgate.core.row.RowReader;
@@ -25,18 +28,36 @@ final class LoadedRows {
     /** A command takes what it reads beyond this from the {@link ViewMemory}. */
     private static final int UNSHARED_BYTES = 128 << 10;
 
-    private final RowReader snapshot;
+    /** A scan of a hash's pages costs about as much as this many lookups. */
+    private static final int MAX_PAGE_LOOKUP_COUNT = 6;
+
+    /** A row that is absent has neither form. Only a page has a stored value, and only a page may lack its record. */
+    private record LoadedRow(@Nullable ByteBuffer record, byte @Nullable [] storedValue) {
+        static final LoadedRow ABSENT = new LoadedRow(null, null);
+    }
+
+    private final StoreSnapshot snapshot;
+    private final RowCodec codec;
     private final long maxBytes;
     private final @Nullable ViewMemory sharedMemory;
-    /** A null value is an absent row. */
-    private final Map<RowKey, @Nullable ByteBuffer> recordsByKey = new LinkedHashMap<>();
-
+    private final Map<RowKey, LoadedRow> rowsByKey = new LinkedHashMap<>();
     private final Set<RowKey> loadedPrefixes = new HashSet<>();
     private long readBytes;
     private long reservedBytes;
 
-    LoadedRows(RowReader snapshot, long maxBytes, @Nullable ViewMemory sharedMemory) {
+    /** The size of the stored values that are retained beside their records. */
+    private long duplicateBytes;
+
+    private boolean decodesScannedPages = true;
+
+    /** The key prefix of the pages that the command has announced last. */
+    private byte @Nullable [] announcedPrefix;
+
+    private int pageLookupCount;
+
+    LoadedRows(StoreSnapshot snapshot, RowCodec codec, long maxBytes, @Nullable ViewMemory sharedMemory) {
         this.snapshot = snapshot;
+        this.codec = codec;
         this.maxBytes = maxBytes;
         this.sharedMemory = sharedMemory;
     }
@@ -49,51 +70,72 @@ final class LoadedRows {
         return readBytes;
     }
 
+    /** Without decoding, {@link #loadRange} retains only the stored values of pages. */
+    void setDecodesScannedPages(boolean decodesScannedPages) {
+        this.decodesScannedPages = decodesScannedPages;
+    }
+
     boolean hasRow(RowKey key) {
-        return recordsByKey.containsKey(key);
+        return rowsByKey.containsKey(key);
+    }
+
+    boolean isDecoded(RowKey key) {
+        return getRow(key).record != null;
     }
 
     @Nullable
     ByteBuffer getRecord(RowKey key) {
-        return recordsByKey.get(key);
+        LoadedRow row = getRow(key);
+        return row.record != null || row.storedValue == null ? row.record : codec.decodeRecord(key.bytes(), row.storedValue);
+    }
+
+    byte @Nullable [] getStoredPage(RowKey key) {
+        return getRow(key).storedValue;
     }
 
     /** Saves the lookup of a row that the snapshot is known to lack. */
     void addAbsentRow(RowKey key) {
-        recordsByKey.put(key, null);
+        rowsByKey.put(key, LoadedRow.ABSENT);
     }
 
     Set<RowKey> listKeys() {
-        return recordsByKey.keySet();
+        return rowsByKey.keySet();
+    }
+
+    /** Makes one scan load the pages of {@code prefix} if the command looks up more than a few of them. */
+    void announcePrefix(byte[] prefix) {
+        if (!Arrays.equals(prefix, announcedPrefix)) {
+            announcedPrefix = prefix;
+            pageLookupCount = 0;
+        }
     }
 
     @Nullable
     ByteBuffer loadRecord(RowKey key) {
-        if (hasRow(key)) {
-            return getRecord(key);
-        }
         byte[] bytes = key.bytes();
-        ByteBuffer filter = bytes[0] == RowTables.HEADS
-                ? getRecord(new RowKey(HeadFilter.createKey(RowTables.getTagPrefix(bytes))))
-                : null;
-        byte[] row = filter == null || HeadFilter.mayHaveHead(filter, bytes)
-                ? snapshot.getRow(bytes, rowBytes -> reserveMemory(readBytes + rowBytes))
-                : null;
-        return addRecord(bytes, Records.decodeRow(bytes, row));
+        if (!hasRow(key)
+                && announcedPrefix != null
+                && Arrays.mismatch(announcedPrefix, bytes) == announcedPrefix.length
+                && ++pageLookupCount > MAX_PAGE_LOOKUP_COUNT) {
+            loadPrefix(announcedPrefix);
+        }
+        return hasRow(key)
+                ? getRecord(key)
+                : addRow(bytes, snapshot.getStoredValue(bytes, rowBytes -> reserveMemory(readBytes + rowBytes)), true);
     }
 
     /** Loads the heads of {@code tagPrefix} and their {@link HeadFilter}, and returns the keys of the heads. */
     List<byte[]> loadHeads(int tagPrefix) {
         byte[] prefix = HeadFilter.createKey(tagPrefix);
         List<byte[]> headKeys = new ArrayList<>();
-        snapshot.scanRecords(prefix, RowTables.createPrefixEnd(prefix), (key, record) -> {
-            addRecord(key, record);
+        snapshot.scanStoredValues(prefix, RowTables.createPrefixEnd(prefix), (key, storedValue) -> {
+            addRow(key, storedValue, true);
             headKeys.add(key);
             return headKeys.size() < MAX_HEADS_PER_TAG;
         });
         ByteBuffer filter = HeadFilter.createFilter(headKeys.size() == MAX_HEADS_PER_TAG);
         headKeys.forEach(key -> HeadFilter.addHead(filter, key));
-        recordsByKey.put(new RowKey(prefix), filter);
+        rowsByKey.put(new RowKey(prefix), new LoadedRow(filter, null));
         return headKeys;
     }
 
@@ -106,8 +148,8 @@ final class LoadedRows {
     /** Loads rows until the command has read {@code endBytes}. Returns the key at which to continue, or null at the end. */
     byte @Nullable [] loadRange(byte[] fromKey, byte[] toKey, long endBytes) {
         List<byte[]> lastKeys = new ArrayList<>(1);
-        snapshot.scanRecords(fromKey, toKey, (key, record) -> {
-            addRecord(key, record);
+        snapshot.scanStoredValues(fromKey, toKey, (key, storedValue) -> {
+            addRow(key, storedValue, decodesScannedPages || key[0] != RowTables.PAGES);
             return readBytes < endBytes || !lastKeys.add(key);
         });
         return lastKeys.isEmpty() ? null : RowTables.createSuccessor(lastKeys.getFirst());
@@ -124,7 +166,7 @@ final class LoadedRows {
         if (totalBytes > maxBytes) {
             throw new ReadLimitExceededException();
         }
-        while (sharedMemory != null && totalBytes > UNSHARED_BYTES + reservedBytes) {
+        while (sharedMemory != null && totalBytes + duplicateBytes > UNSHARED_BYTES + reservedBytes) {
             if (!sharedMemory.tryReserveBytes(UNSHARED_BYTES)) {
                 throw new ReadLimitExceededException();
             }
@@ -138,13 +180,24 @@ final class LoadedRows {
         }
     }
 
-    private @Nullable ByteBuffer addRecord(byte[] key, @Nullable ByteBuffer record) {
-        int recordBytes = record == null ? 0 : record.limit();
+    private LoadedRow getRow(RowKey key) {
+        return rowsByKey.getOrDefault(key, LoadedRow.ABSENT);
+    }
+
+    /** Returns the record, or null if the row is absent or {@code isDecoded} is false. */
+    private @Nullable ByteBuffer addRow(byte[] key, byte @Nullable [] storedValue, boolean isDecoded) {
+        ByteBuffer record = storedValue != null && isDecoded ? codec.decodeRecord(key, storedValue) : null;
+        byte[] storedPage = key[0] == RowTables.PAGES ? storedValue : null;
+        int storedBytes = storedPage == null ? 0 : storedPage.length;
+        int rowBytes = record == null ? storedBytes : record.limit();
         if (readBytes < StoreView.MAX_PLAYER_BYTES
-                || (recordBytes <= SMALL_RECORD_BYTES && recordsByKey.size() < MAX_RECORD_COUNT)) {
-            recordsByKey.put(new RowKey(key), record);
+                || (rowBytes <= SMALL_RECORD_BYTES && rowsByKey.size() < MAX_RECORD_COUNT)) {
+            // A stored value with many fragments can be far larger than its record.
+            boolean isStoredPageRetained = storedBytes <= rowBytes;
+            rowsByKey.put(new RowKey(key), new LoadedRow(record, isStoredPageRetained ? storedPage : null));
+            duplicateBytes += isDecoded && isStoredPageRetained ? storedBytes : 0;
         }
-        countRow(key.length + recordBytes);
+        countRow(key.length + rowBytes);
         return record;
     }
 }

@@ -31,13 +31,14 @@ final class ReplicaCache {
     private final int replicaId;
     private final CpuCachePrefetcher prefetcher;
     private final RequestIdFilter requestIds;
-    /** Learns the key of each row that a write has changed without the cache having it. */
+    /** Learns the key of each head or page that a command or an applied write did not find in the cache. */
     private final Consumer<byte[]> missListener;
     /** The loaded rows that had too many fragments in the store. */
     private final List<byte[]> dueRewriteKeys = new ArrayList<>();
 
-    /** The tag prefixes whose hashes an open view loads whole. */
-    private final Set<Integer> loadingTagPrefixes = new HashSet<>();
+    // The write and the hash tag whose use was counted last.
+    private long countedSequence;
+    private int countedTagPrefix;
 
     private long lastPageDiscardSequence;
     private boolean mayHaveFormat1Rows;
@@ -66,32 +67,26 @@ final class ReplicaCache {
     /** Returns the applied record, null if the row is absent, or {@link RecordCache#NOT_CACHED}. */
     @SuppressWarnings("ReferenceEquality")
     @Nullable
-    ByteBuffer findRecord(byte[] key, long keyHash) {
-        ByteBuffer record = cache.findRecord(replicaId, key, keyHash, true);
+    ByteBuffer findRecord(byte[] key, long keyHash, boolean isUse) {
+        ByteBuffer record = cache.findRecord(replicaId, key, keyHash, isUse);
         if (record != RecordCache.NOT_CACHED || key[0] != RowTables.HEADS) {
             return record;
         }
-        ByteBuffer filter = findPresentRecord(HeadFilter.createKey(RowTables.getTagPrefix(key)), true);
+        ByteBuffer filter = findPresentRecord(HeadFilter.createKey(RowTables.getTagPrefix(key)), isUse);
         return filter == null || HeadFilter.mayHaveHead(filter, key) ? RecordCache.NOT_CACHED : null;
     }
 
-    @SuppressWarnings("ReferenceEquality")
     boolean isCached(byte[] key) {
-        return cache.findRecord(replicaId, key, RowKey.computeHash(key), false) != RecordCache.NOT_CACHED;
+        return cache.hasRow(replicaId, key, RowKey.computeHash(key));
     }
 
-    /** See {@link RecordCache#recordMiss}. */
-    boolean recordMiss(byte[] key) {
-        return cache.recordMiss(replicaId, key);
+    /** Counts a read. Writes count when they are applied, so that they count equally on all members. */
+    void recordRead(int tagPrefix) {
+        cache.getPolicy().recordTagUse(replicaId, tagPrefix);
     }
 
-    /** Returns false if another view has claimed {@code tagPrefix}, and has not called {@link #releaseLoad} yet. */
-    boolean claimLoad(int tagPrefix) {
-        return loadingTagPrefixes.add(tagPrefix);
-    }
-
-    void releaseLoad(int tagPrefix) {
-        loadingTagPrefixes.remove(tagPrefix);
+    void reportMiss(byte[] key) {
+        missListener.accept(key);
     }
 
     /** Updates the filters that also cover uncommitted writes. A discarded write only makes them less exact. */
@@ -129,6 +124,9 @@ final class ReplicaCache {
     RowChange applyChange(TailChange next) {
         RowChange change = next.change;
         byte[] key = next.key;
+        if (RowTables.hasFields(key)) {
+            recordWrite(next.sequence, RowTables.getTagPrefix(key));
+        }
         if (change.kind() == RowChange.Kind.DISCARD_RANGE) {
             applyDiscard(next);
         } else if (HeadFilter.isFilterKey(key)) {
@@ -138,12 +136,11 @@ final class ReplicaCache {
             }
             return null;
         } else if (change.kind() == RowChange.Kind.APPEND) {
-            FieldRecord record = cache.appendToRecord(replicaId, change, next.keyHash);
-            if (record == null) {
-                missListener.accept(key);
-            } else if (record.isRewriteDue()) {
-                return createRewrite(key, record);
+            RowChange storeChange = cache.appendToRow(replicaId, change, next.keyHash);
+            if (storeChange != null) {
+                return storeChange;
             }
+            reportMiss(key);
         } else if (change.kind() == RowChange.Kind.DELETE
                 && (key[0] == RowTables.PAGES || key[0] == RowTables.CHUNKS)) {
             // No command looks for a page or a chunk that does not exist.
@@ -161,18 +158,42 @@ final class ReplicaCache {
             byte[] key = dueRewriteKeys.removeLast();
             ByteBuffer record = findPresentRecord(key, false);
             if (record != null) {
-                return createRewrite(key, new FieldRecord(record));
+                return new FieldRecord(record).createRewrite(key);
             }
         }
         return null;
     }
 
-    /** Caches a record that a worker has read from the store at {@code storedSequence}, unless the cache has that row. */
-    void installRecord(RowKey key, @Nullable ByteBuffer storedRecord, long storedSequence, TailIndex tail) {
-        if (RowTables.isRequestRecord(key.bytes()) || isCached(key.bytes())) {
-            return;
+    /** Caches a row that a worker has read from the store, unless the cache has it. Returns the size of what it has copied. */
+    int installRow(RowKey key, LoadedRows loadedRows, TailIndex tail) {
+        if (RowTables.isRequestRecord(key.bytes()) || cache.hasRow(replicaId, key.bytes(), key.hash())) {
+            return 0;
         }
-        List<TailChange> changes = tail.listAppliedChanges(key, storedSequence);
+        List<TailChange> changes = tail.listAppliedChanges(key, loadedRows.getSequence());
+        byte[] storedPage = loadedRows.getStoredPage(key);
+        if (storedPage != null
+                && changes.isEmpty()
+                && !cache.isRewriteDue(storedPage)
+                && !(loadedRows.isDecoded(key)
+                        && cache.getPolicy().shouldDecodePages(replicaId, RowTables.getTagPrefix(key.bytes())))) {
+            cache.putStoredPage(replicaId, key.bytes(), key.hash(), storedPage);
+            return storedPage.length;
+        }
+        ByteBuffer storedRecord = loadedRows.getRecord(key);
+        installRecord(key, storedRecord, loadedRows.getSequence(), changes);
+        return storedRecord == null ? 0 : storedRecord.limit();
+    }
+
+    private void recordWrite(long sequence, int tagPrefix) {
+        if (sequence != countedSequence || tagPrefix != countedTagPrefix) {
+            countedSequence = sequence;
+            countedTagPrefix = tagPrefix;
+            cache.getPolicy().recordTagUse(replicaId, tagPrefix);
+        }
+    }
+
+    /** {@code changes} were applied after {@code storedSequence}, and are newest first. */
+    private void installRecord(RowKey key, @Nullable ByteBuffer storedRecord, long storedSequence, List<TailChange> changes) {
         if (HeadFilter.isFilterKey(key.bytes())) {
             changes.forEach(next -> HeadFilter.addHead(requireNonNull(storedRecord), next.change.key()));
             cache.putRecord(replicaId, key.bytes(), key.hash(), storedRecord);
@@ -222,10 +243,5 @@ final class ReplicaCache {
     private @Nullable ByteBuffer findPresentRecord(byte[] key, boolean isUse) {
         ByteBuffer record = cache.findRecord(replicaId, key, RowKey.computeHash(key), isUse);
         return record == RecordCache.NOT_CACHED ? null : record;
-    }
-
-    private static RowChange createRewrite(byte[] key, FieldRecord record) {
-        record.markRewritten();
-        return RowChange.createChange(key, record.encodeRow());
     }
 }

@@ -1,5 +1,6 @@
 package io.shardgate.storage.shard;
 
+import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.shardgate.core.disk.CheckpointCopy;
@@ -37,6 +38,7 @@ public final class ReplicaSet {
     private final ReplicaContext replicaContext;
     private final CachePreloader preloader;
     private final StoreLineage lineage;
+    private final LongConsumer decodedBytesCounter;
     private final ShardReplica.Listener replicaListener = new ShardReplica.Listener() {
         @Override
         public void handleDamage(ShardReplica replica) {
@@ -44,8 +46,8 @@ public final class ReplicaSet {
         }
 
         @Override
-        public void handleUncachedChange(ShardReplica replica, byte[] rowKey) {
-            preloader.requestPlayer(replica, rowKey);
+        public void handleCacheMiss(ShardReplica replica, byte[] rowKey) {
+            preloader.handleMiss(replica, rowKey);
         }
     };
     private final TreeMap<StoreId, ShardReplica> replicas = new TreeMap<>();
@@ -59,6 +61,7 @@ public final class ReplicaSet {
     private int nextReplicaId;
     private int runningDeletionCount;
     private int unconvertedShardCount;
+    private long countedDecodedBytes;
 
     /** Opens every store on the calling thread. */
     public ReplicaSet(NodeContext context) {
@@ -66,6 +69,7 @@ public final class ReplicaSet {
         this.lineage = new StoreLineage(context);
         this.replicaContext = new ReplicaContext(context);
         this.preloader = new CachePreloader(replicaContext);
+        this.decodedBytesCounter = context.getMetrics().createCounter("shardgate_decoded_page_bytes_total", "Bytes that the event loop decoded from compressed cached pages");
         for (StoreId storeId : context.disk().listStores()) {
             openOrQuarantine(
                             storeId, () -> context.disk().openStore(storeId), getTimeMillis(), getReasonPrefix(storeId))
@@ -193,6 +197,8 @@ public final class ReplicaSet {
             unconvertedCount += replica.mayHaveFormat1Rows() ? 1 : 0;
         }
         unconvertedShardCount = unconvertedCount;
+        decodedBytesCounter.accept(replicaContext.cache().getDecodedBytes() - countedDecodedBytes);
+        countedDecodedBytes = replicaContext.cache().getDecodedBytes();
         List.copyOf(closingReplicas)
                 .forEach(replica -> replica.getRows().writeBack().handleTick());
     }

@@ -29,8 +29,8 @@ public final class ShardReplica {
     interface Listener {
         void handleDamage(ShardReplica replica);
 
-        /** An applied write has changed the row of {@code rowKey}, which is not cached. */
-        void handleUncachedChange(ShardReplica replica, byte[] rowKey);
+        /** A command or an applied write has used the head or page of {@code rowKey}, which is not cached. */
+        void handleCacheMiss(ShardReplica replica, byte[] rowKey);
     }
 
     private final ReplicaContext context;
@@ -58,7 +58,7 @@ public final class ShardReplica {
         handle = new StoreHandle(context.node(), store == null ? null : store.store(), this::handleDamage);
         rows = store == null
                 ? null
-                : ReplicaRows.createRows(context, replicaId, store, handle, this::handleUncachedChange);
+                : ReplicaRows.createRows(context, replicaId, store, handle, this::handleCacheMiss);
         committedSequence = store == null ? 0 : store.snapshot().getSequence();
         appendedSequence = committedSequence;
     }
@@ -175,13 +175,13 @@ public final class ShardReplica {
 
     /** Returns a reader of the committed records for the event loop, which cancels a command beyond {@code maxBytes}. */
     public RecordReader createCommittedReader(long maxBytes) {
-        return new CachedReader(this, committedSequence, null, maxBytes);
+        return new CachedReader(this, CachedReader.Purpose.READ, committedSequence, null, maxBytes);
     }
 
     /** Returns a reader of the appended records for the event loop. It also finds what the open {@code view} has loaded. */
     public RecordReader createAppendedReader(@Nullable StoreView view) {
         LoadedRows loadedRows = view != null && view.belongsTo(this) ? view.getLoadedRows() : null;
-        return new CachedReader(this, appendedSequence, loadedRows, StoreView.MAX_PLAYER_BYTES);
+        return new CachedReader(this, CachedReader.Purpose.WRITE, appendedSequence, loadedRows, StoreView.MAX_PLAYER_BYTES);
     }
 
     /** Returns a reader of the committed records for a worker thread, which cancels a command beyond {@code maxBytes}. */
@@ -277,9 +277,9 @@ public final class ShardReplica {
         getRows().writeBack().handleDamage();
     }
 
-    private void handleUncachedChange(byte[] rowKey) {
+    private void handleCacheMiss(byte[] rowKey) {
         if (!isRetired) {
-            listener.handleUncachedChange(this, rowKey);
+            listener.handleCacheMiss(this, rowKey);
         }
     }
 }

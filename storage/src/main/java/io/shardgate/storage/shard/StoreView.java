@@ -1,5 +1,7 @@
 package io.shardgate.storage.shard;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.shardgate.core.disk.ShardStore;
 import io.shardgate.core.row.LostHistory;
 import io.shardgate.core.row.MergingVisitor;
@@ -30,6 +32,8 @@ public final class StoreView implements RecordReader {
     /** The limit of an ordinary command. Many of those run at once, so they also share a limit. */
     public static final int MAX_ORDINARY_BYTES = MAX_PLAYER_BYTES + MAX_PLAYER_BYTES / 4;
 
+    private static final int MAX_COPIED_BYTES = 96 << 10;
+
     private final ShardReplica replica;
     private final StoreSnapshots.Shared snapshot;
     private final TailIndex tail;
@@ -43,16 +47,16 @@ public final class StoreView implements RecordReader {
     private final boolean mayHaveFormat1Rows;
     private final boolean isOrdinary;
     private final ReadSet readSet = new ReadSet();
-    private final List<Integer> claimedTagPrefixes = new ArrayList<>();
+
+    /** Records at {@link #sequence} from the event loop. A null value is an absent row. */
+    private final Map<RowKey, @Nullable ByteBuffer> copiedRecords = new HashMap<>();
+
 
     private @Nullable CommandTimer timer;
     private @Nullable ConflictDetector conflicts;
     /** The tail may lack later writes, so the loaded records cannot be brought up to date. */
     private boolean isDetached;
 
-    private boolean loadsWholeHashes;
-    private boolean loadsNextHashTag;
-    private byte @Nullable [] missingHeadKey;
 
     StoreView(ShardReplica replica, long sequence, int readerNumber, long maxBytes) {
         this.replica = replica;
@@ -64,50 +68,38 @@ public final class StoreView implements RecordReader {
         tail.removeChangesUpTo(snapshot.sequence);
         isOrdinary = maxBytes <= MAX_ORDINARY_BYTES;
         loadedRows = new LoadedRows(
-                snapshot.rows, maxBytes, isOrdinary ? replica.getContext().viewMemory() : null);
+                snapshot.rows, replica.getContext().node().disk().getRowCodec(), maxBytes, isOrdinary ? replica.getContext().viewMemory() : null);
         lostHistory = replica.getLostHistory();
         discardCount = replica.getDiscardCount();
         mayHaveFormat1Rows = replica.mayHaveFormat1Rows();
     }
 
     /**
-     * Makes the view also load what the player's next commands probably need. A first read loads the player's other heads, and a
-     * write or a second miss loads a hash whole.
+     * Gives the view what the command found in memory before {@code miss}, so that the worker reads only the other rows from the
+     * store. The {@link CachePreloader} may load the rest of the hash tag, for which the command does not wait.
      *
      * @param miss null if the command did not run on the event loop
      */
     public void enablePrefetching(@Nullable CacheMissException miss) {
-        byte[] key = miss == null ? null : miss.getKey();
-        for (byte[] requestKey : miss == null ? List.<byte[]>of() : miss.listAbsentRequestKeys()) {
+        if (miss == null || replica.isDamaged()) {
+            return;
+        }
+        ReplicaCache cache = replica.getRows().cache();
+        for (byte[] requestKey : miss.listAbsentRequestKeys()) {
             // A retry may have been logged since the miss. The filter is not thread-safe, so the worker cannot ask it.
             RowKey rowKey = new RowKey(requestKey);
-            if (!replica.getRows().cache().getRequestIds().mayHaveRecord(requestKey, rowKey.hash())) {
+            if (!cache.getRequestIds().mayHaveRecord(requestKey, rowKey.hash())) {
                 loadedRows.addAbsentRow(rowKey);
             }
         }
-        if (miss == null) {
-            loadsNextHashTag = true;
-            loadsWholeHashes = true;
-        } else if (key != null && key[0] == RowTables.HEADS) {
-            missingHeadKey = key;
-            loadsNextHashTag = !replica.getRows().cache().isCached(HeadFilter.createKey(RowTables.getTagPrefix(key)));
-            loadsWholeHashes = readerNumber > 0;
-        } else {
-            loadsWholeHashes = key != null && key[0] == RowTables.PAGES;
-        }
+        copyCachedRecords(miss.listCachedKeys());
+        byte[] key = miss.getKey();
         if (key != null && RowTables.hasFields(key)) {
-            boolean isThrashing = replica.getRows().cache().recordMiss(key);
-            loadsWholeHashes = loadsWholeHashes && !isThrashing && claimLoad(key);
+            if (readerNumber == 0 && key[0] == RowTables.HEADS) {
+                cache.recordRead(RowTables.getTagPrefix(key));
+            }
+            cache.reportMiss(key);
         }
-    }
-
-    /**
-     * Returns whether this view is the only one that prefetches the hash tag of {@code rowKey}. Concurrent commands of a cold
-     * player would otherwise each decompress all of its pages.
-     */
-    boolean claimLoad(byte[] rowKey) {
-        int tagPrefix = RowTables.getTagPrefix(rowKey);
-        return replica.getRows().cache().claimLoad(tagPrefix) && claimedTagPrefixes.add(tagPrefix);
     }
 
     /** Runs {@code task} on a worker thread. The result is empty if it exceeds the view's limit, or the store is damaged. */
@@ -166,7 +158,6 @@ public final class StoreView implements RecordReader {
     }
 
     public void closeView() {
-        claimedTagPrefixes.forEach(replica.getRows().cache()::releaseLoad);
         replica.getContext().loadedBytesCounter().accept(getReadBytes());
         loadedRows.releaseMemory();
         if (conflicts != null) {
@@ -204,11 +195,8 @@ public final class StoreView implements RecordReader {
         checkTime();
         RowKey rowKey = new RowKey(key);
         readSet.addRow(rowKey);
-        if (loadsNextHashTag
-                && key[0] == RowTables.HEADS
-                && (missingHeadKey == null || Arrays.equals(key, missingHeadKey))) {
-            loadsNextHashTag = false;
-            loadedRows.loadHeads(RowTables.getTagPrefix(key));
+        if (copiedRecords.containsKey(rowKey)) {
+            return copiedRecords.get(rowKey);
         }
         List<TailChange> changes =
                 tail.listChanges(key, rowKey.hash(), snapshot.sequence, sequence, next -> !next.needsBase());
@@ -236,8 +224,10 @@ public final class StoreView implements RecordReader {
 
     @Override
     public void prefetchRows(byte[] prefix, boolean needsAllRows) {
-        if (needsAllRows || loadsWholeHashes) {
+        if (needsAllRows) {
             loadedRows.loadPrefix(prefix);
+        } else {
+            loadedRows.announcePrefix(prefix);
         }
     }
 
@@ -265,6 +255,19 @@ public final class StoreView implements RecordReader {
         replica.getRows().snapshots().releaseTail(snapshot);
     }
 
+    /** Looks the rows up again, because they may have changed while the command waited for a worker. */
+    private void copyCachedRecords(List<byte[]> keys) {
+        RecordReader reader = new CachedReader(replica, CachedReader.Purpose.COPY, sequence, null, MAX_COPIED_BYTES);
+        try {
+            for (byte[] key : keys) {
+                byte[] copy = reader.copyRow(key);
+                copiedRecords.put(new RowKey(key), copy == null ? null : ByteBuffer.wrap(copy));
+            }
+        } catch (CacheMissException e) {
+            // The worker reads the remaining rows from the store.
+        }
+    }
+
     private ConflictDetector detectConflicts() {
         if (conflicts == null) {
             conflicts = new ConflictDetector(replica, lostHistory);
@@ -290,11 +293,8 @@ public final class StoreView implements RecordReader {
                 replica.getContext().node().environment().scheduleTask(0, () -> cacheNextRecords(keys, callback));
                 return;
             }
-            RowKey key = keys.next();
-            ByteBuffer record = loadedRows.getRecord(key);
-            rows.cache()
-                    .installRecord(key, record, snapshot.sequence, rows.tail().getIndex());
-            remainingBytes -= 4 * TailWrite.CHANGE_OVERHEAD_BYTES + (record == null ? 0 : record.limit());
+            int copiedBytes = rows.cache().installRow(keys.next(), loadedRows, rows.tail().getIndex());
+            remainingBytes -= 4 * TailWrite.CHANGE_OVERHEAD_BYTES + copiedBytes;
         }
         callback.run();
         closeView();
